@@ -16,4 +16,7 @@
 - Test: `ReplacementTest.ReplacedOwnerIsRefusedAfterItsStandbyRestarts`,
   `ReplacementTest.ReplacedOwnerIgnoresTheRecordOfItsSuccessor`
 - Cost: One etcd read for each new peer, and for each account after a rebuild. An owner needs etcd to learn that its
-  standby has removed itself.
+  standby has removed itself, as after a start on an empty disk: with its own link to etcd down for 12 s, it stalled for
+  11.6 s. That report is the very message that caused this loss, since a record names a server and not a process. The
+  owner waits equally long if the standby merely crashes.
+  `FailoverTest.OwnerWaitsForTheDirectoryAfterItsStandbyRemovesItself` checks that writes resume within 2 s of the link.

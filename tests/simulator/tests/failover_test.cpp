@@ -70,6 +70,27 @@ TEST(FailoverTest, CommitsContinueWhileTheDirectoryIsDownEvenAfterAPause) {
   });
 }
 
+// The standby's own report of its removal could be meant for a process that has replaced the owner.
+TEST(FailoverTest, OwnerWaitsForTheDirectoryAfterItsStandbyRemovesItself) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop", 50ms);
+    cluster.root.sleep_for(1s);
+    cluster.fabric.block_link("s0", kDirectoryHost);
+    Machine& standby = cluster.get_machine("s1");
+    standby.kill(100ms);
+    standby.replace_disk(std::make_unique<Disk>(cluster.scheduler, cluster.scenario.disk));
+    cluster.root.sleep_for(4s);
+    EXPECT_FALSE(cluster.get_record("shop").standby);
+    EXPECT_GT(to_seconds(writer.get_longest_stall()), 3.9);
+    cluster.fabric.unblock_all_links();
+    cluster.root.sleep_for(3s);
+    writer.stop();
+    EXPECT_LT(to_seconds(writer.get_longest_stall()), 4 + 2);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
 TEST(FailoverTest, OwnerThatCanSendButNotReceiveIsReplaced) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
