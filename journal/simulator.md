@@ -194,3 +194,20 @@ also its proposals. The cap and the staging time remain exemptions that `f901cce
 
 In seed 14001558 the archive took an unacknowledged commit from a disk image that its server had rejected. The real disk
 then returned without it. The archive now waits while an account needs recovery; every commit is still checked afterwards.
+
+## Removing the exemptions
+
+The cap, the staging time and their probes are gone, so every seed again has the load and the stall check of `f901cce`.
+That check fails 3 of the 1,534 fault-free seeds among 22,000,001 to 22,025,000 at `30549bb`: two from arrivals that outpace
+the hot rows, and one from a staged commit. Such a seed is now excused by an experiment instead of a rule: its scenario must
+exceed the 2 s without any move as well, and pass with moves at half the load. Each of three overloaded seeds stalled in its
+first run without moves. A stall that needs no move could hide in this way, so a sweep allows few such seeds.
+
+| Earlier exemption | Now |
+|---|---|
+| The archive paused while an account needed recovery, and retention could overtake it | It pins the history meanwhile, and still reads it to detect corruption |
+| Nothing that a log reader saw in such an account was checked | Only a commit without an outcome may be missing from the final log |
+
+Seeds 21,000,001 to 21,010,000 at `30549bb` found [a repeated epoch](bugs/second_rebuild_repeats_epoch.md). In seeds
+21007092 and 21007423, a server rightly [kept a former owner's commits in doubt](bugs/crashed_owners_last_commit_escapes_divergence_check.md)
+after a recovery, and the simulated operator never discarded them. It now does, if the owner's log holds all earlier commits.

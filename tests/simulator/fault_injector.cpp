@@ -38,7 +38,7 @@ void FaultInjector::run_isolated_faults(TimePoint end) {
 
 void FaultInjector::run_overlapping_faults(TimePoint end) {
   const Scenario& scenario = world_.scenario;
-  if (scenario.server_count > 1) {
+  if (scenario.has_moves) {
     tasks_.spawn("moves", [this, end] { run_moves(end); });
   }
   while (world_.root.now() < end) {

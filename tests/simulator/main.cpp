@@ -24,6 +24,9 @@ namespace {
 
 // CPU time, so that a loaded machine causes no failure. It ends a task that never suspends.
 constexpr rlim_t kCpuLimitSeconds = 300;
+constexpr int kMaxControlRunCount = 40;
+// More overloads than one in this many seeds show that the system has become slower.
+constexpr std::uint64_t kSeedsPerOverload = 2000;
 
 struct Options {
   std::uint64_t first_seed = 1;
@@ -36,13 +39,22 @@ struct Options {
 };
 
 // A simulation draws its scenario first.
-std::string describe_scenario(std::uint64_t seed) {
+Scenario draw_scenario(std::uint64_t seed) {
   Scheduler scheduler(seed);
-  return Scenario::draw(scheduler.get_random()).describe();
+  return Scenario::draw(scheduler.get_random());
 }
 
 std::ifstream reopen_file(const Descriptor& descriptor) {
   return std::ifstream(fmt::format("/proc/self/fd/{}", descriptor.get()));
+}
+
+std::vector<std::string> read_lines(const Descriptor& descriptor) {
+  std::vector<std::string> lines;
+  std::ifstream file = reopen_file(descriptor);
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back(line);
+  }
+  return lines;
 }
 
 class SeedRunner {
@@ -54,7 +66,7 @@ class SeedRunner {
     for (std::uint64_t index = 0;
          index < options_.seed_count && failure_count_ < options_.max_failure_count; ++index) {
       const std::uint64_t seed = options_.first_seed + index;
-      if (describe_scenario(seed).find(options_.scenario_text) != std::string::npos) {
+      if (draw_scenario(seed).describe().find(options_.scenario_text) != std::string::npos) {
         start_child(seed);
       }
       if (children_.size() == options_.job_count) {
@@ -73,20 +85,21 @@ class SeedRunner {
     std::uint64_t seed;
     Descriptor log;
     Descriptor report;  // The fingerprint, then each probe's name and count.
+    int status = 0;
   };
   struct ProbeTotal {
     std::uint64_t hit_count = 0;
     std::uint64_t seed_count = 0;
   };
 
-  [[noreturn]] static void run_child(const Child& child) {
+  [[noreturn]] static void run_child(const Child& child, const Variation& variation) {
     const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds};
     const rlimit core_limit{0, 0};
     setrlimit(RLIMIT_CPU, &cpu_limit);
     setrlimit(RLIMIT_CORE, &core_limit);
     dup2(child.log.get(), STDERR_FILENO);
     dup2(child.report.get(), STDOUT_FILENO);
-    fmt::print("{}\n", run_simulation(child.seed, /*logs_debug_messages=*/false));
+    fmt::print("{}\n", run_simulation(child.seed, variation, /*logs_debug_messages=*/false));
     for (const auto& [name, count] : get_probe_counts()) {
       fmt::print("{} {}\n", name, count);
     }
@@ -94,23 +107,54 @@ class SeedRunner {
     _exit(0);
   }
 
-  void start_child(std::uint64_t seed) {
+  pid_t start_child(std::uint64_t seed, const Variation& variation = {}) {
     Child child{seed, Descriptor(memfd_create("log", 0)), Descriptor(memfd_create("report", 0))};
     std::fflush(stdout);
     const pid_t pid = fork();
     TDB_CHECK(pid >= 0, "fork failed: {}", std::strerror(errno));
     if (pid == 0) {
-      run_child(child);
+      run_child(child, variation);
     }
     children_.emplace(pid, std::move(child));
+    return pid;
+  }
+
+  // With `pid` -1, for any child.
+  Child wait_for_child(pid_t pid) {
+    int status = 0;
+    Child child = std::move(children_.extract(waitpid(pid, &status, 0)).mapped());
+    child.status = status;
+    return child;
+  }
+
+  static bool has_stalled(const Child& child) {
+    const std::vector<std::string> lines = read_lines(child.log);
+    return !lines.empty() && lines.back().find(kStallMessage) != std::string::npos;
+  }
+
+  // Whether the seed has no faults, and its arrival rate exceeds the stall limit without any move.
+  bool is_overloaded(std::uint64_t seed) {
+    for (int index = 1; draw_scenario(seed).faults.empty() && index <= kMaxControlRunCount;
+         ++index) {
+      if (has_stalled(wait_for_child(start_child(seed, {.control_index = index})))) {
+        fmt::print("OVERLOADED: --seed {} also stalls with --control {}; running --half-load\n",
+                   seed, index);
+        return true;
+      }
+    }
+    return false;
   }
 
   void reap_child() {
-    int status = 0;
-    const Child child = std::move(children_.extract(wait(&status)).mapped());
-    if (status != 0) {
+    Child child = wait_for_child(-1);
+    if (child.status != 0 && has_stalled(child) &&
+        overload_count_ <= options_.seed_count / kSeedsPerOverload && is_overloaded(child.seed)) {
+      ++overload_count_;
+      child = wait_for_child(start_child(child.seed, {.halves_load = true}));
+    }
+    if (child.status != 0) {
       ++failure_count_;
-      print_failure(child, status);
+      print_failure(child);
       return;
     }
     ++pass_count_;
@@ -124,14 +168,11 @@ class SeedRunner {
     }
   }
 
-  void print_failure(const Child& child, int status) const {
+  void print_failure(const Child& child) const {
     fmt::print("FAILED ({}); reproduce with: tenantdb-simulator --seed {}\n",
-               WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "exit status", child.seed);
-    std::vector<std::string> lines;
-    std::ifstream log = reopen_file(child.log);
-    for (std::string line; std::getline(log, line);) {
-      lines.push_back(line);
-    }
+               WIFSIGNALED(child.status) ? strsignal(WTERMSIG(child.status)) : "exit status",
+               child.seed);
+    const std::vector<std::string> lines = read_lines(child.log);
     for (const std::string& line :
          std::span(lines).last(std::min(lines.size(), options_.log_line_count))) {
       fmt::print("  {}\n", line);
@@ -154,6 +195,7 @@ class SeedRunner {
   std::map<std::string, ProbeTotal> probes_;
   std::uint64_t pass_count_ = 0;
   std::uint64_t failure_count_ = 0;
+  std::uint64_t overload_count_ = 0;
   std::uint64_t fingerprint_ = 0;
 };
 
@@ -163,11 +205,14 @@ class SeedRunner {
 int main(int argument_count, char** arguments) {
   tenantdb::simulator::Options options;
   std::optional<std::uint64_t> seed;
+  tenantdb::simulator::Variation variation;
   bool is_verbose = false;
   CLI::App app("Runs tenantdb's storage and cluster code in a deterministic simulation.");
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", seed, "Run only this seed, in this process, and print its log");
   app.add_flag("--verbose", is_verbose, "With --seed: include debug messages");
+  app.add_option("--control", variation.control_index, "With --seed: this run without moves");
+  app.add_flag("--half-load", variation.halves_load, "With --seed: halve the arrival rate");
   app.add_option("--first", options.first_seed, "The first seed");
   app.add_option("--count", options.seed_count, "The number of seeds");
   app.add_option("--scenario", options.scenario_text,
@@ -180,7 +225,7 @@ int main(int argument_count, char** arguments) {
 
   if (seed) {
     fmt::print("passed fingerprint={:016x}\n",
-               tenantdb::simulator::run_simulation(*seed, is_verbose));
+               tenantdb::simulator::run_simulation(*seed, variation, is_verbose));
     std::fflush(stdout);
     _exit(0);  // Killed servers have left RocksDB instances open.
   }

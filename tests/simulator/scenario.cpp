@@ -100,7 +100,7 @@ void draw_resource_limits(Random& random, Scenario& scenario) {
 
 }  // namespace
 
-Scenario Scenario::draw(Random& random) {
+Scenario Scenario::draw(Random& random, const Variation& variation) {
   Scenario scenario;
   scenario.server_count = random.draw_chance(0.25) ? 1 : random.draw_between(2, 4);
   scenario.account_count = random.draw_between(1, 4);
@@ -128,6 +128,11 @@ Scenario Scenario::draw(Random& random) {
     // Derived from an earlier draw, so that it changes no other scenario.
     scenario.has_clock_steps = scenario.cluster.max_transfer_count == 1;
   }
+  scenario.has_moves = scenario.server_count > 1 && variation.control_index == 0;
+  scenario.transaction_interval *= variation.halves_load ? 2 : 1;
+  for (int index = 0; index < variation.control_index; ++index) {
+    random.draw();
+  }
   return scenario;
 }
 
@@ -142,7 +147,7 @@ std::string Scenario::describe() const {
   for (const Fault fault : faults) {
     description.append(kFaultNames.at(to_number(fault))).append(fault == faults.back() ? "" : ",");
   }
-  return description + (has_isolated_faults ? " isolated" : "") +
+  return description + (faults.empty() ? "none" : "") + (has_isolated_faults ? " isolated" : "") +
          (has_retention ? " retention" : "") + (has_archive_pins ? " archive_pins" : "") +
          (has_clock_steps ? " clock_steps" : "");
 }

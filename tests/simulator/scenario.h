@@ -34,10 +34,17 @@ enum class Fault : std::uint8_t {
   kEmptyStart,     // Servers run on empty disks for a while, and then get their own back.
 };
 
+// Changes to a seed's run, which tell an overload from a stall that a move causes.
+struct Variation {
+  // If it is positive, no account moves, and each value gives other transactions and timing.
+  int control_index = 0;
+  bool halves_load = false;
+};
+
 // Everything about a simulation that its seed decides in advance. Sizes and intervals are far below
 // the production defaults, so that a few seconds reach the rare paths.
 struct Scenario {
-  static Scenario draw(Random& random);
+  static Scenario draw(Random& random, const Variation& variation = {});
 
   bool has_fault(Fault fault) const;
   std::string describe() const;
@@ -48,6 +55,7 @@ struct Scenario {
   Duration transaction_interval{};  // The mean time between arrivals.
   // Commits that start at one instant, a few times in a run. 0 for no bursts.
   std::size_t burst_size = 0;
+  bool has_moves = false;
   Duration move_interval{};
   Duration fault_interval{};
   // A random subset, so that no kind of fault always masks another. With none, moves must cause no

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/membership.h"
+#include "cluster/ownership.h"
 
 namespace tenantdb::simulator {
 namespace {
@@ -82,10 +83,35 @@ void recover_accounts(World& world, Machine& machine) {
   });
 }
 
-void discard_diverged_copies(Machine& machine) {
-  machine.call("discard", [](Server& server) {
+// Whether the account's retired copy on `server` ends with commits in doubt, and the owner's log
+// holds all before them.
+bool has_only_commits_in_doubt(World& world, Server& server, const cluster::AccountRecord& record) {
+  return std::ranges::any_of(server.store->list_copies(), [&](const auto& copy) {
+    const txn::Progress progress = copy->get_progress();
+    if (copy->get_key().account != record.id || progress.committed == progress.sequenced.sequence ||
+        std::ranges::any_of(cluster::get_copy_servers(record), [&](const std::string& name) {
+          return cluster::find_copy_id(record, name) == copy->get_key().copy;
+        })) {
+      return false;
+    }
+    const auto owner_head =
+        std::make_shared<txn::Head>();  // The call outlives a crash of `server`.
+    world.get_machine(record.owner.server).call("find_head", [=](Server& owner) {
+      if (const auto owned = owner.store->find_copy({record.id, record.owner.copy_id})) {
+        const Result<txn::Head> head = owned->find_head(progress.committed);
+        *owner_head = head.ok() ? *head : txn::Head();
+      }
+    });
+    const Result<txn::Head> head = copy->find_head(progress.committed);
+    return head.ok() && *head == *owner_head;
+  });
+}
+
+void discard_diverged_copies(World& world, Machine& machine, bool allows_any_difference) {
+  machine.call("discard", [&](Server& server) {
     for (const cluster::CopyStatus& copy : server.node->list_copies()) {
-      if (copy.has_diverged_copy) {
+      if (copy.has_diverged_copy &&
+          (allows_any_difference || has_only_commits_in_doubt(world, server, copy.record))) {
         TDB_PROBE("fault.diverged_copy_discarded");
         std::ignore = server.node->get_membership().discard_copies(copy.record.name);
       }
@@ -111,10 +137,13 @@ void repair_server(World& world, Machine& machine, std::unique_ptr<Disk> origina
       recover_accounts(world, machine);
     }
     for (std::size_t index = 0; index < world.machines.size(); ++index) {
-      // After a recovery, a copy also counts as diverged if retention prevents the comparison.
-      if ((may_diverge && &world.machines[index] == &machine) ||
-          (allows_recovery && world.scenario.has_retention)) {
-        discard_diverged_copies(world.machines[index]);
+      // After a recovery, a copy also counts as diverged if retention prevents the comparison, or
+      // if the owner lacks one of its commits in doubt.
+      const bool allows_any_difference = (may_diverge && &world.machines[index] == &machine) ||
+                                         (allows_recovery && world.scenario.has_retention);
+      if (allows_any_difference ||
+          (allows_recovery && state.find("the owner lacks") != std::string::npos)) {
+        discard_diverged_copies(world, world.machines[index], allows_any_difference);
       }
     }
     if (asks_for_confirmation(state)) {

@@ -120,8 +120,9 @@ void run_phases(World& world) {
 
 }  // namespace
 
-std::uint64_t run_simulation(std::uint64_t seed, bool logs_debug_messages) {
-  World& world = *new World(seed);
+std::uint64_t run_simulation(std::uint64_t seed, const Variation& variation,
+                             bool logs_debug_messages) {
+  World& world = *new World(seed, variation);
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<SimulationSink>(world.scheduler)));
   spdlog::set_level(logs_debug_messages ? spdlog::level::debug : spdlog::level::info);

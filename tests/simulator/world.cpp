@@ -42,11 +42,11 @@ std::string describe_unconverged_copies(Server& server, const cluster::AccountPa
 
 }  // namespace
 
-World::World(std::uint64_t seed)
+World::World(std::uint64_t seed, const Variation& variation)
     : scheduler(seed),
       root(scheduler.get_root()),
       random(scheduler.get_random()),
-      scenario(Scenario::draw(random)),
+      scenario(Scenario::draw(random, variation)),
       fabric(scheduler, scenario.network),
       directory(scheduler, fabric) {
   for (std::size_t index = 0; index < scenario.server_count; ++index) {

@@ -17,18 +17,11 @@ struct SimulatedAccount {
   AccountId id{};
   History history;
   std::vector<LoggedCommit> archive;  // Under Scenario::has_retention, a copy of the log.
-  int session_count = 0;
-  int burst_session_count = 0;  // Among those.
-  int statement_count = 0;      // Of those that are running, which only waits make last.
-  int long_commit_count = 0;    // Of those that are running, and may be writing fragments.
-  // The total time in which a long commit kept writing fragments, up to `staging_end`.
-  Duration staging_time{};
-  TimePoint staging_end;
 };
 
 // All state of one simulation.
 struct World {
-  explicit World(std::uint64_t seed);
+  World(std::uint64_t seed, const Variation& variation);
 
   // The machine at the server's registered address, or else any that has its name.
   Machine& get_machine(const std::string& server);

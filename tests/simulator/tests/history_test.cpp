@@ -81,6 +81,14 @@ TEST_F(HistoryTest, DetectsAnExposedRecordThatWasDiscarded) {
   EXPECT_THAT(find_violation(), StartsWith("P1: a log reader saw"));
 }
 
+TEST_F(HistoryTest, AcceptsADiscardedRecordOfARejectedImageOnlyWithoutAnOutcome) {
+  history_.seen_records.push_back({Sequence{3}, 99, "s0#2", TransactionId{3}, true});
+  history_.commits[TransactionId{3}].outcome = Outcome::kUnknown;
+  EXPECT_EQ(find_violation(), "");
+  history_.commits[TransactionId{3}].outcome = Outcome::kRolledBack;
+  EXPECT_THAT(find_violation(), StartsWith("P1: a log reader saw"));
+}
+
 TEST_F(HistoryTest, DetectsADirtyRead) {
   add_read("other", "first", 16);
   EXPECT_THAT(find_violation(), StartsWith("P1: read returned"));

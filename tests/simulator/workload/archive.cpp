@@ -12,7 +12,16 @@ Value to_value(std::optional<std::string_view> bytes) {
   return bytes ? Value(*bytes) : Value();
 }
 
-Result<void> read_new_commits(txn::Account& copy, std::vector<LoggedCommit>& archive) {
+// The copy may then be a rejected disk image, whose last, unacknowledged commit the real disk
+// lacks.
+bool needs_recovery(Server& server, const SimulatedAccount& account) {
+  const auto status = server.node->get_copy_status(account.name);
+  return status.ok() && status->record.needs_recovery;
+}
+
+// Without `appends_commits`, it only detects corruption.
+Result<void> read_new_commits(txn::Account& copy, std::vector<LoggedCommit>& archive,
+                              bool appends_commits) {
   TDB_ASSIGN(const auto stream,
              copy.open_stream(Sequence{archive.size()}, txn::StreamEnd::kApplied));
   LoggedCommit commit;
@@ -28,7 +37,7 @@ Result<void> read_new_commits(txn::Account& copy, std::vector<LoggedCommit>& arc
       }
       if (record.header.is_last_part()) {
         // The reader of another copy may have been faster.
-        if (to_number(record.header.sequence) > archive.size()) {
+        if (appends_commits && to_number(record.header.sequence) > archive.size()) {
           archive.push_back(std::move(commit));
         }
         commit = {};
@@ -71,22 +80,18 @@ void update_archives(World& world, Server& server) {
   for (const auto& copy : server.store->list_copies()) {
     const auto account =
         std::ranges::find(world.accounts, copy->get_key().account, &SimulatedAccount::id);
-    if (world.scenario.has_archive_pins && account != world.accounts.end()) {
+    if (account != world.accounts.end() &&
+        (world.scenario.has_archive_pins || needs_recovery(server, *account))) {
       pins.emplace_back(copy, copy->pin_history(Sequence{account->archive.size()}));
     }
   }
-  server.pins = std::move(pins);
+  server.pins.swap(pins);  // The previous pins last until the reads have ended.
   for (SimulatedAccount& account : world.accounts) {
-    // The server has rejected such an image, whose last, unacknowledged commit the real disk may
-    // lack.
-    if (const auto status = server.node->get_copy_status(account.name);
-        status.ok() && status->record.needs_recovery) {
-      continue;
-    }
     for (const auto& copy : server.store->list_copies()) {
       if (copy->get_key().account == account.id &&
           to_number(copy->get_progress().applied) > account.archive.size()) {
-        const Result<void> status = read_new_commits(*copy, account.archive);
+        const Result<void> status =
+            read_new_commits(*copy, account.archive, !needs_recovery(server, account));
         TDB_CHECK(!status.has_error(ErrorCode::kCorruption) || copy->get_quarantine_reason(), "{}",
                   status.error().message);
       }

@@ -11,7 +11,8 @@ namespace tenantdb::simulator {
 Result<void> add_record(const changelog::Record& record, LoggedCommit& commit);
 
 // Extends each account's archive with the commits that its copy on `server` has applied. Under
-// Scenario::has_archive_pins, it pins the later ones.
+// Scenario::has_archive_pins, it pins the later ones. While an account needs recovery, it only
+// checks and pins them.
 void update_archives(World& world, Server& server);
 
 // Under Scenario::has_retention, keeps calling update_archives() on every server.

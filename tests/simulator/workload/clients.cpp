@@ -3,17 +3,13 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "base/probe.h"
+#include "simulator/simulation.h"
 #include "simulator/workload/session.h"
-#include "txn/cutover_guard.h"
 
 namespace tenantdb::simulator {
 namespace {
 
 constexpr Duration kMaxStall = 2s;
-// An account is overloaded only at both limits. Bursts do not count against the first.
-constexpr int kMaxSessionCount = 64;
-constexpr int kMaxWaitingStatementCount = 32;
 constexpr Duration kProbeInterval = 25ms;
 constexpr int kMaxBurstCount = 2;
 constexpr int kRecoverySessionCount = 10;  // For each account.
@@ -47,11 +43,7 @@ void Clients::start(TimePoint end) {
       // Each account is half as busy as the one before it.
       const std::size_t rank = std::countr_one(world_.random.draw());
       SimulatedAccount& account = world_.accounts[std::min(rank, world_.accounts.size() - 1)];
-      if (faults_.empty() && is_overloaded(account)) {
-        TDB_PROBE("workload.arrival_skipped");
-      } else {
-        start_session(account, draw_program(world_.random, fmt::format("t{}", ++program_count_)));
-      }
+      start_session(account, draw_program(world_.random, fmt::format("t{}", ++program_count_)));
       world_.root.sleep_for(
           Duration(world_.random.draw_below(2 * world_.scenario.transaction_interval.count())));
     }
@@ -64,7 +56,6 @@ void Clients::start(TimePoint end) {
   });
   tasks_.spawn("operator", [this, end] { create_and_drop_accounts(end); });
   for (SimulatedAccount& account : world_.accounts) {
-    tasks_.spawn("stall_probe", [this, &account, end] { probe_stalls(account, end); });
     if (world_.scenario.has_isolated_faults) {
       tasks_.spawn("write_probe", [this, &account, end] { probe_writes(account, end); });
     }
@@ -87,39 +78,6 @@ void Clients::check_recovery() {
     world_.root.sleep_for(world_.scenario.transaction_interval);
   }
   join();
-}
-
-bool Clients::is_overloaded(const SimulatedAccount& account) {
-  if (account.session_count - account.burst_session_count < kMaxSessionCount ||
-      account.statement_count < kMaxWaitingStatementCount) {
-    return false;
-  }
-  // The backlog that a cutover builds must drain within the limit too.
-  bool is_serving = false;
-  world_.get_machine(world_.get_record(account).owner.server).call("inspect", [&](Server& server) {
-    if (const auto copy =
-            server.node->get_router().get_local_account(account.id, server.process.now());
-        copy.ok()) {
-      const auto manager = (*copy)->get_transactions();
-      is_serving = manager.ok() && !(*manager)->get_cutover_guard().get_outer_gate().is_fenced();
-    }
-  });
-  return is_serving;
-}
-
-void Clients::probe_stalls(SimulatedAccount& account, TimePoint end) {
-  for (; faults_.empty() && (world_.root.now() < end || account.session_count > 0);
-       world_.root.sleep_for(kProbeInterval)) {
-    // At other times, further commits could hide a lost wake-up.
-    if (account.long_commit_count > 0 || is_overloaded(account)) {
-      tasks_.spawn("client", [this, &account] {
-        const TimePoint start = world_.root.now();
-        const Result<void> status =
-            run_session(world_, account, make_probe_program(fmt::format("t{}", ++program_count_)));
-        check_outcome(status, world_.root.now() - start);
-      });
-    }
-  }
 }
 
 void Clients::probe_writes(SimulatedAccount& account, TimePoint end) {
@@ -165,27 +123,18 @@ void Clients::start_burst() {
   if (++burst_count_ <= kMaxBurstCount) {
     for (std::size_t count = world_.scenario.burst_size; count > 0; --count) {
       start_session(world_.accounts.front(),
-                    make_burst_program(world_.random, fmt::format("t{}", ++program_count_)),
-                    /*is_burst=*/true);
+                    make_burst_program(world_.random, fmt::format("t{}", ++program_count_)));
     }
   }
 }
 
-void Clients::start_session(SimulatedAccount& account, Program program, bool is_burst) {
-  tasks_.spawn("client", [this, &account, is_burst, program = std::move(program)] {
+void Clients::start_session(SimulatedAccount& account, Program program) {
+  tasks_.spawn("client", [this, &account, program = std::move(program)] {
     const TimePoint start = world_.root.now();
-    Duration staging_time{};
-    ++account.session_count;
-    account.burst_session_count += is_burst ? 1 : 0;
-    const Result<void> status = run_session(world_, account, program, &staging_time);
-    --account.session_count;
-    account.burst_session_count -= is_burst ? 1 : 0;
+    const Result<void> status = run_session(world_, account, program);
     const Duration stall = world_.root.now() - start -
                            program.think_time * static_cast<int>(program.statements.size());
-    check_outcome(status, stall - staging_time);
-    if (faults_.empty() && stall > kMaxStall) {
-      TDB_PROBE("workload.staging_excused");
-    }
+    check_outcome(status, stall);
   });
 }
 
@@ -193,6 +142,8 @@ void Clients::check_outcome(const Result<void>& status, Duration stall) const {
   if (!status.ok()) {
     log_debug("transaction failed: {}", status.error().message);
   }
+  TDB_CHECK(!faults_.empty() || stall <= kMaxStall, "{}: seconds={}", kStallMessage,
+            to_seconds(stall));
   const auto explains_error = [&](Fault fault) {
     return can_cause_error(fault, status.error().code);
   };
@@ -203,9 +154,6 @@ void Clients::check_outcome(const Result<void>& status, Duration stall) const {
                 std::ranges::any_of(faults_, explains_error),
             "no fault explains a client's error: code={}: {}", to_number(status.error().code),
             status.error().message);
-  if (faults_.empty()) {
-    TDB_CHECK(stall <= kMaxStall, "P3: transaction stalled: seconds={}", to_seconds(stall));
-  }
 }
 
 // Reads the end of one change log, on a copy in any role.
@@ -226,9 +174,8 @@ void Clients::read_change_log(Server& server) {
   if (account == world_.accounts.end()) {
     return;
   }
-  // As in export_change_log(). The records are still read, to detect corruption.
   const auto status = server.node->get_copy_status(account->name);
-  const bool is_export_refused = status.ok() && status->record.needs_recovery;
+  const bool needs_recovery = status.ok() && status->record.needs_recovery;
   for (std::uint64_t count = 0; reader.ok() && count < kMaxRecordsPerRead; ++count) {
     const auto record = (*reader)->read_next();
     TDB_CHECK(!record.has_error(ErrorCode::kCorruption) || copy->get_quarantine_reason(), "{}",
@@ -238,10 +185,11 @@ void Clients::read_change_log(Server& server) {
     }
     if (!*record) {
       server.process.sleep_for(1ms);
-    } else if (!is_export_refused) {
+    } else {
       const changelog::RecordHeader& header = (*record)->header;
-      account->history.seen_records.push_back(
-          {header.sequence, header.hash, server.process.get_name()});
+      account->history.seen_records.push_back({header.sequence, header.hash,
+                                               server.process.get_name(), header.transaction_id,
+                                               needs_recovery});
     }
   }
 }

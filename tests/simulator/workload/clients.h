@@ -26,14 +26,8 @@ class Clients {
   void check_recovery();
 
  private:
-  void start_session(SimulatedAccount& account, Program program, bool is_burst = false);
+  void start_session(SimulatedAccount& account, Program program);
   void check_outcome(const Result<void>& status, Duration stall) const;
-  // Whether arrivals have outpaced the hot rows, which would exceed the stall limit without any
-  // move.
-  bool is_overloaded(const SimulatedAccount& account);
-  // Until the first fault, applies the stall limit to writes that neither locks nor fragments
-  // excuse.
-  void probe_stalls(SimulatedAccount& account, TimePoint end);
   void probe_writes(SimulatedAccount& account, TimePoint end);
   void create_and_drop_accounts(TimePoint end);
   void read_change_log(Server& server);

@@ -155,6 +155,13 @@ class HistoryChecker {
 
   Result<void> check_seen_records() const {
     for (const SeenRecord& record : history_.seen_records) {
+      // A rejected disk image may end with a commit that has no outcome, and that the recovered
+      // disk lacks.
+      const auto attempt = history_.commits.find(record.transaction_id);
+      if (record.needs_recovery &&
+          (attempt == history_.commits.end() || attempt->second.outcome == Outcome::kUnknown)) {
+        continue;
+      }
       const StateNumber number = to_number(record.sequence);
       if (number > state_.log.size() ||
           !state_.log[number - 1].record_hashes.contains(record.hash)) {

@@ -60,6 +60,8 @@ struct SeenRecord {
   Sequence sequence{};
   std::uint64_t hash = 0;
   std::string process;
+  TransactionId transaction_id{};
+  bool needs_recovery = false;  // Of the account. export_change_log() then refuses to read.
 };
 
 struct History {

@@ -11,7 +11,6 @@ constexpr SpaceId kHotSpace{1};
 constexpr SpaceId kRowSpace{2};
 constexpr int kHotKeyCount = 6;
 constexpr Space kSystemCatalog{kSystemDatabase, txn::kCatalogSpace};
-constexpr Space kProbeSpace{kSystemDatabase, SpaceId{9}};
 constexpr std::string_view kReplacedSpaceKey = "replaced_space";
 constexpr txn::ReadOptions kForUpdate{txn::LockMode::kExclusive};
 
@@ -224,16 +223,8 @@ Program make_burst_program(Random& random, const std::string& tag) {
   return {.options = {.is_single_statement = true}, .statements = {statement}};
 }
 
-Program make_probe_program(const std::string& tag) {
-  const Statement statement = [tag](StatementContext& context) -> Result<void> {
-    TDB_TRY(write_value(context, kProbeSpace, tag, tag));
-    return {};
-  };
-  return {.options = {.is_single_statement = true}, .statements = {statement}};
-}
-
 Result<Contents> read_contents(txn::Transaction& transaction) {
-  std::vector<Space> spaces = {kSystemCatalog, kProbeSpace};
+  std::vector<Space> spaces = {kSystemCatalog};
   for (std::uint32_t database = 1; database <= kDatabaseCount; ++database) {
     spaces.insert(spaces.end(),
                   {{DatabaseId{database}, kHotSpace}, {DatabaseId{database}, kRowSpace}});

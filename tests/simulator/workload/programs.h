@@ -36,8 +36,6 @@ struct Program {
 Program draw_program(Random& random, const std::string& tag);
 // An autocommit insert into two databases, which conflicts with no other.
 Program make_burst_program(Random& random, const std::string& tag);
-// One insert that waits for no lock.
-Program make_probe_program(const std::string& tag);
 
 // Returns all of the account's data.
 Result<Contents> read_contents(txn::Transaction& transaction);

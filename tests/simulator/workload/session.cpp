@@ -2,51 +2,12 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "base/task_group.h"
 
 namespace tenantdb::simulator {
 namespace {
 
 constexpr Duration kRoutingTimeout = 3s;
 constexpr Duration kLockTimeout = 3s;
-// This much of each staged commit counts as a stall.
-constexpr Duration kUnexcusedStagingTime = 250ms;
-// After this long without any, later fragments may be those of another commit.
-constexpr Duration kMaxTimeWithoutFragment = 100ms;
-
-bool can_have_fragments(const Scenario& scenario, const Changes& changes) {
-  std::size_t byte_count = 0;
-  for (const auto& [key, write] : changes.writes) {
-    byte_count += key.size() + write.before.value_or("").size() + write.after.value_or("").size();
-  }
-  return byte_count > scenario.store.fragment_bytes;
-}
-
-// Until `committed`, adds each short interval with a new fragment to the account's staging time.
-void measure_staging(World& world, SimulatedAccount& account, const txn::Account& copy,
-                     Event& committed) {
-  const Scenario& scenario = world.scenario;
-  const Process& process = world.scheduler.get_current_process();
-  // A fragment waits for the running sync, and then for its own.
-  const Duration interval = 2 * (scenario.disk.max_sync_time + scenario.network.max_latency);
-  const auto count_fragments = [&] {
-    return to_number(copy.get_progress().sequenced.sequence) - copy.get_statistics().commit_count;
-  };
-  committed.wait_until(process.now() + kUnexcusedStagingTime);
-  ++account.long_commit_count;
-  for (Duration idle_time{}; !committed.is_set() && idle_time <= kMaxTimeWithoutFragment;) {
-    const TimePoint start = world.root.now();
-    const std::uint64_t fragment_count = count_fragments();
-    committed.wait_until(process.now() + interval);
-    if (count_fragments() != fragment_count) {
-      account.staging_time += world.root.now() - std::max(start, account.staging_end);
-      account.staging_end = world.root.now();
-    } else {
-      idle_time += interval;
-    }
-  }
-  --account.long_commit_count;
-}
 
 class Session : public std::enable_shared_from_this<Session> {
  public:
@@ -66,8 +27,6 @@ class Session : public std::enable_shared_from_this<Session> {
     });
     return status;
   }
-
-  Duration get_staging_time() const { return staging_time_; }
 
  private:
   // `gateway` is the server that `router` belongs to, if any.
@@ -108,7 +67,6 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   Result<void> run_on_owner(Server& server, txn::Account& account) {
-    copy_ = &account;
     TDB_ASSIGN(const auto manager, account.get_transactions());
     TDB_ASSIGN(const auto transaction,
                carried_id_ ? manager->resume(program_.options.session_id, *carried_id_)
@@ -136,7 +94,7 @@ class Session : public std::enable_shared_from_this<Session> {
       }
       StatementContext context{transaction, changes_};
       const std::uint64_t write_mark = transaction.get_write_mark();
-      TDB_TRY(run_statement(context));
+      TDB_TRY(program_.statements[next_statement_](context));
       const bool has_written = transaction.get_write_mark() != write_mark;
       TDB_TRY(is_single ? commit(server, transaction, context.changes)
                         : transaction.end_statement());
@@ -155,33 +113,13 @@ class Session : public std::enable_shared_from_this<Session> {
     return {};
   }
 
-  Result<void> run_statement(StatementContext& context) {
-    const Duration earlier_staging_time = account_.staging_time;
-    ++account_.statement_count;
-    Result<void> status = program_.statements[next_statement_](context);
-    --account_.statement_count;
-    staging_time_ += account_.staging_time - earlier_staging_time;
-    return status;
-  }
-
   Result<void> commit(Server& server, txn::Transaction& transaction, const Changes& changes) {
     if (changes == Changes()) {
       return transaction.commit();
     }
     CommitAttempt& attempt = history_.commits[transaction.get_id()];
     attempt = {changes, Outcome::kUnknown, server.process.get_name(), history_.advance_clock()};
-    const Duration earlier_staging_time = account_.staging_time;
-    const bool may_stage = can_have_fragments(world_.scenario, changes);
-    Event committed;
-    TaskGroup tasks(server.process);
-    if (may_stage) {
-      tasks.spawn("staging_monitor", [&] { measure_staging(world_, account_, *copy_, committed); });
-    }
     const Result<void> status = transaction.commit();
-    committed.set();
-    if (may_stage) {
-      staging_time_ += account_.staging_time - earlier_staging_time;
-    }
     has_tried_commit_ = !status.has_error(ErrorCode::kNotOwner);
     attempt.end = history_.advance_clock();
     if (status.ok()) {
@@ -219,7 +157,6 @@ class Session : public std::enable_shared_from_this<Session> {
   SimulatedAccount& account_;
   History& history_;
   Program program_;
-  const txn::Account* copy_ = nullptr;  // During run_on_owner().
   std::size_t next_statement_ = 0;
   std::optional<TransactionId> carried_id_;
   Changes changes_;
@@ -228,19 +165,12 @@ class Session : public std::enable_shared_from_this<Session> {
   Observation* snapshot_ = nullptr;
   Result<void> failure_;  // Of a statement; the transaction then has to roll back.
   bool has_tried_commit_ = false;
-  Duration staging_time_{};
 };
 
 }  // namespace
 
-Result<void> run_session(World& world, SimulatedAccount& account, const Program& program,
-                         Duration* staging_time) {
-  const auto session = std::make_shared<Session>(world, account, program);
-  Result<void> status = session->run();
-  if (staging_time != nullptr) {
-    *staging_time = session->get_staging_time();
-  }
-  return status;
+Result<void> run_session(World& world, SimulatedAccount& account, const Program& program) {
+  return std::make_shared<Session>(world, account, program)->run();
 }
 
 }  // namespace tenantdb::simulator

@@ -8,9 +8,6 @@ namespace tenantdb::simulator {
 // Runs `program` as a gateway would: it enters at a random server, follows that server's routing,
 // and resumes the transaction on the new owner after a move. Records everything in the account's
 // History. Returns the error that the client would see.
-// `staging_time` gets the time spent on its own fragments, and inside statements during those of
-// another commit, whose locks they may wait for.
-Result<void> run_session(World& world, SimulatedAccount& account, const Program& program,
-                         Duration* staging_time = nullptr);
+Result<void> run_session(World& world, SimulatedAccount& account, const Program& program);
 
 }  // namespace tenantdb::simulator
