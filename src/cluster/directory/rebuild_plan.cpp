@@ -213,7 +213,18 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
   return {};
 }
 
-Decision decide_account(AccountId id, const Evidence& evidence, const Fleet& fleet) {
+// Labels are saved with a delay, so only the logs may show the epoch of an earlier rebuild. If one
+// cannot be read, every generation since the newest label counts.
+std::uint64_t count_epoch_steps(const Evidence& evidence, Generation generation) {
+  const bool has_unknown_epoch = std::ranges::any_of(evidence.copies, [](const SurveyedCopy* copy) {
+    return !copy->last_epoch && copy->head.sequence != Sequence{};
+  });
+  const Revision revision = evidence.newest != nullptr ? evidence.newest->revision : kAbsent;
+  return has_unknown_epoch ? to_number(generation) - to_number(get_generation(revision)) : 1;
+}
+
+Decision decide_account(AccountId id, const Evidence& evidence, const Fleet& fleet,
+                        Generation generation) {
   const AccountRecord* base = evidence.newest != nullptr ? evidence.newest : evidence.previous;
   AccountRecord record = base != nullptr
                              ? *base
@@ -231,7 +242,8 @@ Decision decide_account(AccountId id, const Evidence& evidence, const Fleet& fle
     record.epoch = std::max({record.epoch, copy->last_epoch.value_or(Epoch{}),
                              copy->label.record ? copy->label.record->epoch : Epoch{}});
   }
-  record.epoch = Epoch{to_number(record.epoch) + kRebuildEpochStep};
+  record.epoch =
+      Epoch{to_number(record.epoch) + count_epoch_steps(evidence, generation) * kRebuildEpochStep};
   const Result<void> result = place_account(evidence, fleet, record);
   record.is_undecided = !result.ok();
   return {
@@ -294,7 +306,7 @@ void add_accounts(const std::map<AccountId, Evidence>& accounts, const Fleet& fl
   std::map<std::string, std::vector<Decision>> decisions_by_name;
   for (const auto& [id, evidence] : accounts) {
     if (!plan.contents.dropped_accounts.contains(id)) {
-      Decision decision = decide_account(id, evidence, fleet);
+      Decision decision = decide_account(id, evidence, fleet, plan.contents.generation);
       decisions_by_name[decision.record.name].push_back(std::move(decision));
     }
   }

@@ -63,6 +63,16 @@ TEST_F(RebuildPlanTest, LaterEpochWinsOverALongerLogAndTheRecordsOwner) {
   EXPECT_EQ(plan_.contents.logins.at("web").account_id, kId);
 }
 
+TEST_F(RebuildPlanTest, EpochExceedsThatOfALostRebuildAlthoughTheLogIsUnreadable) {
+  SurveyedCopy& copy = add_copy("a", make_record(2, "a"), 2, 100);
+  ASSERT_EQ(decide_owner(true), "a");
+  const Epoch used_epoch = get_successor(plan_.contents.accounts.at("shop").epoch);
+  surveys_.front().generation = plan_.contents.generation;
+  copy.last_epoch.reset();
+  ASSERT_EQ(decide_owner(true), "a");
+  EXPECT_GT(plan_.contents.accounts.at("shop").epoch, used_epoch);
+}
+
 TEST_F(RebuildPlanTest, AbsentMemberOrPendingStandbyLeavesItUndecided) {
   add_copy("a", make_record(2, "a", "b"), 2, 100).label.pending_standbys = {make_location("c")};
   EXPECT_THAT(decide_owner(false), HasSubstr("server=b"));
