@@ -347,7 +347,7 @@ class Transaction {
   virtual Result<void> unlock_spaces() = 0;
   virtual Result<void> unlock_space(Space space) = 0;
   // Until this statement ends, other sessions wait in this call for the same space, and in
-  // issue_counter_values() and raise_counter(). A move does not carry this lock.
+  // issue_counter_values() and raise_counter(). A move only reserves this lock.
   virtual Result<void> acquire_statement_lock(Space space) = 0;
 
   // GET_LOCK: exclusive, recursive and private to the account. `holder_tag`, such as a connection

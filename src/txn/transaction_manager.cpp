@@ -78,6 +78,10 @@ class LocalTransactionManager final : public TransactionManager,
 
   void roll_back_unresumed(SessionId session_id) override { parked_.roll_back_session(session_id); }
 
+  void cancel_lock_reservations(SessionId session_id) override {
+    shared_.locks.cancel_reservations(session_id);
+  }
+
   Sequence get_visible_sequence() const override {
     if (shared_.gate.is_closed()) {
       return {};

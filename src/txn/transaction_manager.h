@@ -114,6 +114,9 @@ class TransactionManager {
   virtual void extend_resume_timeout(std::span<const SessionId> session_ids) = 0;
   // Rolls back the carried transactions that the session has not resumed.
   virtual void roll_back_unresumed(SessionId session_id) = 0;
+  // A move keeps the positions of interrupted statements in the queues of table locks. Call this
+  // once the session has no such statement left to run.
+  virtual void cancel_lock_reservations(SessionId session_id) = 0;
 
   // The newest commit that a new snapshot would see. It is final. 0 after close(), when the engine
   // may show another owner's commits. Lock-free.

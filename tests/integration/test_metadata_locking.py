@@ -93,6 +93,24 @@ def test_waiting_rename_precedes_waiting_writes(tenant: Tenant) -> None:
     assert tenant.execute("SELECT id FROM archive ORDER BY id") == [(1,), (2,), (3,)]
 
 
+@pytest.mark.parametrize("move_count", [1, 2])
+@pytest.mark.parametrize(
+    "change", ["RENAME TABLE archive TO retired, products TO archive", "TRUNCATE archive"])
+def test_writes_stay_behind_a_waiting_schema_change_through_moves(
+    tenant: Tenant, change: str, move_count: int
+) -> None:
+    reader = open_session(tenant, "BEGIN", "SELECT * FROM archive")
+    inserts = [f"INSERT INTO archive (id) VALUES ({row_id})" for row_id in range(2, 6)]
+    statements = [
+        start_blocked_statement(tenant, tenant.connect(), text) for text in (change, *inserts)]
+    for _ in range(move_count):
+        tenant.move()
+    reader.commit()
+    for statement in statements:
+        statement.result()
+    assert tenant.execute("SELECT COUNT(*) FROM archive WHERE id > 1") == [(len(inserts),)]
+
+
 @pytest.mark.parametrize("statement", [
     "CREATE OR REPLACE VIEW stocked AS SELECT 1", "DROP VIEW stocked",
     "RENAME TABLE stocked TO available",
@@ -196,3 +214,37 @@ def test_lock_tables_gives_way_to_a_schema_change(tenant: Tenant) -> None:
         query_rows(holder, "UNLOCK TABLES")
         lock.result()
     swap.result()
+
+
+def test_write_stays_behind_a_swap_that_deadlocks_a_reader(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE archive_new LIKE archive")
+    reader = open_session(tenant, "BEGIN", "SELECT * FROM products")
+    statements = [
+        start_blocked_statement(tenant, tenant.connect(), statement) for statement in (
+            "RENAME TABLE archive TO retired, archive_new TO archive, products TO products_old",
+            "INSERT INTO archive (id) VALUES (2)",
+        )
+    ]
+    error_number = get_error_number(reader, "SELECT * FROM archive")
+    reader.commit()
+    for statement in statements:
+        statement.result()
+    assert (tenant.execute("SELECT id FROM archive"), error_number) == ([(2,)], 1213)
+
+
+def test_insert_select_regains_its_statement_lock_after_a_move(tenant: Tenant) -> None:
+    tenant.execute(
+        "CREATE TABLE tags (id INT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE)",
+        "INSERT INTO products (id) VALUES (2)")
+    holder = open_session(tenant, "BEGIN", "SELECT * FROM products WHERE id = 2 FOR UPDATE")
+    first = open_session(tenant, "BEGIN")
+    insert = "INSERT IGNORE INTO tags (code) SELECT"
+    # SLEEP() makes the first statement the last to ask for the lock again.
+    first_insert = start_blocked_statement(tenant, first, f"{insert} id + SLEEP(0.1) FROM products")
+    second_insert = start_blocked_statement(tenant, tenant.connect(), f"{insert} 1")
+    tenant.move()
+    holder.commit()
+    first_insert.result()
+    first.commit()
+    second_insert.result()
+    assert tenant.execute("SELECT code FROM tags ORDER BY id") == [(1,), (2,)]

@@ -256,9 +256,11 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
       return;
     }
     default:
+      // A restart lets waiting writes go first, which in a swap would reach the retired table.
       return retry_after_deadlock(
           context_, [&] { run_schema_change(statement); }, /*is_repeatable=*/true,
-          /*is_preferred_victim=*/statement.kind == Kind::kRenameTable);
+          /*is_preferred_victim=*/statement.kind == Kind::kRenameTable &&
+              statement.as<ast::RenameTable>().pairs.size() == 1);
   }
 }
 

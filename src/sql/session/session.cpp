@@ -304,6 +304,9 @@ class LocalSession final : public Session {
     TDB_ASSIGN(const auto losses,
                context_.get_transactions().import_state(message, may_be_outdated));
     RecoveryState& recovery = get_recovery();
+    if (!recovery.interrupted_statement) {
+      context_.get_transactions().cancel_lock_reservations();
+    }
     had_interrupted_locks_ |= recovery.has_interrupted_locks;
     recovery.has_lost_transaction |= losses.has_lost_main;
     if (losses.has_lost_session) {

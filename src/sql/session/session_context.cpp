@@ -288,6 +288,7 @@ void SessionContext::record_session_effects() {
 }
 
 void SessionContext::end_statement() {
+  transactions_.cancel_lock_reservations();
   cutover_deferral_.reset();
   if (transactions_.is_in_transaction() && !transactions_.is_statement_abandoned()) {
     record_session_effects();

@@ -78,7 +78,8 @@ std::optional<TransactionId> TransactionControl::get_lock_group() const {
 
 void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> function,
                                    std::uint64_t replaced_bytes) {
-  Slot other{manager_->begin({.is_single_statement = true, .lock_group = get_lock_group()})};
+  Slot other{manager_->begin(
+      {.is_single_statement = true, .lock_group = get_lock_group(), .session_id = session_id_})};
   std::swap(main_, other);
   const absl::Cleanup restore_main = [this, &other] { std::swap(main_, other); };
   function(enter_statement(main_));

@@ -152,6 +152,7 @@ class TransactionControl {
     return main_.transaction == nullptr ||
            main_.transaction->proves_locks_unused(lost_id, known_sequence);
   }
+  void cancel_lock_reservations() { manager_->cancel_lock_reservations(session_id_); }
   void export_state(exported::Progress& output) const;
   // Resumes the transactions that a move has carried here. After any loss, a transaction that was
   // open stays open, and is empty.

@@ -37,18 +37,20 @@ std::vector<ColumnDefinition> parse_columns(std::string_view specification) {
   return columns;
 }
 
-void ResultTable::send_columns(SessionContext& context, ResultSink& sink) const {
+std::vector<ResultColumn> ResultTable::send_columns(SessionContext& context,
+                                                    ResultSink& sink) const {
   std::vector<ResultColumn> result_columns;
   for (const ColumnDefinition& column : columns_) {
     result_columns.push_back({column.name, column.type});
   }
   const SystemVariables& variables = context.get_variables();
   sink.send_columns(result_columns, {variables.result_collation, &variables.time_zone});
+  return result_columns;
 }
 
 ExecutionResult ResultTable::send_all_rows(SessionContext& context, ResultSink& sink) const {
-  send_columns(context, sink);
-  std::vector<Value> values(columns_.size());
+  const std::vector<ResultColumn> result_columns = send_columns(context, sink);
+  std::vector<Value> values(result_columns.size());
   for (const std::vector<Cell>& row : rows_) {
     std::ranges::transform(row, values.begin(), &Cell::get);
     sink.send_row(values);

@@ -64,6 +64,8 @@ LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
     owner->loop_index = loop_index;
     owner->session_id = options.session_id;
   }
+  statement_locks_.is_restartable = options.session_id != SessionId{};
+  locks_.is_restartable = statement_locks_.is_restartable && !is_carried();
   if (is_carried()) {
     const std::lock_guard guard(shared_.carried_lock);
     is_registered_ = shared_.carried.emplace(id, this).second;

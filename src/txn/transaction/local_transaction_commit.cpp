@@ -153,6 +153,7 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
   const std::string receipt = encode_receipt(options_.session_id, outcome, lock_losses, aborts);
   request.receipt = receipt;
   TDB_ASSIGN(const Sequence sequence, shared_.pipeline.sequence_commit(request));
+  locks_.is_restartable = statement_locks_.is_restartable = false;
   stop_being_carried(EndReason::kCommit);
   shared_.lock_losses.remove_losses(lock_losses, sequence);
   shared_.lock_aborts.remove_losses(aborts, sequence);

@@ -66,6 +66,8 @@ class LockQueue {
   bool is_unused() const { return holders_.empty() && waiters_.empty(); }
   bool has_waiters() const { return !waiters_.empty(); }
   std::span<const Holder> get_holders() const { return holders_; }
+  std::span<LockRequest* const> get_waiters() const { return waiters_; }
+  bool is_held_by(TransactionId group) const;
   ModeSet get_modes(const LockOwner& owner) const;
   bool conflicts_with_holders(TransactionId group, SpaceLockMode mode) const;
 
@@ -85,7 +87,6 @@ class LockQueue {
   void append_blockers(const LockRequest& request, std::vector<TransactionId>& groups) const;
 
  private:
-  bool is_held_by(TransactionId group) const;
   bool conflicts_with_all_holders(SpaceLockMode mode) const;
   bool try_overtake(LockRequest& waiter) const;
   void grant_waiters();

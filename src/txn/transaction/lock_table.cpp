@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/probe.h"
 #include "base/wake_batch.h"
@@ -18,6 +19,8 @@ using HeldSpace = LockOwner::HeldSpace;
 constexpr std::size_t kForcedEscalationFactor = 8;
 constexpr std::size_t kKeysPerRelease = 512;
 constexpr std::size_t kMaxSpareSpaces = 8;
+// It bounds how long a statement whose gateway is dead delays others.
+constexpr Duration kReservationTimeout = std::chrono::seconds(1);
 // An upper estimate: a map node, a HeldKey and 128 bytes of key.
 constexpr std::size_t kBytesPerWeight = 256;
 
@@ -186,6 +189,33 @@ bool is_finishing_schema_change(const LockRequest& request) {
          });
 }
 
+// A schema change that has excluded writers is omitted: it would first copy its table again. So is
+// a plain read, which finishes on the source.
+void append_reservations(const SpaceLocks& locks, TimePoint deadline,
+                         std::vector<LockReservation>& output) {
+  const std::size_t initial_count = output.size();
+  bool has_exclusive = false;
+  const auto append_reservation = [&](const LockOwner& owner, SpaceLockMode mode) {
+    output.push_back({locks.space, owner.session_id, mode, deadline});
+    has_exclusive |= mode == SpaceLockMode::kExclusive;
+  };
+  for (const LockQueue::Holder& holder : locks.queue.get_holders()) {
+    const unsigned modes = holder.modes & ~unsigned{kEscalatedFlag};
+    if (holder.owner->is_restartable && modes > to_mode_set(SpaceLockMode::kMetadata) &&
+        (modes & to_mode_set(SpaceLockMode::kUpdate)) == 0) {
+      append_reservation(*holder.owner, static_cast<SpaceLockMode>(std::bit_width(modes) - 1));
+    }
+  }
+  for (const LockRequest* waiter : locks.queue.get_waiters()) {
+    if (waiter->owner.session_id != SessionId{} && !is_finishing_schema_change(*waiter)) {
+      append_reservation(waiter->owner, waiter->mode);
+    }
+  }
+  if (!has_exclusive) {
+    output.resize(initial_count);
+  }
+}
+
 }  // namespace
 
 LockTable::LockTable(Runtime& runtime, std::size_t escalation_count, std::size_t escalation_bytes,
@@ -194,7 +224,8 @@ LockTable::LockTable(Runtime& runtime, std::size_t escalation_count, std::size_t
       escalation_count_(escalation_count),
       escalation_bytes_(escalation_bytes),
       memory_budget_(memory_budget),
-      history_(runtime) {}
+      history_(runtime),
+      reservations_(runtime) {}
 
 LockTable::~LockTable() {
   TDB_CHECK(spaces_.empty(), "locks outlive their table: space_count={}", spaces_.size());
@@ -204,6 +235,14 @@ Result<void> LockTable::lock_space(LockOwner& owner, Space space, SpaceLockMode 
                                    const LockWaitOptions& options) {
   if (const HeldSpace* held = find_held_space(owner, space); held && covers(held->modes, mode)) {
     return {};
+  }
+  if (!reservations_.is_empty()) [[unlikely]] {
+    Guard guard(lock_);
+    const auto locks = spaces_.find(space);
+    const bool is_holder = owner.holds_lock(space) ||
+                           (locks != spaces_.end() && locks->second->queue.is_held_by(owner.group));
+    reservations_.wait_for_predecessors(guard, owner.session_id, space, mode, is_holder);
+    reservations_.remove_request(owner.session_id, space, SpaceLockMode::kMetadata);
   }
   if (mode == SpaceLockMode::kMetadata && metadata_locks_.try_acquire(owner, space)) {
     return {};
@@ -370,6 +409,7 @@ Result<HeldSpace*> LockTable::acquire_space(Guard& guard, LockOwner& owner, Spac
   if (held != nullptr && covers(held->modes, mode)) {
     return held;
   }
+  reservations_.remove_request(owner.session_id, space, mode);
   SpaceLocks& locks = held != nullptr ? *held->locks : get_space_locks(space);
   if (mode == SpaceLockMode::kExclusive) {
     begin_exclusive(locks);
@@ -401,7 +441,7 @@ Result<void> LockTable::escalate_locks(Guard& guard, LockOwner& owner, HeldSpace
   const bool may_wait = held.weight >= kForcedEscalationFactor * escalation_count_ &&
                         memory_budget_.should_spill_early();
   // The space's other users may have yet to be replayed.
-  const bool is_deferred = options.statement.is_repeated() ||
+  const bool is_deferred = (options.statement.is_repeated() && !memory_budget_.is_half_used()) ||
                            owner.deferred_escalations.contains(held.locks->space) ||
                            skip_locked_spaces_.contains(held.locks->space);
   if (!may_wait && (is_deferred || !held.locks->queue.try_acquire(owner, mode))) {
@@ -502,6 +542,7 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
     return report_deadlock();
   }
   ++wait_count_;
+  reservations_.remove_session(request.owner.session_id);  // Its blocker may be waiting for them.
   waiting_groups_[request.owner.group] = &request;
   const absl::Cleanup unregister = [&] { waiting_groups_.erase(request.owner.group); };
   TimePoint now = runtime_.now();
@@ -592,7 +633,8 @@ void LockTable::release_key(const LockOwner& owner, const LockOwner::HeldKey& he
 
 void LockTable::release_space(LockOwner& owner, const HeldSpace& held) {
   SpaceLocks& locks = *held.locks;
-  if (covers(held.modes, SpaceLockMode::kShared)) {
+  // An intention lock stands for the keys, which an escalated replay does not have.
+  if (covers(held.modes, SpaceLockMode::kIntentionShared)) {
     history_.record_release(owner.session_id, LockHistory::hash_lock(locks.space), held.modes);
   }
   if (covers(held.modes, SpaceLockMode::kExclusive)) {
@@ -848,9 +890,34 @@ bool LockTable::import_locks(LockOwner& owner, const carried::Locks& input) {
   return true;
 }
 
+std::vector<LockReservation> LockTable::export_reservations() {
+  const TimePoint deadline = runtime_.now() + kReservationTimeout;
+  const Guard guard(lock_);
+  std::vector<LockReservation> reservations;
+  for (const auto& [space, locks] : spaces_) {
+    append_reservations(*locks, deadline, reservations);
+  }
+  std::ranges::copy(reservations_.get_entries(), std::back_inserter(reservations));
+  std::ranges::stable_sort(reservations, {}, &LockReservation::space);
+  return reservations;
+}
+
+void LockTable::import_reservations(std::vector<LockReservation> reservations) {
+  const Guard guard(lock_);
+  reservations_.replace_entries(std::move(reservations));
+}
+
+void LockTable::cancel_reservations(SessionId session_id) {
+  if (!reservations_.is_empty()) [[unlikely]] {
+    const Guard guard(lock_);
+    reservations_.remove_session(session_id);
+  }
+}
+
 void LockTable::close() {
   const Guard guard(lock_);
   is_closed_ = true;
+  reservations_.replace_entries({});
   for (const auto& [group, request] : waiting_groups_) {
     request->wakeup.notify_one();
   }

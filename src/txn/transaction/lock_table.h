@@ -24,6 +24,7 @@
 #include "txn/transaction/early_releases.h"
 #include "txn/transaction/lock_history.h"
 #include "txn/transaction/lock_queue.h"
+#include "txn/transaction/lock_reservations.h"
 #include "txn/transaction/memory_budget.h"
 #include "txn/transaction/metadata_locks.h"
 
@@ -91,6 +92,8 @@ struct LockOwner {
   std::uint64_t grant_count = 0;  // Grows with each gap lock, and each new mode on a key.
   absl::flat_hash_set<Space> deferred_escalations;  // See Transaction::defer_escalation().
   bool is_deadlock_victim = false;                  // A request has failed with kDeadlock.
+  // A move drops its locks, and its statement then takes them again.
+  std::atomic<bool> is_restartable = false;
   std::atomic<std::uint64_t> tag = 0;
   MetadataLocks::Held metadata;
   absl::InlinedVector<HeldSpace, 4> spaces;
@@ -177,6 +180,10 @@ class LockTable {
   std::size_t get_held_weight(const LockOwner& owner);
   // Grants the exported locks without checking for conflicts. Returns false if they are malformed.
   bool import_locks(LockOwner& owner, const carried::Locks& input);
+  // The statements that a move would restart, in each space whose queue has a kExclusive one.
+  std::vector<LockReservation> export_reservations();
+  void import_reservations(std::vector<LockReservation> reservations);
+  void cancel_reservations(SessionId session_id);
   // Makes current and later waits fail with kNotOwner.
   void close();
 
@@ -236,6 +243,7 @@ class LockTable {
   bool is_closed_ = false;
   EarlyReleases early_releases_;
   LockHistory history_;
+  LockReservations reservations_;
   // Those that LockWait::kSkipLocked has scanned. An escalation would make it wait.
   absl::flat_hash_set<Space> skip_locked_spaces_;
   absl::flat_hash_map<Space, std::unique_ptr<SpaceLocks>> spaces_;

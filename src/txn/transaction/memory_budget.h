@@ -55,6 +55,7 @@ class MemoryBudget {
 
   std::size_t get_used_bytes() const { return used_bytes_; }
   bool should_spill_early() const { return used_bytes_ > limit_bytes_ / 4; }
+  bool is_half_used() const { return used_bytes_ > limit_bytes_ / 2; }
 
  private:
   const std::size_t limit_bytes_;

@@ -185,6 +185,13 @@ Result<std::string> TransactionExporter::export_transactions(Sequence catalog_ve
   }
   output.set_catalog_version(to_number(catalog_version));
   shared_.counters.export_values([&] { return output.add_counters(); });
+  for (const LockReservation& reservation : shared_.locks.export_reservations()) {
+    carried::Export::LockReservation& entry = *output.add_lock_reservations();
+    entry.set_space(pack_space(reservation.space));
+    entry.set_session_id(to_number(reservation.session_id));
+    entry.set_mode(static_cast<std::uint32_t>(reservation.mode));
+    entry.set_timeout_nanoseconds((reservation.deadline - shared_.write_sets.runtime.now()) / 1ns);
+  }
   const LockLosses losses = shared_.lock_losses.get_losses();
   output.set_lock_history_start(to_number(shared_.lock_history_start));
   output.set_initial_abort_counter(to_number(shared_.initial_abort_counter));

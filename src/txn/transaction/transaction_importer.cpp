@@ -41,6 +41,17 @@ LockLosses read_lock_losses(const google::protobuf::RepeatedField<std::uint64_t>
   return losses;
 }
 
+std::vector<LockReservation> read_reservations(const carried::Export& input, TimePoint now) {
+  std::vector<LockReservation> reservations;
+  for (const carried::Export::LockReservation& entry : input.lock_reservations()) {
+    reservations.push_back(
+        {unpack_space(entry.space()), SessionId{entry.session_id()},
+         std::min(static_cast<SpaceLockMode>(entry.mode()), SpaceLockMode::kExclusive),
+         now + std::chrono::nanoseconds(entry.timeout_nanoseconds())});
+  }
+  return reservations;
+}
+
 }  // namespace
 
 Result<void> TransactionImporter::import_ahead(std::string_view exported) {
@@ -182,6 +193,7 @@ Result<void> TransactionImporter::import_transactions(std::string_view exported,
   shared_.lock_losses.replace_losses(std::move(losses));
   shared_.lock_aborts.replace_losses(std::move(aborts));
   shared_.locks.replace_history(std::move(lock_history));
+  shared_.locks.import_reservations(read_reservations(input, shared_.write_sets.runtime.now()));
   if (input.has_lock_history_start()) {
     shared_.lock_history_start = Sequence{input.lock_history_start()};
   }

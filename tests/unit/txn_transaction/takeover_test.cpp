@@ -41,6 +41,26 @@ class TakeoverTest : public TransactionTest {
   }
 };
 
+TEST_F(TakeoverTest, ReplayEscalatesWithinTheMemoryLimitAndThenConflictsWithAnyKey) {
+  limits_.account_memory_bytes = 4 << 20;
+  limits_.lock_escalation_count = 5000;
+  for (const bool is_last_key_used : {false, true}) {
+    take_over();
+    if (is_last_key_used) {
+      begin_with_lock("20000")->rollback().value();
+    }
+    StatementInputs inputs{.is_repeated = true};
+    const auto replay = manager_->begin({.session_id = kSession});
+    replay->begin_statement({.inputs = &inputs}).value();
+    for (int index = 0; index <= 20'000; ++index) {
+      ASSERT_TRUE(lock_row(*replay, std::to_string(index), kForUpdate).ok());
+    }
+    replay->end_statement().value();
+    EXPECT_EQ(replay->proves_locks_unused({}, engine_->get_published_sequence()),
+              !is_last_key_used);
+  }
+}
+
 TEST_F(TakeoverTest, IssuedValuesAreNeverIssuedAgain) {
   std::uint64_t last_value = 0;
   for (int value_count = 1; value_count < 100; value_count += 7) {

@@ -50,6 +50,16 @@ TEST_F(TransferTest, InterruptedStatementHasNoEffect) {
   EXPECT_EQ(scan(*resume(std::move(waiter))), (Contents{{"b", "holder"}}));
 }
 
+TEST_F(TransferTest, TableLockOfAStatementThatNeverRestartsIsReservedForOneSecond) {
+  const auto schema_change = begin({.is_single_statement = true, .session_id = SessionId{1}});
+  schema_change->lock_space(kTable, SpaceLockMode::kExclusive).value();
+  const TimePoint start_time = runtime_.now();
+  move_account();
+  move_account();
+  EXPECT_TRUE(begin()->lock_space(kTable, SpaceLockMode::kIntentionExclusive).ok());
+  EXPECT_GE(runtime_.now() - start_time, 1s);
+}
+
 TEST_F(TransferTest, FenceHoldsACommitUntilItIsLifted) {
   const auto transaction = begin({.is_single_statement = true});
   write(*transaction, "a", "1").value();
