@@ -147,11 +147,17 @@ struct Issuer {
 };
 
 Result<Issuer> parse_issuer(const Credentials& authority) {
-  TDB_ASSIGN(Certificate certificate, parse_certificate(authority.certificate));
+  TDB_TRY(parse_certificate(authority.certificate));
   Key key(
       PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr));
-  TDB_TRY(check_openssl(key && X509_check_private_key(certificate.get(), key.get()) == 1,
-                        "use the authority's private key"));
+  // A file has two certificates while the authority is being replaced.
+  const Buffer input = open_text(authority.certificate);
+  Certificate certificate;
+  do {
+    certificate.reset(key ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr);
+  } while (certificate && X509_check_private_key(certificate.get(), key.get()) != 1);
+  TDB_TRY(check_openssl(certificate != nullptr, "use the authority's private key"));
+  ERR_clear_error();
   return Issuer{std::move(certificate), std::move(key)};
 }
 

@@ -93,6 +93,8 @@ def test_revocation_keeps_the_other_authoritys_list(tmp_path):
     for directory in [old, new]:
         run_tenantdb("certificate", "create-authority", "--directory", directory)
     run_tenantdb("certificate", "issue", "web", "--role=gateway", "--directory", old)
+    (old / "authority.pem").write_text(
+        "".join((directory / "authority.pem").read_text() for directory in [new, old]))
     old_list, new_list = [(directory / "revoked.pem").read_text() for directory in [old, new]]
     for lists in [old_list + new_list, new_list + old_list]:
         (old / "revoked.pem").write_text(lists)

@@ -183,6 +183,24 @@ def test_readers_of_a_large_value_stay_within_the_memory_limit(small_cluster, is
     assert read_memory_status(server, "VmHWM") < SERVER_MEMORY_BYTES
 
 
+@pytest.mark.xfail(strict=False, reason="journal/bugs/small_statements_exceed_server_memory.md")
+def test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit(small_cluster):
+    server, clients = small_cluster.servers[0], []
+    with ExitStack() as stack:
+        for _ in range(3):
+            account = create_blog(small_cluster)
+            account.execute("UPDATE d.posts SET body = REPEAT(body, 9) WHERE id < 20")
+            for _ in range(300):
+                clients.append(stack.enter_context(RawClient(server.sql_port)))
+                clients[-1].log_in(account.name, account.password)
+        server.pause()  # All requests then start together.
+        for client in clients:
+            client.send_command(b"\x03SELECT body FROM d.posts")
+        server.resume()
+        wait_until(lambda: read_metric(small_cluster, "memory_evictions_total") >= 10)
+    assert read_memory_status(server, "VmHWM") < SERVER_MEMORY_BYTES
+
+
 def test_gateway_closes_the_idle_sessions_that_hold_its_memory(small_cluster):
     account, neighbour = small_cluster.create_account(), small_cluster.create_account()
     gateway = small_cluster.get_member("g0")

@@ -76,7 +76,10 @@ def test_snapshot_of_abandoned_history_is_not_continued(make_cluster, tmp_path):
     standby.start()
     cluster.run("account", "recover", "acme", "--server", standby.name, "--accept-data-loss")
     ((time,),) = account.execute("INSERT INTO shop.t VALUES (2)", "SELECT UTC_TIMESTAMP(6)")
-    account.execute(*["INSERT INTO shop.t VALUES (3)"] * 15)
+    for commit_count in [1, 14]:  # The account is first behind the snapshot, and then ahead.
+        account.execute(*["INSERT INTO shop.t VALUES (3)"] * commit_count)
+        with pytest.raises(CommandError, match="has abandoned"):
+            cluster.run("verify", "acme", "--snapshot", tmp_path / "backup")
     for target in [["copy"], ["acme", "--in-place"]]:
         with pytest.raises(CommandError, match="has abandoned"):
             cluster.run("restore", *target, "--snapshot", tmp_path / "backup",

@@ -108,11 +108,15 @@ void ResourceGovernor::run_monitor() {
 // The last quarter of the limit is for what requests allocate between two preemption points.
 void ResourceGovernor::update_memory_budget() {
   const std::int64_t target_bytes = max_process_bytes_ / 4 * 3;
+  // Sessions can take their whole budget before the next check, without reusing any free page.
+  const std::int64_t unused_bytes = memory_budget_ - MemoryCharge::get_process_bytes();
+  if (read_resident_bytes() > std::min(target_bytes, max_process_bytes_ / 8 * 7 - unused_bytes)) {
+    HeapTrimmer::release_free_pages();
+  }
   if (read_resident_bytes() <= target_bytes) {
     memory_budget_ = std::min(memory_budget_ + max_process_bytes_ / 64, max_process_bytes_ / 2);
     return;
   }
-  HeapTrimmer::release_free_pages();
   const std::int64_t other_bytes = read_resident_bytes() - MemoryCharge::get_process_bytes();
   memory_budget_ =
       std::clamp(target_bytes - other_bytes, max_process_bytes_ / 8, max_process_bytes_ / 2);

@@ -92,7 +92,10 @@ Result<bool> is_snapshot_of(AccountId account_id, txn::Account& account, Account
 }
 
 Result<void> check_history_continues(txn::Account& account, changelog::Head head) {
-  TDB_ASSIGN(const std::uint64_t hash, find_commit_hash(account, head.sequence));
+  std::optional<std::uint64_t> hash;
+  if (head.sequence <= account.get_progress().sequenced.sequence) {
+    TDB_ASSIGN(hash, find_commit_hash(account, head.sequence));
+  }
   if (hash != head.hash) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the snapshot has commits that the account has abandoned: sequence={}; use "

@@ -185,8 +185,15 @@ class Verification {
   Result<Sequence> receive_snapshot() {
     TDB_ASSIGN(const SnapshotManifest manifest, upload_.emplace(server_).receive_files(request_));
     // A standby may be slightly behind the owner's snapshot.
-    TDB_TRY(copy_.account->wait_until_applied(manifest.head.sequence,
+    const Sequence awaited = copy_.status.serving ? copy_.account->get_progress().sequenced.sequence
+                                                  : manifest.head.sequence;
+    TDB_TRY(copy_.account->wait_until_applied(std::min(awaited, manifest.head.sequence),
                                               server_.runtime.now() + kOperationTimeout));
+    // The replay reports missing or damaged history.
+    if (const Result<void> result = check_history_continues(*copy_.account, manifest.head);
+        result.has_error(ErrorCode::kInvalidArgument)) {
+      return result.error();
+    }
     return manifest.head.sequence;
   }
 

@@ -4,7 +4,9 @@
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
+#include "base/heap_trimmer.h"
 #include "base/resources/process_memory.h"
 #include "base/resources/resource_governor.h"
 #include "base/resources/session_meter.h"
@@ -84,6 +86,22 @@ TEST(SystemLimitsTest, FreedPagesAreReleasedWhileSessionsAreLarge) {
   });
   EXPECT_LT(read_resident_bytes(), peak_bytes - 100 * kMebibyte);
   other_sessions.add_bytes(-1000 * kMebibyte);
+}
+
+TEST(SystemLimitsTest, FreePagesLeaveRoomForTheWholeSessionBudget) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "sanitizers replace the allocator";
+#endif
+  HeapTrimmer::release_free_pages();
+  const std::int64_t initial_bytes = read_resident_bytes();
+  { const std::vector<std::string> blocks(200, std::string(kMebibyte, 'x')); }
+  ASSERT_GT(read_resident_bytes(), initial_bytes + 100 * kMebibyte);
+  const ResourceGovernor governor(1, 2 * read_resident_bytes());
+  const auto deadline = std::chrono::steady_clock::now() + 10s;
+  while (read_resident_bytes() > initial_bytes + 100 * kMebibyte) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(10ms);
+  }
 }
 
 TEST(StatementQuarantineTest, RefusesOneStatementOfOneAccountForALimitedTime) {
