@@ -1,14 +1,17 @@
-# A row may be its own parent where InnoDB's index order is uncertain
+# After rare alterations, a table's indexes are checked in another order than InnoDB's
 
 - Status: open
 - Kind: wrong answer
 - Reproducer: `tests/known_bugs/own_parent_depends_on_index_history.sql`
 - Found by: Generated tables and alterations, compared with MariaDB.
-- Symptom: A row that references itself is accepted if both indexes are unique, or if the referencing one was added
-  later and is listed first. MariaDB gives error 1452 for some of these tables. The same holds for deleting such a row and error 1451. The row satisfies its constraint.
-- Cause: MariaDB's answer depends on InnoDB's index order, which `ALTER TABLE … FORCE` or a reloaded dump changes
-  without changing the definition.
-- Fix: Ordering by the definition alone refused rows that MariaDB accepts, and so did ordering two unique indexes by
-  definition and creation. The catalog does not record which alterations InnoDB would have rebuilt.
+- Symptom: A row that references itself through a key other than the primary one is accepted where MariaDB gives
+  error 1452 or 1451, or the reverse. This follows adding a `VIRTUAL` column beside other changes, some changes of a
+  unique column's nullability or length, and tables of earlier releases until `ALTER TABLE … FORCE`. Constraints
+  always hold.
+- Cause: MariaDB's answer depends on which alterations InnoDB rebuilt, and on when its keys were sorted.
+- Fix: Partial. Ordering by definition or by creation refused rows that MariaDB accepts. Each index now stores
+  InnoDB's position, which `ddl/index_write_order.cpp` maintains (`index_write_order.sql`). That left 4 of 5,940
+  generated histories different, each by a rule of its own; f901cce differed in 2,306 of 2,470. To reset the
+  positions, `FORCE`, and `OPTIMIZE TABLE` of a self-referencing table, can now wait for its transactions.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[own_parent_depends_on_index_history]`
 - Cost: None.

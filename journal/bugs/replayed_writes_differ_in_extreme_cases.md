@@ -1,14 +1,16 @@
-# Five extreme cases store or count other values than MariaDB
+# Four extreme cases stored other rows or values than MariaDB
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
-- Reproducer: `tests/known_bugs/replayed_writes_differ_in_extreme_cases.sql`
-- Found by: The replay of MariaDB's test statements, and the independent check of the SQL fixes.
-- Symptom: `DELETE IGNORE` completes a self-referencing cascade over 15 rows that MariaDB abandons. A multi-table
-  `UPDATE IGNORE` does not count skipped rows. A quotient by date arithmetic on a string, and a literal of 80 digits
-  in `CREATE TABLE … SELECT`, have other scales. Widening an `AUTO_INCREMENT` column that holds NULL gives error
-  1265, where MariaDB stores 0.
+- Reproducer: none; see the test
+- Found by: The replay of MariaDB's test statements.
+- Symptom: `DELETE IGNORE` completed a self-referencing cascade over 15 rows that MariaDB abandons. A quotient by
+  date arithmetic on a string, and a literal of 80 digits in `CREATE TABLE … SELECT`, had other scales. Widening an
+  `AUTO_INCREMENT` column that holds NULL gave error 1265, where MariaDB stores 0.
 - Cause: Each has its own.
-- Fix: Not attempted.
-- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[replayed_writes_differ_in_extreme_cases]`
+- Fix: The cascade [counts the rows that are being deleted](cascades_run_in_other_order.md), and `IGNORE` skips a
+  row whose cascade is too deep. The others follow MariaDB's rules. [Some
+  counts](affected_rows_differ_in_rare_writes.md) and [nested forms](nested_extreme_scales_differ.md) still differ.
+- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[cascade_order]`, `[extreme_scales]`,
+  `[auto_increment_null_copy]`
 - Cost: None.

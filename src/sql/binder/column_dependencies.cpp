@@ -80,7 +80,7 @@ bool may_depend_on_table_collation(const std::string& text) {
 
 bool may_depend_on_expression_rules(const std::string& text) {
   return may_depend_on_table_collation(text) || contains_call(text, [](const ast::Call& call) {
-           return call.name == "/" || call.name == "between" ||
+           return call.name == "/" || call.name == "between" || call.name == "date" ||
                   (call.name.starts_with("json_") && call.name != "json_valid");
          });
 }

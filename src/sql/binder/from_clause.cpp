@@ -48,9 +48,7 @@ ResultColumn describe_column(const TableReference& table, std::uint32_t column_i
                            .is_auto_increment = column.is_auto_increment,
                            .has_no_default = column.default_kind == DefaultKind::kNone &&
                                              !column.type.is_nullable && !column.is_auto_increment};
-  // This is how a JSON column appears in a dump.
-  description.type.has_json_check =
-      column.type.is_string() && column.check_expression.starts_with("json_valid(");
+  description.type.has_json_check = column.has_json_check();
   for (const IndexDefinition& index : definition.indexes) {
     if (index.kind == IndexKind::kPrimary) {
       description.is_primary_key =

@@ -54,6 +54,14 @@ std::optional<std::uint32_t> TableDefinition::find_numbering_index() const {
   });
 }
 
+bool TableDefinition::has_clustered_index() const {
+  return has_primary_key() ||
+         (!indexes.empty() && indexes.front().is_unique() &&
+          std::ranges::all_of(indexes.front().parts, [this](const KeyPart& part) {
+            return part.prefix_length == 0 && !columns[part.column_index].type.is_nullable;
+          }));
+}
+
 bool TableDefinition::is_indexed(std::uint32_t column_index) const {
   return std::ranges::any_of(indexes, [column_index](const IndexDefinition& index) {
     return std::ranges::count(index.parts, column_index, &KeyPart::column_index) != 0;

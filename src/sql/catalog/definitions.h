@@ -47,6 +47,10 @@ struct ColumnDefinition {
   std::string comment;
   bool is_invisible = false;  // A statement uses it only by naming it.
 
+  // This is how a JSON column appears in a dump.
+  bool has_json_check() const {
+    return type.is_string() && check_expression.starts_with("json_valid(");
+  }
   bool is_generated() const { return !generated_expression.empty(); }
   // Whether the column exists only to hold a part of an index on an expression. The name marks it,
   // so that it stays one in a dump, which MariaDB can load.
@@ -66,11 +70,16 @@ struct KeyPart {
 enum class IndexKind : std::uint8_t { kPrimary, kUnique, kPlain, kFulltext };
 
 struct IndexDefinition {
+  static constexpr std::uint32_t kUnknownWritePosition = 0;       // Stored by f901cce.
+  static constexpr std::uint32_t kNewWritePosition = UINT32_MAX;  // Only in a TableDraft.
+
   std::string name;
   IndexKind kind = IndexKind::kPlain;
   std::vector<KeyPart> parts;
   std::string comment;
   bool is_implicit = false;  // Created for a foreign key.
+  // The order, from 1, in which InnoDB would write the indexes, and check their foreign keys.
+  std::uint32_t write_position = kNewWritePosition;
 
   bool is_unique() const { return kind == IndexKind::kPrimary || kind == IndexKind::kUnique; }
 };
@@ -147,6 +156,9 @@ struct TableDefinition {
   bool has_primary_key() const {
     return !indexes.empty() && indexes.front().kind == IndexKind::kPrimary;
   }
+  // Whether the first index is a primary key, or a unique key on whole NOT NULL columns, which
+  // MariaDB treats as one.
+  bool has_clustered_index() const;
   bool is_indexed(std::uint32_t column_index) const;
   std::optional<std::uint32_t> find_column(std::string_view column_name) const;
   std::optional<std::uint32_t> find_index(std::string_view index_name) const;

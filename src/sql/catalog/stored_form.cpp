@@ -102,13 +102,15 @@ void encode_index(const IndexDefinition& index, stored::Index& message) {
   }
   message.set_comment(index.comment);
   message.set_is_implicit(index.is_implicit);
+  message.set_write_position(index.write_position);
 }
 
 IndexDefinition decode_index(const stored::Index& message, std::size_t column_count) {
   IndexDefinition index{.name = message.name(),
                         .kind = decode_enumeration(message.kind(), IndexKind::kFulltext),
                         .comment = message.comment(),
-                        .is_implicit = message.is_implicit()};
+                        .is_implicit = message.is_implicit(),
+                        .write_position = message.write_position()};
   for (const stored::KeyPart& part : message.parts()) {
     require(part.column_index() < column_count, "key column");
     index.parts.push_back({part.column_index(), part.prefix_length(), part.is_descending()});

@@ -4,11 +4,12 @@
 #include <algorithm>
 #include <exception>
 
-#include "sql/binder/column_dependencies.h"
 #include "sql/catalog/long_keys.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/index_write_order.h"
+#include "sql/ddl/innodb_algorithm.h"
 #include "sql/ddl/names.h"
 #include "sql/ddl/space_builder.h"
 #include "sql/ddl/statements.h"
@@ -25,9 +26,7 @@ constexpr std::uint32_t kMaxFieldGapCount = 256;
 TableDefinitionPtr make_repair_definition(const TableDefinition& original) {
   TableDefinition definition = keep_verifiable_expressions(original);
   definition.checks.clear();
-  for (ColumnDefinition& column : definition.columns) {
-    column.check_expression = kSatisfiedCheck;
-  }
+  std::ranges::for_each(definition.columns, disable_check);
   return intern_definition(definition);
 }
 
@@ -117,6 +116,9 @@ class TableAlteration {
     if (table_.is_temporary() && draft_.added_foreign_key_count != 0) {
       throw_not_supported("foreign keys of temporary tables");
     }
+    keep_recreated_indexes();
+    update_write_positions(old_definition_, statement_,
+                           context_.get_variables().checks_foreign_keys, draft_);
     resolve_new_foreign_keys(change_, old_name, draft_);
     draft_.definition.name = new_name.name;
     if ((new_name != old_name || changes_engine()) && !table_.is_temporary()) {
@@ -147,6 +149,34 @@ class TableAlteration {
       }
     }
     return std::nullopt;
+  }
+
+  // InnoDB keeps an index that one statement drops and adds.
+  void keep_recreated_indexes() {
+    std::vector<IndexDefinition>& indexes = draft_.definition.indexes;
+    std::vector<SpaceId> kept_spaces;
+    for (std::size_t position = 0; position < old_definition_.indexes.size(); ++position) {
+      if (std::ranges::count(indexes, old_definition_.indexes[position].write_position,
+                             &IndexDefinition::write_position) != 0) {
+        kept_spaces.push_back(old_table_->index_spaces[position]);
+      }
+    }
+    for (IndexDefinition& index : indexes) {
+      const std::optional<std::size_t> old_index = find_equal_index(index, kept_spaces);
+      if (old_index && index.write_position == IndexDefinition::kNewWritePosition &&
+          index.is_implicit == old_definition_.indexes[*old_index].is_implicit) {
+        index.write_position = old_definition_.indexes[*old_index].write_position;
+        kept_spaces.push_back(old_table_->index_spaces[*old_index]);
+      }
+    }
+    // If nothing else changes, the definition keeps its order too.
+    TableDefinition reordered = draft_.definition;
+    std::ranges::stable_sort(reordered.indexes, {}, [this](const IndexDefinition& index) {
+      return old_definition_.find_index(index.name);
+    });
+    if (intern_definition(reordered) == old_table_->definition) {
+      draft_.definition = std::move(reordered);
+    }
   }
 
   bool is_column_instant(std::size_t index) const {
@@ -250,18 +280,15 @@ class TableAlteration {
     }
   }
 
+  bool reevaluates_expressions() const {
+    return table_.is_temporary() || removes_duplicates() ||
+           is_copied_in_mariadb(old_definition_, statement_,
+                                context_.get_variables().checks_foreign_keys, draft_);
+  }
+
   // Whether InnoDB rebuilds the table itself, because no value needs a conversion or a check.
   bool is_in_place_in_innodb() const {
     const TableDefinition& definition = draft_.definition;
-    for (std::size_t index = 0; index < definition.columns.size(); ++index) {
-      const ColumnDefinition& column = definition.columns[index];
-      const std::optional<std::uint32_t> source = draft_.source_columns[index];
-      if (source ? !keeps_innodb_format(old_definition_.columns[*source], column)
-                 : column.default_kind == DefaultKind::kExpression &&
-                       !is_constant_expression(column.default_expression, definition)) {
-        return false;
-      }
-    }
     const auto is_computed = [&](const IndexDefinition& index) {
       return is_long_unique_key(definition, index) ||
              std::ranges::any_of(index.parts, [&](const KeyPart& part) {
@@ -282,11 +309,7 @@ class TableAlteration {
          (!definition.has_primary_key() || !find_equal_index(definition.indexes.front())))) {
       return false;
     }
-    return definition.engine == TableEngine::kInnoDb && !changes_engine() &&
-           !table_.is_temporary() && !statement_.requires_copy && !draft_.has_new_expressions &&
-           !removes_duplicates() &&
-           (definition.has_primary_key() || !old_definition_.has_primary_key()) &&
-           (draft_.added_foreign_key_count == 0 || !context_.get_variables().checks_foreign_keys);
+    return !draft_.has_new_expressions && !reevaluates_expressions();
   }
 
   // A rebuild in place replaces NULL with the constant default that the column had before.
@@ -319,6 +342,8 @@ class TableAlteration {
     Table target = table_;
     if (is_repair_) {
       target.definition = make_repair_definition(draft_.definition);
+    } else if (!reevaluates_expressions()) {
+      target.definition = intern_definition(keep_changed_expressions(old_definition_, draft_));
     }
     std::vector<OwnedValue> null_replacements = list_null_replacements();
     // A rebuild in place drops no row, so there IGNORE only turns strict mode off.
@@ -393,8 +418,12 @@ class TableAlteration {
   bool has_changed_generated_value_ = false;
 };
 
-// Dumps wrap each table's rows in DISABLE KEYS and ENABLE KEYS, which need no commit.
-bool changes_nothing(const ast::AlterTable& statement) {
+// Dumps wrap each table's rows in DISABLE KEYS and ENABLE KEYS, which need no commit. FORCE asks to
+// defragment, which compaction does continuously.
+bool changes_nothing(const ast::AlterTable& statement, const TableDefinition& definition) {
+  if (statement.forces_rebuild && !has_initial_write_positions(definition)) {
+    return false;
+  }
   const ast::TableOptions& options = statement.options;
   return statement.changes.empty() && statement.new_name.name.empty() && options.engine.empty() &&
          options.defaults.character_set.empty() && options.defaults.collation.empty() &&
@@ -453,8 +482,9 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
     return {};
   }
   require_base_table(*table);
-  const std::uint64_t row_count =
-      changes_nothing(statement) ? 0 : TableAlteration(change, statement, std::move(table)).run();
+  const std::uint64_t row_count = changes_nothing(statement, *table->definition)
+                                      ? 0
+                                      : TableAlteration(change, statement, std::move(table)).run();
   ExecutionResult result{.affected_rows = row_count,
                          .info = fmt::format("Records: {}  Duplicates: 0  Warnings: {}", row_count,
                                              context.get_diagnostics().count())};
@@ -467,7 +497,14 @@ void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
   SchemaChange change(context, statement);
   TablePtr table = change.get_target(name, kSelectPrivilege | kInsertPrivilege);
   require_base_table(*table);
-  TableAlteration(change, ast::AlterTable(), std::move(table)).repair_table();
+  ast::AlterTable rebuild;
+  rebuild.forces_rebuild = statement.operation == ast::MaintainTable::Operation::kOptimize;
+  TableAlteration alteration(change, rebuild, std::move(table));
+  if (rebuild.forces_rebuild) {
+    alteration.run();
+  } else {
+    alteration.repair_table();
+  }
   commit_alteration(change, statement, name);
 }
 

@@ -475,6 +475,9 @@ bool is_widening(const Type& old_type, const Type& new_type) {
 bool keeps_innodb_format(const ColumnDefinition& old_column, const ColumnDefinition& column) {
   const Type& type = column.type;
   Type old_type = old_column.type;
+  if (old_type.id == TypeId::kJson && type.id == TypeId::kLongText) {
+    old_type = make_string_type(TypeId::kLongText, *old_type.collation);
+  }
   if ((column.is_auto_increment && !old_column.is_auto_increment) ||
       (type.id == TypeId::kTimestamp && old_type.is_nullable && !type.is_nullable) ||
       old_type.id != type.id) {

@@ -1,6 +1,8 @@
 #include "sql/catalog/definition_size.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/index_write_order.h"
+#include "sql/ddl/indexes.h"
 #include "sql/ddl/names.h"
 #include "sql/ddl/statements.h"
 #include "sql/storage_error.h"
@@ -94,6 +96,7 @@ class TableCreation {
     TableDefinition definition = *source->definition;
     definition.name = name_.name;
     definition.foreign_keys.clear();
+    sort_indexes(definition);
     return definition;
   }
 
@@ -126,6 +129,7 @@ class TableCreation {
     TableDraft draft = statement_.like_table.name.empty() ? edit_definition(database)
                                                           : TableDraft{copy_definition()};
     draft.definition.reset_fields();
+    reset_write_positions(draft.definition);
     if (!statement_.is_temporary) {
       resolve_new_foreign_keys(change_, name_, draft);
       validate_waiting_children(change_, database, draft.definition);

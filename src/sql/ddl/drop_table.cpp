@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/index_write_order.h"
 #include "sql/ddl/statements.h"
 
 namespace tenantdb::sql {
@@ -103,6 +104,9 @@ void truncate_table(SessionContext& context, const ast::TruncateTable& statement
     }
   }
   Table table = *old_table;
+  TableDefinition definition = *table.definition;
+  reset_write_positions(definition);
+  table.definition = intern_definition(definition);
   ++table.version;
   change.allocate_spaces(table);
   change.erase_table(*old_table);

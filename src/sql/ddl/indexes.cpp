@@ -141,6 +141,12 @@ const IndexDefinition* find_index_on(const TableDefinition& definition,
   return match != definition.indexes.end() ? &*match : nullptr;
 }
 
+bool has_clustered_index(const TableDefinition& definition) {
+  return definition.has_primary_key() ||
+         (!definition.indexes.empty() &&
+          get_sort_rank(definition, definition.indexes.front()) == 4);
+}
+
 std::string choose_index_name(const TableDefinition& definition, const std::string& base) {
   std::string name = base;
   for (int suffix = 2; definition.find_index(name) || are_names_equal(name, "PRIMARY"); ++suffix) {
@@ -162,6 +168,12 @@ void remove_redundant_indexes(std::vector<IndexDefinition>& indexes) {
   }
 }
 
+void sort_indexes(TableDefinition& definition) {
+  std::ranges::stable_sort(definition.indexes, {}, [&definition](const IndexDefinition& index) {
+    return get_sort_rank(definition, index);
+  });
+}
+
 void normalize_indexes(SessionContext& context, TableDefinition& definition) {
   for (IndexDefinition& index : definition.indexes) {
     validate_parts(definition, index);
@@ -177,9 +189,11 @@ void normalize_indexes(SessionContext& context, TableDefinition& definition) {
                 kMaxIndexCount);
   }
   validate_index_names(definition);
-  std::ranges::stable_sort(definition.indexes, {}, [&definition](const IndexDefinition& index) {
-    return get_sort_rank(definition, index);
-  });
+  if (!definition.has_primary_key() ||
+      std::ranges::count(definition.indexes, IndexDefinition::kNewWritePosition,
+                         &IndexDefinition::write_position) != 0) {
+    sort_indexes(definition);
+  }
   validate_auto_increment(definition);
 }
 

@@ -14,12 +14,17 @@ class SessionContext;
 // Returns an index that starts with the whole columns, in this order, or null.
 const IndexDefinition* find_index_on(const TableDefinition& definition,
                                      std::span<const std::uint32_t> column_indexes);
+// Whether InnoDB would order the rows by the first index: a primary key, or a unique key on whole
+// NOT NULL columns.
+bool has_clustered_index(const TableDefinition& definition);
 // `base`, or else `base`_2, `base`_3 and so on.
 std::string choose_index_name(const TableDefinition& definition, const std::string& base);
 
+// MariaDB's order: by kind, and unique keys on whole NOT NULL columns before the others.
+void sort_indexes(TableDefinition& definition);
 // Validates the indexes, adjusts their prefixes to the columns' types, removes the implicit ones
-// that another makes redundant, makes the primary key's columns NOT NULL, and sorts as MariaDB
-// does.
+// that another makes redundant, makes the primary key's columns NOT NULL, and sorts them if one is
+// new or there is no primary key.
 void normalize_indexes(SessionContext& context, TableDefinition& definition);
 
 // Removes each index of a foreign key that another index can replace.

@@ -1,10 +1,11 @@
 // ANALYZE, CHECK, CHECKSUM, OPTIMIZE and REPAIR TABLE. Statistics are always current and compaction
-// is continuous, so only CHECK, CHECKSUM and REPAIR have work to do.
+// is continuous, so only CHECK, CHECKSUM and REPAIR read the rows.
 
 #include <array>
 
 #include <algorithm>
 #include "sql/catalog/catalog_store.h"
+#include "sql/ddl/index_write_order.h"
 #include "sql/ddl/row_check.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/open_tables.h"
@@ -67,7 +68,12 @@ class Maintenance {
       }
     }
     const bool repairs = operation_ == Operation::kRepair;
-    if (repairs && std::ranges::any_of(defects, &TableDefect::is_repairable)) {
+    // The order of a table's indexes decides whether a row can reference itself.
+    const bool reorders_indexes = is_base_table && operation_ == Operation::kOptimize &&
+                                  std::ranges::count(table->child_tables, name) != 0 &&
+                                  !has_initial_write_positions(*table->definition);
+    if (reorders_indexes ||
+        (repairs && std::ranges::any_of(defects, &TableDefect::is_repairable))) {
       rebuild_table(context_, statement_, name);
     }
     bool is_corrupt = false;

@@ -23,7 +23,8 @@ ExecutionResult create_table(SessionContext& context, const ast::CreateTable& st
 
 // alter_table.cpp
 ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& statement);
-// Copies the table, which recomputes its generated columns and its indexes.
+// REPAIR copies the table, which recomputes its generated columns and its indexes. OPTIMIZE only
+// resets the write order of the indexes.
 void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
                    const QualifiedName& name);
 void rename_tables(SessionContext& context, const ast::RenameTable& statement);

@@ -59,6 +59,21 @@ std::optional<SqlError> find_evaluation_order_error(const TableDefinition& defin
   return std::nullopt;
 }
 
+bool keeps_values(const ColumnDefinition& old_column, const ColumnDefinition& column) {
+  const Type& old_type = old_column.type;
+  const Type& type = column.type;
+  return have_same_definition(old_type, type) && old_type.length == type.length &&
+         old_type.is_zerofill == type.is_zerofill && (type.is_nullable || !old_type.is_nullable) &&
+         old_column.is_auto_increment == column.is_auto_increment &&
+         old_column.has_json_check() == column.has_json_check() &&
+         old_column.is_declared_stored == column.is_declared_stored;
+}
+
+bool validates_json(const ColumnDefinition& column) {
+  return column.check_expression.empty() ? column.type.id == TypeId::kJson
+                                         : column.check_expression == make_json_check(column.name);
+}
+
 }  // namespace
 
 void validate_evaluation_order(const TableDefinition& definition, const TableDefinition& original) {
@@ -84,6 +99,10 @@ void validate_volatile_columns(const TableDefinition& definition, const TableDef
   }
 }
 
+void disable_check(ColumnDefinition& column) {
+  column.check_expression = column.has_json_check() ? "json_valid('1')" : "1";
+}
+
 TableDefinition keep_verifiable_expressions(const TableDefinition& original) {
   TableDefinition definition = original;
   for (const std::uint32_t index : list_session_dependent_columns(original))
@@ -91,11 +110,57 @@ TableDefinition keep_verifiable_expressions(const TableDefinition& original) {
   for (ColumnDefinition& column : definition.columns) {
     if (column.check_expression == make_json_check(column.name) ||
         is_session_dependent(column.check_expression, original)) {
-      column.check_expression = kSatisfiedCheck;
+      disable_check(column);
     }
   }
   std::erase_if(definition.checks, [&](const CheckDefinition& check) {
     return is_session_dependent(check.expression, original);
+  });
+  return definition;
+}
+
+TableDefinition keep_changed_expressions(const TableDefinition& original, const TableDraft& draft) {
+  TableDefinition definition = draft.definition;
+  std::set<std::uint32_t> unchanged_columns;
+  const auto is_unaffected = [&](const std::string& text) {
+    return text.empty() ||
+           (definition.has_legacy_expressions == original.has_legacy_expressions &&
+            (definition.collation == original.collation || !may_depend_on_table_collation(text)) &&
+            std::ranges::includes(unchanged_columns, list_used_columns(text, definition)));
+  };
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    if (!draft.source_columns[index]) continue;
+    ColumnDefinition& column = definition.columns[index];
+    const ColumnDefinition& old_column = original.columns[*draft.source_columns[index]];
+    const bool takes_other_name =
+        column.name != old_column.name && original.find_column(column.name);
+    if (takes_other_name || draft.regenerated_columns.contains(*draft.source_columns[index]) ||
+        !keeps_values(old_column, column) || !is_unaffected(column.generated_expression))
+      continue;
+    unchanged_columns.insert(index);
+    if (column.is_declared_stored) column.generated_expression.clear();
+  }
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    ColumnDefinition& column = definition.columns[index];
+    if (!draft.source_columns[index]) {
+      if (validates_json(column) && column.default_kind == DefaultKind::kNone &&
+          !column.is_generated())
+        disable_check(column);
+      continue;
+    }
+    const ColumnDefinition& old_column = original.columns[*draft.source_columns[index]];
+    if (validates_json(column) ? validates_json(old_column) &&
+                                     (column.type.is_nullable || !old_column.type.is_nullable)
+                               : !column.check_expression.empty() &&
+                                     column.check_expression == old_column.check_expression &&
+                                     is_unaffected(column.check_expression)) {
+      disable_check(column);
+    }
+  }
+  std::erase_if(definition.checks, [&](const CheckDefinition& check) {
+    return std::ranges::count(original.checks, check.expression, &CheckDefinition::expression) !=
+               0 &&
+           is_unaffected(check.expression);
   });
   return definition;
 }

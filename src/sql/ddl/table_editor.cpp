@@ -254,6 +254,9 @@ void TableEditor::rename_in_expressions() {
     draft_.has_new_expressions |=
         (column.is_generated() && has_changed_input(old_column.generated_expression)) ||
         (!column.check_expression.empty() && has_changed_input(old_column.check_expression));
+    if (source && column.generated_expression != old_generated) {
+      draft_.regenerated_columns.insert(*source);
+    }
     // As in MariaDB, the implicit check of a new JSON column does not apply to its implicit
     // default.
     const bool is_unfilled_json = !source && column.default_kind == DefaultKind::kNone &&

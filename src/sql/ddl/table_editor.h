@@ -23,6 +23,8 @@ struct TableDraft {
   std::size_t added_foreign_key_count = 0;
   // A check or a generated column is new, so that every row has to be evaluated.
   bool has_new_expressions = false;
+  // The original columns whose generating expression changes, other than by renaming its inputs.
+  std::set<std::uint32_t> regenerated_columns;
 };
 
 // Applies the clauses of CREATE TABLE or ALTER TABLE to a definition, without touching the catalog.

@@ -203,6 +203,10 @@ void TableEditor::add_foreign_key(const Change& change) {
     foreign_key.column_indexes.push_back(get_key_column(column_name));
     index.parts.push_back({foreign_key.column_indexes.back()});
   }
+  // As in MariaDB, the latest key on these columns names their index.
+  std::erase_if(definition_.indexes, [&index](const IndexDefinition& other) {
+    return other.is_implicit && other.parts == index.parts;
+  });
   if (find_index_on(definition_, foreign_key.column_indexes) == nullptr) {
     index.name = choose_index_name(definition_,
                                    std::string(name.empty() ? syntax.column_names.front() : name));

@@ -43,33 +43,24 @@ bool has_null(const ColumnList& columns, std::span<const Value> row) {
   return std::ranges::any_of(columns, [&](std::uint32_t column) { return row[column].is_null(); });
 }
 
-std::vector<std::uint32_t> list_innodb_indexes(const TableDefinition& definition,
-                                               const ColumnList& columns) {
-  std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < definition.indexes.size(); ++index) {
-    if (!is_long_unique_key(definition, definition.indexes[index]) &&
-        match_foreign_key_index(definition, index, columns))
-      indexes.push_back(index);
+// Returns the index at whose change InnoDB checks a foreign key on `columns`, or null.
+const IndexDefinition* find_first_written_index(const TableDefinition& definition,
+                                                const ColumnList& columns) {
+  const IndexDefinition* first = nullptr;
+  for (std::uint32_t position = 0; position < definition.indexes.size(); ++position) {
+    const IndexDefinition& index = definition.indexes[position];
+    if ((first == nullptr || index.write_position < first->write_position) &&
+        !is_long_unique_key(definition, index) &&
+        match_foreign_key_index(definition, position, columns))
+      first = &index;
   }
-  return indexes;
+  return first;
 }
 
-// Whether InnoDB writes an index on `first_columns` no later than each one on `second_columns`. It
-// keeps the order of creation until a rebuild, so that order and the definition's must agree.
-// `accepts_pair` may exclude further pairs.
-bool precedes_in_innodb(
-    const Table& table, const ColumnList& first_columns, const ColumnList& second_columns,
-    absl::FunctionRef<bool(const IndexDefinition&, const IndexDefinition&)> accepts_pair) {
-  const TableDefinition& definition = *table.definition;
-  const std::vector<std::uint32_t> second_indexes = list_innodb_indexes(definition, second_columns);
-  const auto precedes_all = [&](std::uint32_t first) {
-    return std::ranges::all_of(second_indexes, [&](std::uint32_t second) {
-      return first <= second && table.index_spaces[first] <= table.index_spaces[second] &&
-             accepts_pair(definition.indexes[first], definition.indexes[second]);
-    });
-  };
-  return !second_indexes.empty() &&
-         std::ranges::any_of(list_innodb_indexes(definition, first_columns), precedes_all);
+// False if an index is null, or if the order is unknown.
+bool is_written_before(const IndexDefinition* first, const IndexDefinition* second) {
+  return first != nullptr && second != nullptr && first != second &&
+         (first->kind == IndexKind::kPrimary || first->write_position < second->write_position);
 }
 
 std::string describe_constraint(const Table& child, const ForeignKeyDefinition& foreign_key) {
@@ -101,6 +92,13 @@ std::string describe_constraint(const Table& child, const ForeignKeyDefinition& 
               describe_constraint(child, foreign_key));
 }
 
+void check_cascade_depth(std::size_t depth) {
+  if (depth >= kMaxCascadeDepth) {
+    throw_error(ErrorNumber::kCascadeTooDeep,
+                "Foreign key cascade delete/update exceeds max depth of {}", kMaxCascadeDepth);
+  }
+}
+
 }  // namespace
 
 // One constraint, seen from this table towards the other.
@@ -111,6 +109,7 @@ struct ForeignKeyEnforcer::Link {
   const Table* other = nullptr;
   std::optional<ForeignKeyIndex> other_index;
   std::unique_ptr<StandaloneEditor> child_editor;  // Created when a cascade reaches the child.
+  std::pair<std::uint32_t, std::string> sort_key;  // Among the links to children.
 
   // Returns nullopt if the other table's columns cannot hold the row's values.
   std::optional<std::string> make_key(std::span<const ForeignKeyIndex::Part> parts,
@@ -156,25 +155,34 @@ struct ForeignKeyEnforcer::Link {
     return other->get_row_space() == enforcer.table_.get_row_space();
   }
 
-  // Requires: is_self_reference().
-  bool references_row(std::span<const Value> child_row, const ColumnList& parent_columns,
-                      std::span<const Value> parent_row) const {
-    const std::vector<ColumnDefinition>& columns = other->definition->columns;
-    return std::ranges::equal(parent_columns, foreign_key->column_indexes,
-                              [&](std::uint32_t parent, std::uint32_t child) {
-                                const Type& type = columns[parent].type;
-                                return are_types_compatible(type, columns[child].type) &&
-                                       compare_values(parent_row[parent], child_row[child],
-                                                      type.collation) == 0;
-                              });
+  // Whether a row of this table and one of the other have equal values in the key's columns.
+  bool links_rows(std::span<const Value> own_row, const ColumnList& other_columns,
+                  std::span<const Value> other_row) const {
+    return std::ranges::equal(
+        own_columns, other_columns, [&](std::uint32_t own_column, std::uint32_t other_column) {
+          const Type& type = enforcer.table_.definition->columns[own_column].type;
+          return are_types_compatible(type, other->definition->columns[other_column].type) &&
+                 compare_values(own_row[own_column], other_row[other_column], type.collation) == 0;
+        });
   }
 
-  // Whether InnoDB finds `row` as its own child: it checks before it changes the later indexes.
-  bool is_own_child(std::span<const Value> row) const {
-    return is_self_reference() && references_row(row, own_columns, row) &&
-           precedes_in_innodb(
-               *other, own_columns, foreign_key->column_indexes,
-               [](const auto& parent, const auto& child) { return &parent != &child; });
+  const IndexDefinition* find_own_index() const {
+    return find_first_written_index(*enforcer.table_.definition, own_columns);
+  }
+
+  // Whether InnoDB still finds `row` itself, or a row whose change has cascaded to it, as its
+  // child. It runs an index's cascades before it changes the row's later indexes.
+  bool has_pending_child(std::span<const Value> row) const {
+    const ColumnList& child_columns = foreign_key->column_indexes;
+    for (const ForeignKeyEnforcer* source = &enforcer; source != nullptr;
+         source = source->cascade_.parent) {
+      if (source->table_.get_row_space() == other->get_row_space() &&
+          links_rows(row, child_columns, source->old_row_) &&
+          is_written_before(source->current_link_->find_own_index(),
+                            find_first_written_index(*source->table_.definition, child_columns)))
+        return true;
+    }
+    return false;
   }
 
   // Whether `new_row` references itself, and InnoDB checks that before it writes the referenced
@@ -184,21 +192,11 @@ struct ForeignKeyEnforcer::Link {
     if (has_null(own_columns, new_row) || !is_self_reference()) return false;
     const TableDefinition& definition = *other->definition;
     const ColumnList parent_columns = find_parent_columns(*foreign_key, definition);
-    if (!references_row(new_row, parent_columns, new_row) ||
-        (!old_row.empty() && references_row(new_row, parent_columns, old_row)))
-      return false;
-    // Our unique keys change their order when a column becomes NOT NULL, and InnoDB's do not.
-    // InnoDB moves an index to the end when one of its other columns gets another collation.
-    const auto is_other_text = [&](const KeyPart& part) {
-      return definition.columns[part.column_index].type.is_string() &&
-             std::ranges::count(own_columns, part.column_index) == 0;
-    };
-    const auto has_stable_order = [&](const IndexDefinition& child, const IndexDefinition& parent) {
-      return &child == &parent ||
-             ((child.kind != IndexKind::kUnique || parent.kind != IndexKind::kUnique) &&
-              std::ranges::none_of(child.parts, is_other_text));
-    };
-    return precedes_in_innodb(*other, own_columns, parent_columns, has_stable_order);
+    return links_rows(new_row, parent_columns, new_row) &&
+           (old_row.empty() || !links_rows(new_row, parent_columns, old_row)) &&
+           (find_own_index() == find_first_written_index(definition, parent_columns) ||
+            is_written_before(find_own_index(),
+                              find_first_written_index(definition, parent_columns)));
   }
 
   // The shared lock keeps the other row from being deleted until the transaction ends.
@@ -227,7 +225,9 @@ void ForeignKeyEnforcer::enforce(std::span<const Value> old_row, std::span<const
   if (!old_row.empty() && may_affect_children(table_, old_row, new_row)) {
     if (!child_links_) open_child_links();
     is_update_ = !new_row.empty();
+    old_row_ = old_row;
     for (const std::unique_ptr<Link>& link : *child_links_) {
+      current_link_ = link.get();
       enforce_on_children(*link, old_row, new_row);
     }
   }
@@ -330,9 +330,16 @@ void ForeignKeyEnforcer::open_child_links() {
       Link link{*this, &foreign_key, find_parent_columns(foreign_key, *table_.definition), child,
                 find_foreign_key_index(*child->definition, foreign_key.column_indexes)};
       if (link.own_columns.empty()) continue;
+      const IndexDefinition* index = link.find_own_index();
+      link.sort_key = {index != nullptr ? index->write_position : 0,
+                       child->database_name + '/' + foreign_key.name};
       links.push_back(std::make_unique<Link>(std::move(link)));
     }
   }
+  // InnoDB's order, which decides whether a cascade removes a child before another key restricts on
+  // it.
+  std::ranges::stable_sort(
+      links, {}, [](const std::unique_ptr<Link>& link) -> const auto& { return link->sort_key; });
   child_links_ = std::move(links);
 }
 
@@ -353,11 +360,12 @@ void ForeignKeyEnforcer::enforce_on_children(Link& link, std::span<const Value> 
                              action == ReferentialAction::kNoAction || is_updating_table(child);
   txn::Transaction& transaction = execution_.get_transaction(child);
   // As in InnoDB, a child whose index has been dropped is assumed to reference every row.
-  if (!link.other_index ||
-      (is_restricted && (link.is_own_child(old_row) || link.has_other_row(transaction, old_row)))) {
+  if (!link.other_index || (is_restricted && (link.has_pending_child(old_row) ||
+                                              link.has_other_row(transaction, old_row)))) {
     throw_row_is_referenced(child, *link.foreign_key);
   }
   if (is_restricted) return;
+  if (link.has_pending_child(old_row)) check_cascade_depth(cascade_.depth + 1);
   link.visit_other_rows(transaction, old_row, txn::LockMode::kExclusive,
                         [&](std::string_view row_key) {
                           change_child(link, row_key, action, new_row);
@@ -370,10 +378,7 @@ void ForeignKeyEnforcer::change_child(Link& link, std::string_view row_key,
   const Table& child = *link.other;
   const std::vector<ColumnDefinition>& columns = child.definition->columns;
   if (!link.child_editor) {
-    if (cascade_.depth + 1 >= kMaxCascadeDepth) {
-      throw_error(ErrorNumber::kCascadeTooDeep,
-                  "Foreign key cascade delete/update exceeds max depth of {}", kMaxCascadeDepth);
-    }
+    check_cascade_depth(cascade_.depth + 1);
     link.child_editor = std::make_unique<StandaloneEditor>(
         child, execution_.statement(), execution_.resolver(),
         Cascade{link.foreign_key, cascade_.depth + 1, cascade_.moved_rows, this});

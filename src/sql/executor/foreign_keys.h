@@ -68,7 +68,10 @@ class ForeignKeyEnforcer {
   const Table& table_;
   Execution& execution_;
   const Cascade cascade_;
-  bool is_update_ = false;  // Of the row that is being enforced.
+  // The change whose children are being visited.
+  bool is_update_ = false;
+  std::span<const Value> old_row_;
+  const Link* current_link_ = nullptr;
   std::vector<std::unique_ptr<Link>> parent_links_;
   std::optional<std::vector<std::unique_ptr<Link>>> child_links_;
 };

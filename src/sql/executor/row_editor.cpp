@@ -13,7 +13,8 @@ namespace {
 
 bool is_foreign_key_error(const SqlError& error) {
   return error.number() == ErrorNumber::kRowIsReferenced ||
-         error.number() == ErrorNumber::kNoReferencedRow;
+         error.number() == ErrorNumber::kNoReferencedRow ||
+         error.number() == ErrorNumber::kCascadeTooDeep;
 }
 
 }  // namespace
@@ -87,11 +88,15 @@ void RowEditor::assign_default(std::uint32_t index) {
 }
 
 void RowEditor::assign(const ColumnAssignment& assignment) {
+  const std::uint32_t column = assignment.column;
   if (assignment.value) {
-    assign_value(assignment.column, assignment.value->evaluate(execution_),
-                 assignment.value->type());
+    // As in MariaDB, a column that is assigned to itself is not validated again.
+    if (get_slot(*assignment.value) == target_.first_slot + column &&
+        !columns_[column].is_generated())
+      return;
+    assign_value(column, assignment.value->evaluate(execution_), assignment.value->type());
   } else {
-    assign_default(assignment.column);
+    assign_default(column);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "sql/expression/function_tables.h"
+#include "sql/functions/temporal_arguments.h"
 #include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
@@ -38,8 +39,19 @@ NumericClass get_common_class(const Call& call) {
   return std::max(get_numeric_class(call.get_type(0)), get_numeric_class(call.get_type(1)));
 }
 
+// As in MariaDB, DATE_ADD of a string has the scale of a time, unlike other strings.
+int get_operand_scale(const Call& call, std::size_t index) {
+  const Type& type = call.get_type(index);
+  if (!type.is_temporal_text || type.text_fraction == TextFraction::kUnknown ||
+      call.factory.options().has_legacy_rules)
+    return get_numeric_scale(type);
+  const int scale = inspect_temporal_scale(call, index, false);
+  // The number of a constant's fractional digits is not known before it is evaluated.
+  return scale != 0 && call.arguments[index]->is_statement_constant() ? kFloatingScale : scale;
+}
+
 int get_common_scale(const Call& call) {
-  return std::max(get_numeric_scale(call.get_type(0)), get_numeric_scale(call.get_type(1)));
+  return std::max(get_operand_scale(call, 0), get_operand_scale(call, 1));
 }
 
 bool has_unsigned_operand(const Call& call) {

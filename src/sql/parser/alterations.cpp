@@ -110,11 +110,9 @@ bool try_parse_execution_option(TokenStream& tokens, ast::AlterTable& alter) {
   return false;
 }
 
-// As in InnoDB, DISABLE KEYS and ENABLE KEYS have no effect. FORCE asks to defragment, which
-// compaction does continuously.
+// As in InnoDB, DISABLE KEYS and ENABLE KEYS have no effect.
 bool accept_storage_hint(TokenStream& tokens) {
-  return tokens.accept("DISABLE", "KEYS") || tokens.accept("ENABLE", "KEYS") ||
-         tokens.accept("FORCE");
+  return tokens.accept("DISABLE", "KEYS") || tokens.accept("ENABLE", "KEYS");
 }
 
 void parse_alteration(TokenStream& tokens, ast::AlterTable& alter, TableChanges& changes) {
@@ -138,6 +136,8 @@ void parse_alteration(TokenStream& tokens, ast::AlterTable& alter, TableChanges&
     while (try_parse_character_set_option(tokens, change.character_set)) {
     }
     changes.push_back(change);
+  } else if (tokens.accept("FORCE")) {
+    alter.forces_rebuild = true;
   } else if (!try_parse_execution_option(tokens, alter) && !accept_storage_hint(tokens)) {
     if (!try_parse_table_option(tokens, alter.options)) {
       tokens.throw_syntax_error();

@@ -141,6 +141,7 @@ struct AlterTable : NodeOf<Statement, StatementKind::kAlterTable> {
   bool if_exists = false;
   bool is_ignore = false;
   bool is_index_statement = false;
+  bool forces_rebuild = false;    // FORCE
   bool requires_instant = false;  // ALGORITHM=INSTANT
   bool requires_copy = false;     // ALGORITHM=COPY
   bool requires_no_lock = false;  // LOCK=NONE

@@ -44,14 +44,8 @@ Cell get_creation_time(SessionContext& context, const Table& table) {
       from_unix_microseconds(table.creation_time * kMicrosecondsPerSecond))));
 }
 
-// Without a primary key, MariaDB presents the first unique index on whole NOT NULL columns as one.
 bool serves_as_primary_key(const TableDefinition& definition, const IndexDefinition& index) {
-  return index.kind == IndexKind::kPrimary ||
-         (&index == &definition.indexes.front() && index.is_unique() &&
-          std::ranges::all_of(index.parts, [&definition](const KeyPart& part) {
-            return part.prefix_length == 0 &&
-                   !definition.columns[part.column_index].type.is_nullable;
-          }));
+  return &index == &definition.indexes.front() && definition.has_clustered_index();
 }
 
 std::string_view get_key_label(const TableDefinition& definition, std::uint32_t column) {

@@ -276,6 +276,7 @@ Type get_literal_type(Value value, const Collation& collation) {
     const Decimal number = value.as_decimal();
     const int scale = std::min(number.scale(), Decimal::kMaxScale);
     type = make_decimal_type(std::max(number.count_integer_digits(), 1) + scale, scale);
+    type.prints_value_digits = number.scale() > scale;
   } else if (value.kind() == ValueKind::kDouble) {
     type = make_floating_type();
   } else if (value.get_hint() == ParameterHint::kUuid) {

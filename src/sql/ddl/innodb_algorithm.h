@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sql/ddl/table_editor.h"
+
+namespace tenantdb::sql {
+
+// Whether MariaDB would copy the table, and so evaluate all its expressions again, instead of
+// leaving the change to InnoDB. `draft` is the result of applying `statement` to `original`.
+bool is_copied_in_mariadb(const TableDefinition& original, const ast::AlterTable& statement,
+                          bool checks_foreign_keys, const TableDraft& draft);
+
+}  // namespace tenantdb::sql
