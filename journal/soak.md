@@ -105,5 +105,8 @@ placed before each sample, as the owners were, and the limit applies to each ser
 30 minutes, at a load average of 30 to 120 on 32 CPUs: 4,095 moves, 106 kills, no lost or stale answer, and no stall over 1.5 s.
 Each server's idle disk use and memory were flat. **It failed one check**: the peak memory of `s2` was 322 MiB in one late round,
 against 239 MiB in the middle third, with a limit of 64 MiB. The next two rounds had 218 and 231 MiB. That process was
-restarted in the same round, and the other servers' peaks ranged from 160 to 326 MiB throughout, so this is no leak. What
-used the memory was not traced, and the limit is unchanged.
+restarted in the same round, and the other servers' peaks ranged from 160 to 326 MiB throughout, so this is no leak. Most of it was
+[free pages](bugs/free_pages_dominate_peak_memory.md). The limit is unchanged.
+
+With that fix on `bacb994`, the soak passed at a load average of 80 to 145: 31 rounds, 2,554 moves, 90 kills, no stall over
+1.4 s, and peaks of 100 to 226 MiB.
