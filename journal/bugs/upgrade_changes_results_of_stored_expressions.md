@@ -13,6 +13,8 @@
   and another `sql_mode` failed the read. Recomputing rows unasked [broke foreign
   keys](recomputed_column_breaks_foreign_key.md). No migration can store a value that does not fit, so such definitions
   must be altered. Keeping each function's former result for old tables was rejected: it would store more wrong values.
+  [Alterations that MariaDB runs in place](table_copy_recomputes_stored_columns.md) now keep such `STORED` values and
+  skip such checks. Widening the column that `REPAIR TABLE` refuses recomputes it.
 - Test: `tests/integration/test_former_results.py`; for the rest,
   `tests/known_bugs/test_known_bugs.py::test_reproducer_passes`
 - Cost: None.

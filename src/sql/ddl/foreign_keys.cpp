@@ -14,10 +14,12 @@ bool sets_null(const ForeignKeyDefinition& foreign_key) {
          foreign_key.on_update == ReferentialAction::kSetNull;
 }
 
-// As in MariaDB, strict mode refuses a key that could cascade a NULL into a NOT NULL column.
+// As in MariaDB, strict mode refuses a key that could cascade a NULL into a NOT NULL column, unless
+// it has another ON DELETE action than RESTRICT.
 bool requires_nullable_child(SchemaChange& change, const ForeignKeyDefinition& foreign_key,
                              const TableDefinition* parent, std::size_t part) {
   if (parent == nullptr || foreign_key.on_update != ReferentialAction::kCascade ||
+      foreign_key.on_delete != ReferentialAction::kRestrict ||
       !change.get_context().get_variables().sql_mode.is_strict()) {
     return false;
   }

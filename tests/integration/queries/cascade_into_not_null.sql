@@ -10,6 +10,10 @@ CREATE TABLE tree (code INT, parent INT, KEY (code), FOREIGN KEY (parent) REFERE
 ALTER TABLE tree CHANGE code number INT, MODIFY parent INT NOT NULL;
 CREATE TABLE cleared (code INT, FOREIGN KEY (code) REFERENCES parents (required) ON DELETE SET NULL);
 ALTER TABLE cleared MODIFY code INT NOT NULL;
+-- Another ON DELETE action than RESTRICT exempts the key.
+CREATE TABLE deleted (code INT NOT NULL, FOREIGN KEY (code) REFERENCES parents (optional) ON DELETE CASCADE ON UPDATE CASCADE);
+CREATE TABLE kept (code INT, FOREIGN KEY (code) REFERENCES parents (optional) ON DELETE NO ACTION ON UPDATE CASCADE);
+ALTER TABLE kept MODIFY code INT NOT NULL;
 -- A dump's mode accepts such a key, and its tables remain alterable.
 SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO';
 CREATE TABLE loaded (code INT NOT NULL, FOREIGN KEY (code) REFERENCES parents (optional) ON UPDATE CASCADE);
