@@ -209,5 +209,5 @@ first run without moves. A stall that needs no move could hide in this way, so a
 | Nothing that a log reader saw in such an account was checked | Only a commit without an outcome may be missing from the final log |
 
 Seeds 21,000,001 to 21,010,000 at `30549bb` found [a repeated epoch](bugs/second_rebuild_repeats_epoch.md). In seeds
-21007092 and 21007423, a server rightly [kept a former owner's commits in doubt](bugs/crashed_owners_last_commit_escapes_divergence_check.md)
+21007092, 21007423 and 21009299, a server rightly [kept a former owner's commits in doubt](bugs/crashed_owners_last_commit_escapes_divergence_check.md)
 after a recovery, and the simulated operator never discarded them. It now does, if the owner's log holds all earlier commits.

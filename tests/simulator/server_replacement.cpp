@@ -141,8 +141,7 @@ void repair_server(World& world, Machine& machine, std::unique_ptr<Disk> origina
       // if the owner lacks one of its commits in doubt.
       const bool allows_any_difference = (may_diverge && &world.machines[index] == &machine) ||
                                          (allows_recovery && world.scenario.has_retention);
-      if (allows_any_difference ||
-          (allows_recovery && state.find("the owner lacks") != std::string::npos)) {
+      if (allows_any_difference || allows_recovery) {
         discard_diverged_copies(world, world.machines[index], allows_any_difference);
       }
     }
