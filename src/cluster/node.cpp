@@ -371,7 +371,8 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
   TDB_TRY(registration.check_disk_confirmation());
   TDB_TRY(retry_until(deadline, [&]() -> Result<void> {
     TDB_TRY(membership.verify_directory());
-    return check_account_name(writer, name);
+    TDB_TRY(check_account_name(writer, name));
+    return registration.check_silent_servers();
   }));
   const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
   const AccountRecord draft{

@@ -114,11 +114,7 @@ def test_removed_server_joins_an_unused_cluster_under_a_new_name(make_cluster):
     cluster.create_account(server="renamed")
 
 
-@pytest.mark.parametrize("back_up", [
-    save_etcd_snapshot,
-    pytest.param(back_up_etcd, marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/restored_etcd_frees_name_of_absent_account.md")),
-])
+@pytest.mark.parametrize("back_up", [save_etcd_snapshot, back_up_etcd])
 def test_name_stays_reserved_in_a_backup_that_no_running_server_contradicts(make_cluster, back_up):
     cluster = make_cluster(server_count=2, copies=1)
     cluster.servers[1].kill()
@@ -131,7 +127,32 @@ def test_name_stays_reserved_in_a_backup_that_no_running_server_contradicts(make
         cluster.create_account(account.name, "s1")
 
 
-def test_removed_standby_does_not_take_over_in_a_restored_snapshot(make_cluster):
+@pytest.mark.parametrize("remedy", [
+    lambda cluster: cluster.servers[0].start(),
+    lambda cluster: cluster.run("remove-server", "s0", "--force"),
+    lambda cluster: cluster.run("directory", "rebuild", "--servers", 1, check=False),
+], ids=["start", "removal", "rebuild"])
+def test_creation_waits_for_a_server_only_after_etcd_and_the_creator_restart(make_cluster, remedy):
+    cluster = make_cluster(server_count=2, copies=1)
+    cluster.servers[0].kill()
+    cluster.servers[1].restart()
+    cluster.etcd_members[0].kill()
+    cluster.etcd_members[0].start()
+    cluster.create_account(server="s1")
+    cluster.servers[1].restart()
+    with pytest.raises(CommandError, match="has been silent.*server=s0"):
+        cluster.create_account(server="s1")
+    remedy(cluster)
+    cluster.create_account(server="s1")
+
+
+@pytest.mark.parametrize("back_up", [
+    save_etcd_snapshot,
+    pytest.param(back_up_etcd, marks=pytest.mark.xfail(
+        strict=False, raises=AssertionError,
+        reason="journal/bugs/restored_etcd_frees_name_of_absent_account.md")),
+])
+def test_removed_standby_does_not_take_over_in_a_restored_snapshot(make_cluster, back_up):
     cluster = make_cluster(server_count=2, settings=SETTINGS | {"replication.lease_duration": "5s"})
     ledger = Ledger(cluster)
     for _ in range(2):
@@ -141,7 +162,7 @@ def test_removed_standby_does_not_take_over_in_a_restored_snapshot(make_cluster)
         # The standby must see no revision that the snapshot lacks, and be a member in it.
         owner.pause()
         standby.pause()
-        save_etcd_snapshot(cluster)
+        back_up(cluster)
         owner.resume()
         wait_until(lambda: ledger.try_insert(owner.name))
         owner.kill()

@@ -107,6 +107,10 @@ class Directory {
     return false;
   }
 
+  // The store's Raft term at the latest get_entries(), or 0 if it has none. It rises with each
+  // election, and so with each restart of the whole store.
+  virtual std::uint64_t get_term() const { return 0; }
+
   // The timeout for a request that is repeated on failure: `minimum`, or more while the directory
   // answers slowly. With a fixed timeout, an overloaded directory would complete none of them.
   virtual Duration get_timeout(Duration minimum) const { return minimum; }

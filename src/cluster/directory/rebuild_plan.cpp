@@ -390,6 +390,10 @@ void add_servers(const DirectoryContents& previous, const std::vector<ServerSurv
       record = survey.server;
     }
   }
+  // After a rebuild, `may_lack_accounts` covers the absent servers.
+  for (auto& [name, record] : contents.servers) {
+    record.directory_term = 0;
+  }
 }
 
 }  // namespace

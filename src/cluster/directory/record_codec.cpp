@@ -206,6 +206,7 @@ std::string encode_record(const ServerRecord& record) {
   message.set_commits_per_second(record.load.commits_per_second);
   message.set_draining(record.draining);
   message.set_update_time_us(record.update_time.time_since_epoch().count());
+  message.set_directory_term(record.directory_term);
   message.set_store_id(record.disk.store_id);
   message.set_wal_watermark(to_number(record.disk.wal_watermark));
   message.set_disk_rolled_back(record.disk.is_rolled_back);
@@ -252,6 +253,7 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                .commits_per_second = message.commits_per_second()},
       .draining = message.draining(),
       .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
+      .directory_term = message.directory_term(),
       .disk = {message.store_id(), Lsn{message.wal_watermark()}, message.disk_rolled_back(),
                Revision{message.disk_start_revision()},
                WallTime(std::chrono::microseconds(message.disk_confirmation_time_us()))},

@@ -145,6 +145,7 @@ struct ServerRecord {
   ServerLoad load;
   bool draining = false;
   WallTime update_time{};
+  std::uint64_t directory_term = 0;  // Directory::get_term() before that update. 0 if unknown.
   DiskRecord disk;
   // The other disks that have run under this name and may return, the latest first.
   std::vector<DiskRecord> former_disks;

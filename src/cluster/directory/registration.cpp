@@ -96,7 +96,9 @@ Result<ServerRecord> Registration::register_server() {
     writer_.end_incarnation();
     return result.error();
   }
-  has_registered_ = true;
+  if (!std::exchange(has_registered_, true)) {
+    unverified_term_ = record_.directory_term;
+  }
   if (store_.get_identity().may_lack_commits) {
     TDB_TRY(store_.accept_wal_end());
   }
@@ -144,8 +146,7 @@ Result<void> Registration::record_stop() {
 Result<void> Registration::check_name_is_free(const ServerRecord& previous, Revision holder) {
   const std::string& address = previous.identity.peer_address;
   const bool is_same_address = address == identity_.peer_address;
-  const Result<std::string> answer = rpc_.call(address, net::Lane::kControl, kIdentifyMethod,
-                                               identity_.name, runtime_.now() + kIdentifyTimeout);
+  const Result<std::string> answer = identify_process(previous.identity);
   if (answer.ok() && !answer->empty() && *answer != process_id_) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "another server is running under this name: server={} rpc_address={}",
@@ -298,6 +299,34 @@ Result<void> Registration::verify_directory() {
                                    : Result<void>();
 }
 
+Result<void> Registration::check_silent_servers() {
+  const std::uint64_t term = unverified_term_;
+  if (term == 0) {
+    return {};
+  }
+  TDB_ASSIGN(const auto servers, Registry(directory_).list_servers(writer_.make_deadline()));
+  for (const ServerRecord& server : servers) {
+    if (server.directory_term == 0 || server.directory_term >= term) {
+      continue;
+    }
+    const Result<std::string> answer = identify_process(server.identity);
+    if (!answer.ok() || answer->empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "a server has been silent since a restart or an election of etcd, and may "
+                        "hold accounts that etcd lacks; start it, or run `tenantdb remove-server` "
+                        "or `tenantdb directory rebuild`: server={}",
+                        server.identity.name);
+    }
+  }
+  unverified_term_ = 0;
+  return {};
+}
+
+Result<std::string> Registration::identify_process(const ServerIdentity& server) {
+  return rpc_.call(server.peer_address, net::Lane::kControl, kIdentifyMethod, server.name,
+                   runtime_.now() + kIdentifyTimeout);
+}
+
 Result<ServerRecord> Registration::suspend_registration() {
   const std::lock_guard guard(mutex_);
   TDB_TRY(load_saved_revision());
@@ -307,6 +336,7 @@ Result<ServerRecord> Registration::suspend_registration() {
                       "the server's directory is not being rebuilt: server={}", identity_.name);
   }
   writer_.end_incarnation();
+  unverified_term_ = 0;  // A new store's terms start again.
   return record_;
 }
 
@@ -488,6 +518,7 @@ Result<void> Registration::write_record(ServerRecord record) {
   record.load.available_disk_bytes = statistics.disk_spare_bytes;
   record.disk.wal_watermark = store_.get_durable_lsn();
   record.update_time = runtime_.get_wall_time();
+  record.directory_term = directory_.get_store().get_term();
   DirectoryTransaction transaction{.conditions = {{key_, revision_}},
                                    .writes = {{key_, encode_record(record)}}};
   if (get_rebuild_reason()) {

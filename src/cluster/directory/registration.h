@@ -31,6 +31,9 @@ class Registration {
   bool has_expired();
   // Fails if the directory holds an older version of the registration than this process wrote.
   Result<void> verify_directory();
+  // Fails with kFailedPrecondition while a server has been silent since before the directory's term
+  // in which this process started. It may know a state that an old copy of etcd's files lacks.
+  Result<void> check_silent_servers();
   // Ends the incarnation for a rebuild, and returns the registration that the rebuild is to write.
   // Fails unless this server's directory awaits one.
   Result<ServerRecord> suspend_registration();
@@ -75,6 +78,8 @@ class Registration {
   Error await_rebuild(DataLoss data_loss, const std::string& reason);
   Result<void> write_rebuild_request(DataLoss data_loss);
   Result<GenerationRecord> read_generation() const;
+  // The process identifier of `server`, or empty if another server has its address.
+  Result<std::string> identify_process(const ServerIdentity& server);
   // A missing file counts as 0.
   Result<std::int64_t> read_number(const std::string& path) const;
   Result<void> write_number(const std::string& path, std::int64_t number) const;
@@ -108,6 +113,8 @@ class Registration {
   const std::string start_path_;
   const std::string stop_path_;
   std::atomic<WallTime> confirmation_time_{};  // That of `record_`.
+  // The directory's term at the first registration; 0 once check_silent_servers() has passed.
+  std::atomic<std::uint64_t> unverified_term_ = 0;
   mutable SpinLock reason_lock_;
   std::optional<std::string> rebuild_reason_ TDB_GUARDED_BY(reason_lock_);
   Mutex mutex_;  // Held during a write.

@@ -150,6 +150,8 @@ class EtcdDirectory final : public Store {
     return is_restored;
   }
 
+  std::uint64_t get_term() const override { return term_; }
+
   Duration get_timeout(Duration minimum) const override {
     return std::max(minimum, kTimeoutLatencyFactor * client_.get_latency());
   }
@@ -204,6 +206,7 @@ class EtcdDirectory final : public Store {
     TxnResponse response;
     TDB_TRY(send_request({kTransactionMethod, request.SerializeAsString(), Priority::kUrgent},
                          response, Delivery::kRead, deadline));
+    term_ = response.header().raft_term();
     return collect_entries(request.success(), response, Delivery::kRead);
   }
 
@@ -236,6 +239,7 @@ class EtcdDirectory final : public Store {
   Runtime& runtime_;
   Client client_;
   std::atomic<std::uint64_t> protected_connection_count_ = 0;
+  std::atomic<std::uint64_t> term_ = 0;
   SpinLock restore_check_lock_;
   // Its key, and the number of connections that had been opened before it.
   std::pair<std::string, std::uint64_t> passed_restore_check_ TDB_GUARDED_BY(restore_check_lock_);
