@@ -54,8 +54,6 @@ def test_replay_is_rolled_back_after_a_conflicting_lock_on_a_full_disk(make_clus
         assert get_error_number(connection, "COMMIT") == ROLLED_BACK
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/kill_query_fails_on_full_disk.md")
 def test_kill_query_succeeds_on_a_full_disk(make_cluster):
     cluster = make_cluster(start=False, server_count=1, gateway_count=1)
     with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):
@@ -68,3 +66,6 @@ def test_kill_query_succeeds_on_a_full_disk(make_cluster):
             wait_for_statement(shop, "SLEEP")
             kill_error = get_error_number(killer, f"KILL QUERY {victim.thread_id()}")
         assert (kill_error, victim_error.result()) == (None, INTERRUPTED)
+        for form in ["QUERY", "CONNECTION"]:
+            assert get_error_number(killer, f"KILL {form} {victim.thread_id()}") is None
+        cluster.run("account", "kill", shop.name)

@@ -23,6 +23,9 @@ constexpr std::string_view kOriginKeyPrefix = "xo";
 // That identifier follows. The value is a KillTarget.
 constexpr std::string_view kTargetKeyPrefix = "xt";
 
+// Connectors implement query timeouts with KILL QUERY, also for reads.
+constexpr txn::CommitLimits kRevocationLimits{.ignores_disk_budget = true};
+
 std::string append_number(std::string_view prefix, std::uint64_t number) {
   std::string bytes(prefix);
   append_fixed(bytes, number);
@@ -177,7 +180,8 @@ Result<void> revoke_target(txn::TransactionManager& transactions, const KillRequ
         if (id != request_id) {
           exchange_entry(transaction, append_number(kSessionKeyPrefix, request_id), std::nullopt);
         }
-      });
+      },
+      kRevocationLimits);
 }
 
 Result<std::optional<KillTarget>> find_kill_target(txn::TransactionManager& transactions,
@@ -191,7 +195,8 @@ Result<std::optional<KillTarget>> find_kill_target(txn::TransactionManager& tran
 Result<void> revoke_all_sessions(txn::TransactionManager& transactions) {
   return run_system_transaction(
       transactions, "KILL ALL CONNECTIONS",
-      [](txn::Transaction& transaction) { raise_generation(transaction, kGenerationKey); });
+      [](txn::Transaction& transaction) { raise_generation(transaction, kGenerationKey); },
+      kRevocationLimits);
 }
 
 Result<std::uint64_t> get_session_generation(txn::TransactionManager& transactions) {

@@ -224,7 +224,7 @@ class LocalTransaction final : public Transaction {
   Result<void> visit_changes(const Effects& effects, ChangeVisitor visitor) const;
   Result<bool> has_changes(const Effects& effects) const;
   Result<void> commit_changes(const CommitLimits& limits, OptionalValue outcome);
-  Result<Sequence> sequence_commit(const Effects& effects, std::uint64_t max_data_bytes,
+  Result<Sequence> sequence_commit(const Effects& effects, const CommitLimits& limits,
                                    OptionalValue outcome);
   // Makes the statement depend on a receipt for each aborted transaction whose locks it may have.
   Result<void> record_aborts();

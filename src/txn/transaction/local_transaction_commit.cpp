@@ -82,7 +82,7 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, Option
   }
   TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark(), limits.max_commits_per_second));
   count_request_writes(writes_.get_mark());
-  TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits.max_data_bytes, outcome));
+  TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits, outcome));
   notify_watchers(effects, sequence);
   // Locking reads see a staged commit, so the next writer of a hot row need not wait for the sync.
   if (!writes_.is_spilled() && !changes_catalog_) {
@@ -98,7 +98,7 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, Option
 }
 
 Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
-                                                   std::uint64_t max_data_bytes,
+                                                   const CommitLimits& limits,
                                                    OptionalValue outcome) {
   absl::InlinedVector<CounterValue, 4> counters;
   for (const Space space : changed_counters_) {
@@ -122,7 +122,8 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
                         .counters = counters,
                         .annotations = effects.annotations,
                         .on_sequenced = on_sequenced,
-                        .max_data_bytes = max_data_bytes};
+                        .max_data_bytes = limits.max_data_bytes,
+                        .ignores_disk_budget = limits.ignores_disk_budget};
   for (const Space space : effects.dropped_spaces) {
     request.dropped_bytes += get_space_statistics(space).byte_count;
   }
