@@ -39,10 +39,16 @@ void RoleExecutor::perform(const action::Fence& action) {
 Result<void> RoleExecutor::fence_account(bool may_roll_back) {
   const ClusterOptions& options = context_.get_options();
   TDB_ASSIGN(fenced_transactions_, get_account().get_transactions());
-  if (fenced_transactions_->get_cutover_guard().is_cutover_deferred()) {
-    return Error{ErrorCode::kUnavailable, "a statement that an earlier move restarted is running"};
-  }
+  const auto check_deferral = [this]() -> Result<void> {
+    if (fenced_transactions_->get_cutover_guard().is_cutover_deferred()) {
+      return Error{ErrorCode::kUnavailable,
+                   "a kill, or a statement that an earlier move restarted, is running"};
+    }
+    return {};
+  };
+  TDB_TRY(check_deferral());
   TDB_TRY(fenced_transactions_->fence(context_.now() + options.fence_drain_timeout));
+  TDB_TRY(check_deferral());  // A kill may have begun and committed since the first check.
   TDB_ASSIGN(exported_transactions_, fenced_transactions_->export_transactions(may_roll_back));
   // The destination syncs the same records meanwhile, and may then commit them without asking.
   TDB_TRY(get_account().wait_until_durable(get_account().get_progress().sequenced.sequence,

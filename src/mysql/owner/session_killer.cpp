@@ -1,6 +1,5 @@
 #include "mysql/owner/session_killer.h"
 
-#include "txn/cutover_guard.h"
 #include "txn/replay_barrier.h"
 
 namespace tenantdb::mysql {
@@ -9,6 +8,7 @@ namespace {
 constexpr Duration kPollInterval = 1ms;
 // Gateways report their sessions to a new owner within this time.
 constexpr Duration kFirstReportTimeout = 1s;
+constexpr Duration kMaxCutoverDeferral = 5s;
 
 Error make_not_found_error(const sql::KillRequest& request) {
   return make_error(ErrorCode::kNotFound, "the account has no such session: id={}",
@@ -21,6 +21,11 @@ bool is_owner_lost(const Result<void>& result) {
 
 }  // namespace
 
+void SessionKiller::defer_cutovers() {
+  cutover_deferral_.emplace(transactions_.get_cutover_guard(), runtime_.now() + kMaxCutoverDeferral,
+                            lock_wait_);
+}
+
 Result<void> SessionKiller::kill_connection(const sql::KillRequest& request) {
   if (origin_) {
     TDB_ASSIGN(const auto committed_target, sql::find_kill_target(transactions_, *origin_));
@@ -29,12 +34,16 @@ Result<void> SessionKiller::kill_connection(const sql::KillRequest& request) {
     }
   }
   TDB_ASSIGN(const sql::KillTarget target, select_target(request));
+  if (!origin_ && !request.is_query_only) {
+    defer_cutovers();
+  }
   TDB_TRY(request.is_query_only ? cancel_and_commit(request, target)
                                 : commit_kill(request, target));
   return target.statement_number == 0U ? Result<void>() : finish_kill(target);
 }
 
 Result<std::size_t> SessionKiller::kill_all_connections() {
+  defer_cutovers();
   const Result<void> revoked = sql::revoke_all_sessions(transactions_);
   const std::vector<ListedSession> sessions = registry_.list_sessions(account_);
   registry_.kill_all_connections(account_);

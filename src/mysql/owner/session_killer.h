@@ -6,6 +6,7 @@
 
 #include "mysql/owner/session_registry.h"
 #include "sql/inspect/session_revocations.h"
+#include "txn/cutover_guard.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::mysql {
@@ -17,7 +18,8 @@ namespace tenantdb::mysql {
 class SessionKiller {
  public:
   // Waits fail with kCancelled once `is_interrupted` returns true. A request without `origin`
-  // cannot be repeated after its commit, so it waits only for the effect on this owner.
+  // cannot be repeated after its commit, so it defers cutovers, which would carry the victim's
+  // locks.
   SessionKiller(Runtime& runtime, SessionRegistry& registry, AccountId account,
                 txn::TransactionManager& transactions, absl::FunctionRef<bool()> is_interrupted,
                 std::optional<sql::KillOrigin> origin = {})
@@ -35,6 +37,7 @@ class SessionKiller {
   Result<std::size_t> kill_all_connections();
 
  private:
+  void defer_cutovers();
   Result<sql::KillTarget> select_target(const sql::KillRequest& request);
   // Waits for the gateways' first reports before it fails with kNotFound.
   Result<ListedSession> find_session(std::uint64_t connection_id);
@@ -53,6 +56,8 @@ class SessionKiller {
   txn::TransactionManager& transactions_;
   const absl::FunctionRef<bool()> is_interrupted_;
   const std::optional<sql::KillOrigin> origin_;
+  txn::LockWaitState lock_wait_;
+  std::optional<txn::CutoverGuard::Deferral> cutover_deferral_;
 };
 
 }  // namespace tenantdb::mysql

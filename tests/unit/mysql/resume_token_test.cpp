@@ -211,6 +211,20 @@ TEST_F(KillTest, CancellationWhoseCommitIsLostReachesNoClient) {
   EXPECT_EQ(channel_.get_writer().get_bytes(), "");
 }
 
+TEST_F(KillTest, WithoutAnOriginDefersCutoversUntilItsVictimHasEnded) {
+  auto victim = std::make_unique<HostedSession>(
+      context_, victim_header_, [] {}, net::PeerRole::kServer);
+  victim->execute({RequestKind::kResume}, channel_);
+  std::thread killer([this] { EXPECT_TRUE(kill_victim(/*is_query_only=*/false)); });
+  while (sql::get_session_generation(*transactions_).value() == 0) {
+    std::this_thread::yield();
+  }
+  EXPECT_TRUE(transactions_->get_cutover_guard().is_cutover_deferred());
+  victim.reset();
+  killer.join();
+  EXPECT_FALSE(transactions_->get_cutover_guard().is_cutover_deferred());
+}
+
 TEST_F(KillTest, SparesBothSessionsWithOneConnectionId) {
   SessionHeader other_header = victim_header_;
   other_header.identity.session_id = SessionId{2};
