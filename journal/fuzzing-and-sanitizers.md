@@ -131,3 +131,16 @@ AddressSanitizer and UndefinedBehaviorSanitizer found [a missed time limit](bugs
 `test_loop_affinity` saw no migration, presumably because its query was slow enough to leave its loop; it passes with a shorter one.
 At `5f89715` there was no report, and 1,111 tests passed. The test of `top` failed: it waited for any account's
 writes, and `KILL QUERY` now commits. It now waits for the writer's.
+
+### The failed ThreadSanitizer run at `62672bf`
+
+215 tests passed. The session histories `network` and `failover` failed, and six reports passed the filter.
+
+- **Error 1213 without a fault.** In both logs, the owner's event loop had waited for 262 or 383 ms with under 4 ms of CPU
+  time, and its standby had taken over. Machine load was the first guess, and wrong. A repetition that recorded when report
+  files grew failed in the same way: both unplanned silences ended as that server wrote its first report, a false one about RocksDB.
+  The runtime loads debug information for that report, and the server is silent meanwhile. The script now sets `symbolize=0`, and
+  `race_reports.py` symbolizes afterwards; the OpenSSL suppression needed symbols, and moved there. No test changed.
+  Both scenarios then passed at a load average of about 100, with 23 filtered reports.
+- **The six reports** were the destruction of an `SstFile`, in three processes. Two name an earlier `Read`, and four lack the earlier read's stack. RocksDB orders the two by
+  atomic reference counts, which are not instrumented. `SstFile` now tells the sanitizer that reads which have returned precede its destructor.
