@@ -146,6 +146,14 @@ class ReplyChannel {
   // Sends and clears the writer's packets. After one failure, every call fails.
   virtual Result<void> flush() = 0;
 
+  // The largest sql::Session::get_write_timeout() of the last request, so that the value of SET
+  // STATEMENT also applies to the end of its reply.
+  Duration get_requested_timeout() const { return requested_timeout_; }
+  void set_requested_timeout(Duration timeout) { requested_timeout_ = timeout; }
+  void raise_requested_timeout(Duration timeout) {
+    requested_timeout_ = std::max(requested_timeout_, timeout);
+  }
+
  protected:
   ReplyChannel() = default;
   // For a channel that stands in front of another.
@@ -155,6 +163,7 @@ class ReplyChannel {
  private:
   PacketWriter own_writer_;
   PacketWriter& writer_ = own_writer_;
+  Duration requested_timeout_{};
 };
 
 // One stay of a session on one server. Destroying it ends the session there.
@@ -183,6 +192,7 @@ class Backend {
   virtual bool has_old_known_sequence() const { return false; }
   // While no request is running: kAnswered if the backend is usable, or else kNotOwner or kClosed.
   virtual Completion check_health() = 0;
+  virtual bool is_connection_reset() const { return false; }  // Callable from any task.
 };
 
 // The protocol's form of `status`.

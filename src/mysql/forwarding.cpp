@@ -191,6 +191,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
 void encode_reply(const ForwardedReply& reply, std::string& message) {
   wire::Reply fields;
   fields.set_next_sequence_id(reply.next_sequence_id);
+  fields.set_write_timeout_seconds(reply.write_timeout / 1s);
   if (reply.response) {
     fields.set_completion(to_number(reply.response->completion));
     fields.set_error_code(reply.response->error_code);
@@ -223,6 +224,7 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
     return make_malformed_error(fields);
   }
   reply.next_sequence_id = fields.next_sequence_id();
+  reply.write_timeout = fields.write_timeout_seconds() * 1s;
   if (fields.has_completion()) {
     reply.response = {.completion = static_cast<Completion>(fields.completion()),
                       .error_code = static_cast<std::uint16_t>(fields.error_code()),

@@ -39,12 +39,13 @@ struct ForwardedReply {
   std::string_view packets;
   std::uint8_t next_sequence_id = 0;
   std::string_view trace;  // See Response::trace.
-  // The remaining members are set only in a final reply.
+  // The next five members are set only in a final reply.
   std::optional<Response> response;
   std::optional<std::string_view> settings;  // If they have changed.
   std::string_view database;                 // With `settings`.
   std::string_view progress;
   std::optional<sql::PreparedStatement> statement;  // After a successful kPrepare.
+  Duration write_timeout{};  // In every reply; see ReplyChannel::get_requested_timeout().
 };
 
 void encode_reply(const ForwardedReply& reply, std::string& message);

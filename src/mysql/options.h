@@ -47,6 +47,11 @@ struct ServerOptions {
   // For a client that stops in the middle of a packet, or stops reading a reply.
   Duration read_timeout = 30s;
   Duration write_timeout = 60s;
+  Duration max_write_timeout = 1h;
+  // A session's request only extends the timeout.
+  Duration get_write_timeout(Duration requested) const {
+    return std::max(write_timeout, std::min(requested, max_write_timeout));
+  }
   // How long a login or a statement is held while its account has no reachable owner.
   Duration routing_timeout = 30s;
   // A gateway gives up on a request to a former owner once a ping stays unanswered for this long.

@@ -65,6 +65,8 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                         "How long a client may stall in the middle of a packet.");
   settings.add_duration("sql.write_timeout", options.write_timeout, 1ms,
                         "How long a client may leave a reply unread.");
+  settings.add_duration("sql.max_write_timeout", options.max_write_timeout, 0s,
+                        "A session's net_write_timeout extends write_timeout up to this.");
   settings.add_duration("sql.routing_timeout", options.routing_timeout, 1ms,
                         "How long a statement waits while its account has no reachable owner.");
   settings.add_duration("sql.drain_timeout", options.drain_timeout, 0s,

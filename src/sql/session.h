@@ -156,6 +156,7 @@ class Session {
   virtual std::string_view get_database() const = 0;
   virtual Charset get_client_charset() const = 0;
   virtual Duration get_wait_timeout() const = 0;
+  virtual Duration get_write_timeout() const = 0;  // Zero unless net_write_timeout was assigned.
 
   // The state that a session needs to continue on another server comes in two parts.
   // Settings (database, variables, table locks) change rarely, and only when this number does. It

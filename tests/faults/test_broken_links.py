@@ -15,6 +15,7 @@ import pytest
 from faults.partitions import Firewall, enable_private_loopback
 from harness import Cluster, query_rows, query_value, wait_until
 from harness.commands import make_command
+from harness.shop import wait_for_standby
 
 
 def start_member(member, firewall):
@@ -55,6 +56,42 @@ def check_locks_follow_the_path(cluster, firewall, account):
         firewall.heal_partitions()
         wait_until(lambda: count_resumptions() > resumption_count, "the session has left its relay")
         cluster.get_server(account.get_status()["standby"]).terminate()
+        assert query_value(connection, "SELECT RELEASE_LOCK('job')") == 1
+
+
+def lock_through_relay(firewall, account, connection):
+    """Returns the standby, which relays `connection`."""
+    wait_for_standby(account)
+    firewall.drop_packets(["g0"], ["s0"])
+    query_rows(connection, "DO GET_LOCK('job', 0)")
+    return account.cluster.get_server(account.get_status()["standby"])
+
+
+def check_locks_survive_a_relay_stop(cluster, firewall, account):
+    with account.connect("d", server="g0") as connection:
+        relay = lock_through_relay(firewall, account, connection)
+        time.sleep(3)  # The router's periodic lookups then slow down.
+        for _ in range(6):
+            relay.terminate()
+            assert query_value(connection, "SELECT IS_USED_LOCK('job') = CONNECTION_ID()") == 1
+            start_member(relay, firewall)
+            relay = cluster.get_server("s1" if relay.name == "s2" else "s2")
+
+
+def check_slow_reader_keeps_locks_after_a_reset(cluster, firewall, account):
+    with account.connect("d", server="g0") as connection:
+        port = lock_through_relay(firewall, account, connection).get_port("rpc.listen")
+        query_rows(connection, "INSERT INTO t VALUES " + ", ".join(["(1)"] * 2000))
+        cursor = connection.cursor(pymysql.cursors.SSCursor)
+        cursor.execute("SELECT REPEAT('x', 20000) FROM t")
+        time.sleep(0.5)  # Lets the socket buffers fill.
+        sockets = subprocess.check_output(["ss", "-Htnp", f"dport = {port}"], text=True)
+        for line in sockets.splitlines():
+            if f"pid={cluster.gateways[0].pid}," in line:
+                subprocess.run(["ss", "-HKtn", f"src {line.split()[3]} dport = {port}"], check=True)
+        with account.connect("d", server="s0") as observer:
+            assert query_value(observer, "SELECT GET_LOCK('job', 2)") == 0
+        assert len(cursor.fetchall()) == 2000
         assert query_value(connection, "SELECT RELEASE_LOCK('job')") == 1
 
 
@@ -125,6 +162,7 @@ SCENARIOS = {
         check_relay, check_relay_after_move, check_locks_follow_the_path,
         check_locks_follow_a_move_over_a_broken_link, check_rebuild_with_partitioned_owner,
         check_move_after_healed_partition,
+        check_locks_survive_a_relay_stop, check_slow_reader_keeps_locks_after_a_reset,
     ]
 }
 

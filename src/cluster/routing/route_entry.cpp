@@ -115,6 +115,13 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_next_route(const Route& fai
         context_.lookup.ask_server(server, shared_from_this());
       }
     }
+    Lock lock(lock_);
+    const std::string owner = get_owner();
+    const std::string relay = relay_;
+    lock.unlock();
+    if (!relay.empty()) {
+      context_.lookup.ask_server(owner, shared_from_this(), relay);
+    }
   }
   if (!wait_for_change(kQueryDelay) && take_lookup_turn(next_read_time_)) {
     context_.lookup.read_directory(shared_from_this());
@@ -337,7 +344,7 @@ void RouteEntry::set_unreachable(const std::string& owner, bool is_unreachable) 
   }
 }
 
-void RouteEntry::observe_relay(const std::string& owner, const std::string& relay,
+bool RouteEntry::observe_relay(const std::string& owner, const std::string& relay,
                                bool has_delivered) {
   Lock lock(lock_);
   if (owner == get_owner() && is_owner_unreachable_ &&
@@ -345,7 +352,9 @@ void RouteEntry::observe_relay(const std::string& owner, const std::string& rela
     TDB_PROBE("cluster.route_relayed");
     relay_ = has_delivered ? relay : "";
     raise_version(lock);
+    return !has_delivered;
   }
+  return false;
 }
 
 AccountRecord RouteEntry::get_record() const {

@@ -24,8 +24,9 @@ void remember_addresses(RoutingContext& context, const wire::RouteEvent& event) 
   }
 }
 
-void RouteLookup::ask_server(const std::string& server, const std::shared_ptr<RouteEntry>& entry) {
-  queue_lookup({.server = server}, entry);
+void RouteLookup::ask_server(const std::string& server, const std::shared_ptr<RouteEntry>& entry,
+                             const std::string& relay) {
+  queue_lookup({server, relay}, entry);
 }
 
 void RouteLookup::find_relay(const std::string& owner, const std::shared_ptr<RouteEntry>& entry) {
@@ -73,7 +74,13 @@ void RouteLookup::queue_lookup(const Source& source, const std::shared_ptr<Route
           source.server.empty() ? query_directory(entries) : query_server(source, entries);
       if (!source.relay.empty()) {
         for (const auto& [account_id, entry] : entries) {
-          entry->observe_relay(source.server, source.relay, result.ok());
+          // The owner keeps the relayed sessions' locks only until its resume timeout.
+          if (entry->observe_relay(source.server, source.relay, result.ok())) {
+            for (const std::string& relay : entry->list_possible_relays()) {
+              ask_server(source.server, entry, relay);
+            }
+            ask_server(source.server, entry, kSuccessorRelay);
+          }
         }
       }
     }

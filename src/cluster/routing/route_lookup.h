@@ -27,7 +27,8 @@ class RouteLookup {
       : context_(context), rpc_(rpc), tasks_(context.runtime) {}
 
   // A server knows of a hand-over before the directory does.
-  void ask_server(const std::string& server, const std::shared_ptr<RouteEntry>& entry);
+  void ask_server(const std::string& server, const std::shared_ptr<RouteEntry>& entry,
+                  const std::string& relay = {});
   // Asks `owner` through each of the entry's other servers, and without a standby among them
   // through its ring successors. One that delivers becomes its relay.
   void find_relay(const std::string& owner, const std::shared_ptr<RouteEntry>& entry);

@@ -108,8 +108,15 @@ Result<void> ClientChannel::flush() {
     return {};
   }
   net::Stream& stream = tls_stream_ != nullptr ? *tls_stream_ : socket_;
-  Result<void> result =
-      stream.write_all(writer.get_bytes(), context_.runtime.now() + context_.options.write_timeout);
+  // The timeout applies to each piece, so that it does not limit the time for a large row.
+  constexpr std::size_t kPieceBytes = 2 * kFlushThresholdBytes;
+  const std::string_view bytes = writer.get_bytes();
+  Result<void> result;
+  for (std::size_t offset = 0; result && offset < bytes.size(); offset += kPieceBytes) {
+    result = stream.write_all(
+        bytes.substr(offset, kPieceBytes),
+        context_.runtime.now() + context_.options.get_write_timeout(get_requested_timeout()));
+  }
   writer.clear();
   if (!result) {
     socket_.shut_down();

@@ -61,6 +61,16 @@ void HandoverTracker::track_session(const std::shared_ptr<cluster::AccountRoute>
   });
 }
 
+void HandoverTracker::watch_session(const std::shared_ptr<cluster::AccountRoute>& route,
+                                    Session& session) {
+  if (!session.is_watched.exchange(true)) {
+    update_account(route, [&](Account& account) {
+      account.sessions.insert(&session);
+      session.is_tracked = true;
+    });
+  }
+}
+
 void HandoverTracker::remove_session(const std::shared_ptr<cluster::AccountRoute>& route,
                                      Session& session) {
   const bool may_leave_locks = session.may_leave_locks || session.has_transaction;
@@ -91,7 +101,14 @@ void HandoverTracker::collect_pending_sessions(const cluster::AccountRoute& rout
   });
   const WakeBatch wake_batch;
   absl::erase_if(account.sessions, [&](Session* session) {
+    const bool is_watched = session->is_watched;
+    if (is_watched) {
+      session->check_connection_reset();
+    }
     if (session->route_version == route.get_version()) {
+      if (is_watched) {
+        return false;
+      }
       session->is_tracked = false;  // From here on the session may be destroyed.
       return true;
     }

@@ -36,6 +36,8 @@ class HandoverTracker {
     virtual void wake_session() = 0;
     virtual sql::ProcessInfo get_process_info() const = 0;
     virtual void kill_session(bool is_query_only, std::uint64_t statement_number) = 0;
+    // Sets `route_version` to 0 if the connection to the owner was reset.
+    virtual void check_connection_reset() {}
 
     const SessionId id;
     // The newest version of the route on whose owner the session is known to run.
@@ -43,6 +45,7 @@ class HandoverTracker {
     // The newest version of the route that is known to result from a takeover.
     std::atomic<std::uint64_t> takeover_version = 0;
     std::atomic<bool> has_transaction = false;
+    std::atomic<bool> is_watched = false;  // See watch_session().
     std::atomic<std::uint64_t> generation = kUnknownGeneration;
     std::uint64_t killed_statement_number = 0;  // Guarded by the tracker's lock.
     // Whether a move may carry locks of it that it releases on the former owner. For its own task.
@@ -61,6 +64,9 @@ class HandoverTracker {
   void add_session(const cluster::AccountRoute& route, Session& session);
   // Call it after each change of the route. Never suspends.
   void track_session(const std::shared_ptr<cluster::AccountRoute>& route, Session& session);
+  // Call it before the session waits for its client to read, since it cannot resume meanwhile. A
+  // reset then has it reported, until it clears `is_watched`. Never suspends.
+  void watch_session(const std::shared_ptr<cluster::AccountRoute>& route, Session& session);
   // Call it before `session` is destroyed, and after its last track_session(). Never suspends.
   void remove_session(const std::shared_ptr<cluster::AccountRoute>& route, Session& session);
   // Waits for the last reports. Requires: all sessions have been removed.

@@ -16,11 +16,13 @@ constexpr Duration kPathRecoveryTimeout = 600ms;
 }  // namespace
 
 RemoteBackend::RemoteBackend(Dependencies dependencies, std::shared_ptr<const cluster::Route> route,
-                             const SessionHeader& header, std::function<void()> on_stream_end)
+                             const SessionHeader& header, std::function<void()> on_stream_end,
+                             std::function<void()> on_partial_reply)
     : context_(dependencies.context),
       account_(dependencies.account),
       client_(dependencies.client),
       handover_(dependencies.handover),
+      on_partial_reply_(std::move(on_partial_reply)),
       route_(std::move(route)),
       stream_(context_.rpc.open_stream(route_->peer_address, net::Lane::kSession, kSessionMethod)) {
   stream_->set_idle_callback(std::move(on_stream_end));
@@ -202,6 +204,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
     path_change_time_ = kNoDeadline;
     ping_stream_.reset();
     channel.get_writer().append_packets(reply_.packets, reply_.next_sequence_id);
+    channel.set_requested_timeout(reply_.write_timeout);
     if (reply_.response) {
       Response response = *reply_.response;
       response.has_sent_rows = has_sent_rows;
@@ -217,6 +220,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
       return response;
     }
     partial_trace_ = reply_.trace;
+    on_partial_reply_();
     if (!channel.flush()) {
       return {.completion = Completion::kClosed};
     }

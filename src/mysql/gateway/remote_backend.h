@@ -24,14 +24,16 @@ class RemoteBackend final : public Backend {
     const HandoverTracker::Session& handover;
   };
 
-  // `on_stream_end` is the stream's idle callback.
+  // `on_stream_end` is the stream's idle callback. `on_partial_reply` precedes each flush.
   RemoteBackend(Dependencies dependencies, std::shared_ptr<const cluster::Route> route,
-                const SessionHeader& header, std::function<void()> on_stream_end);
+                const SessionHeader& header, std::function<void()> on_stream_end,
+                std::function<void()> on_partial_reply);
 
   Response execute(const Request& request, ReplyChannel& channel) override;
   bool pipeline_request(const Request& request) override;
   std::optional<std::string> update_state(SessionState& state) override;
   Completion check_health() override;
+  bool is_connection_reset() const override { return stream_->is_connection_reset(); }
   bool has_old_known_sequence() const override;
   void interrupt_wait() override { stream_->interrupt_receive(); }
   void cancel_statement(std::uint64_t statement_number) override;
@@ -55,6 +57,7 @@ class RemoteBackend final : public Backend {
   cluster::AccountRoute& account_;
   const net::Stream& client_;
   const HandoverTracker::Session& handover_;
+  const std::function<void()> on_partial_reply_;
   const std::shared_ptr<const cluster::Route> route_;
   std::string message_;
   std::string reply_message_;

@@ -147,6 +147,7 @@ Response RoutedSession::attempt_request(Request& request, int& failed_owner_coun
 }
 
 std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
+  is_watched.store(false, std::memory_order_relaxed);
   if (!is_backend_check_due_ && backend_ != nullptr) [[likely]] {
     return follow_time_ = kNoDeadline;
   }
@@ -204,6 +205,14 @@ void RoutedSession::kill_session(bool is_query_only, std::uint64_t statement_num
   const std::lock_guard guard(backend_lock_);
   if (backend_ != nullptr) {
     backend_->cancel_statement(statement_number);
+  }
+}
+
+// The lock keeps this from following a resumption.
+void RoutedSession::check_connection_reset() {
+  const std::lock_guard guard(backend_lock_);
+  if (backend_ != nullptr && backend_->is_connection_reset()) {
+    route_version = 0;
   }
 }
 
@@ -288,7 +297,12 @@ void RoutedSession::create_backend() {
   } else {
     replace_backend(std::make_unique<RemoteBackend>(
         RemoteBackend::Dependencies{context_, *account_, client_, *this}, route_, header_,
-        [this] { request_backend_check(); }));
+        [this] { request_backend_check(); },
+        [this] {
+          if (has_transaction || summary_.status.has_session_state) {
+            context_.handovers.watch_session(account_, *this);
+          }
+        }));
   }
 }
 

@@ -47,6 +47,7 @@ class RoutedSession final : private HandoverTracker::Session {
   void wake_session() override;
   sql::ProcessInfo get_process_info() const override;
   void kill_session(bool is_query_only, std::uint64_t statement_number) override;
+  void check_connection_reset() override;
   // Whether the open transaction has lost its owner, and so its locks.
   bool needs_replay();
   // Drops a backend that is no longer on the owner. Returns false if the session was killed.

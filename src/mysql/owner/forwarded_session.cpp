@@ -165,14 +165,16 @@ class ForwardedSession final : private ReplyChannel {
       reply.statement = std::exchange(statement_, {});
     }
     const absl::Cleanup clear_writer = [this] { get_writer().clear(); };
-    return send_message(reply);
+    return send_message(std::move(reply));
   }
 
-  Result<void> send_message(const ForwardedReply& reply) {
+  Result<void> send_message(ForwardedReply reply) {
     TDB_TRY(send_result_);
+    reply.write_timeout = get_requested_timeout();
     encode_reply(reply, message_);
     send_result_ = send_split_message(message_, [this](std::string_view part) {
-      return stream_.send(part, context_.runtime.now() + context_.options.write_timeout);
+      return stream_.send(part, context_.runtime.now() +
+                                    context_.options.get_write_timeout(get_requested_timeout()));
     });
     clear_buffer(message_);
     return send_result_;

@@ -214,10 +214,12 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
     activity_.set_statement_number(request.statement_number);
   }
   const PacketWriter::Mark reply_start = channel.get_writer().get_mark();
+  channel.set_requested_timeout({});
   TracedReply reply(request, *session_, channel, traces_);
   Response response = request.kind == RequestKind::kQuery || request.kind == RequestKind::kExecute
                           ? run_statement(request, reply)
                           : runner_->run_request(request, reply);
+  channel.raise_requested_timeout(session_->get_write_timeout());
   if (response.error_code != 0 && !wait_for_kill_commit(request.statement_number)) [[unlikely]] {
     // As if this server had failed before the reply: the gateway gets neither it nor the new state.
     PacketWriter& writer = channel.get_writer();

@@ -59,6 +59,7 @@ TracedReply::TracedReply(const Request& request, const sql::Session& session, Re
 Result<void> TracedReply::flush() {
   update_trace();
   traced_bytes_ = 0;
+  target_.raise_requested_timeout(session_.get_write_timeout());
   return target_.flush();
 }
 

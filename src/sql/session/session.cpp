@@ -188,6 +188,12 @@ class LocalSession final : public Session {
                                              : context_.get_options().wait_timeout_seconds);
   }
 
+  Duration get_write_timeout() const override {
+    // Imported values are not clamped.
+    return std::chrono::seconds(
+        std::min<std::uint64_t>(context_.get_variables().write_timeout_seconds, UINT32_MAX));
+  }
+
   std::uint64_t get_settings_version() const override { return context_.get_settings_version(); }
 
   void export_settings(std::string& output) const override {

@@ -56,6 +56,7 @@ struct SystemVariables {
   std::uint64_t row_lock_timeout_seconds = 50;
   std::uint64_t table_lock_timeout_seconds = 86'400;
   std::uint64_t wait_timeout_seconds = 0;         // 0 selects the server's.
+  std::uint64_t write_timeout_seconds = 0;        // 0 selects the server's.
   std::uint64_t interactive_timeout_seconds = 0;  // Likewise.
   Duration max_statement_time{};
   Duration fixed_time{};  // @@timestamp, since 1970; 0 selects the clock.

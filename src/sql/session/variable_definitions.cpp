@@ -248,6 +248,16 @@ std::vector<Definition> list_numeric_variables() {
            [](const Variables& variables, SessionContext& context) {
              return format_idle_timeout(variables.interactive_timeout_seconds, context);
            }},
+      {.name = "net_write_timeout",
+       .kind = Kind::kUnsigned,
+       .number = &Variables::write_timeout_seconds,
+       .minimum = 1,
+       .maximum = kSecondsPerYear,
+       .read =
+           [](const Variables& variables, SessionContext&) {
+             const std::uint64_t seconds = variables.write_timeout_seconds;
+             return std::to_string(seconds != 0 ? seconds : 60);
+           }},
       {.name = "wait_timeout",
        .kind = Kind::kUnsigned,
        .number = &Variables::wait_timeout_seconds,
@@ -348,7 +358,6 @@ constexpr NamedValue kHints[] = {
     {"max_sort_length", "1024"},
     {"myisam_sort_buffer_size", "134216704"},
     {"net_read_timeout", "30"},
-    {"net_write_timeout", "60"},
     {"note_verbosity", "basic,explain"},
     {"optimizer_prune_level", "2"},
     {"optimizer_search_depth", "62"},
