@@ -101,6 +101,8 @@ struct StatementInputs {
     Sequence sequence{};
     Sequence catalog_version{};
   };
+  // Stands for one that no read has used. It is in the future, so an attempt to restore it fails.
+  static constexpr Sequence kDiscardedSequence{UINT64_MAX};
 
   // Whether the client has seen a reply that rests on these inputs. Otherwise the statement uses
   // those that are present where it can.

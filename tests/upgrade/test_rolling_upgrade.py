@@ -71,6 +71,18 @@ def test_crash_of_an_old_owner_rolls_back_a_transaction_without_evidence(make_cl
     assert account.execute("SELECT * FROM shop.orders") == []
 
 
+def test_old_standby_does_not_replay_with_a_newer_snapshot(make_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
+        cluster = make_cluster(server_count=2, gateway_count=1)
+    cluster.servers[0].restart()
+    account = create_shop(cluster)
+    reader = open_session(account, "BEGIN", "SELECT 1 FROM stock LIMIT 0", "SELECT 1 FROM stock")
+    account.execute("UPDATE shop.stock SET amount = 1")
+    kill_owner(account)
+    assert get_error_number(reader, "SELECT amount FROM stock") == ROLLED_BACK
+
+
 def test_session_tracking_is_offered_after_the_last_upgrade(make_cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)

@@ -439,7 +439,7 @@ class LocalSession final : public Session {
     if (context_.is_replaying() && inputs.get_interruption()) [[unlikely]] {
       txn::Transaction& transaction = context_.get_transaction();
       if (inputs.get_transaction_inputs().snapshot) {
-        get_or_throw(transaction.acquire_snapshot());
+        get_or_throw(transaction.prepare_snapshot());
       }
       throw SqlError(*inputs.get_interruption());
     }

@@ -298,8 +298,8 @@ Result<Sequence> LocalTransaction::acquire_snapshot() {
 
 Result<Sequence> LocalTransaction::prepare_snapshot() {
   const bool is_new = carries_snapshot() && !read_view_;
-  if (is_new && statement_.is_repeated() && !statement_.inputs->snapshot) [[unlikely]] {
-    // The original has discarded its snapshot.
+  if (is_new && statement_.is_repeated() && statement_.inputs->snapshot &&
+      statement_.inputs->snapshot->sequence == StatementInputs::kDiscardedSequence) [[unlikely]] {
     return shared_.catalog_versions.get_version(shared_.engine.get_published_sequence());
   }
   const bool is_unused = is_view_unused_ || (is_new && !statement_.is_repeated());
@@ -315,7 +315,7 @@ void LocalTransaction::discard_unused_view() {
   if (!is_view_exported_) {
     view.swap(read_view_);
     if (statement_.inputs != nullptr) {
-      statement_.inputs->snapshot.reset();
+      statement_.inputs->snapshot = {.sequence = StatementInputs::kDiscardedSequence};
     }
   }
 }
