@@ -75,6 +75,7 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | Prepared statements, seeds 5100000 to 5100199, `a4aede2` | 154,240 | 0 |
 | Seeds 5200000 to 5201319, `32dfa24`; two loop iterations took up to 12.3 ms, at load averages up to 137 | 1,018,392 | 2 |
 | Seeds 6100000 to 6101339, `30549bb` | 1,033,892 | 1 |
+| Prepared statements, seeds 6300000 to 6300299, `a323300`; one loop iteration took 12.5 ms on an overloaded machine | 231,502 | 2 |
 
 The memory check failed again with 900 seeds in one account. A heap profile put 86% of the live memory under `verify`,
 which replays the account's whole history after each seed. With a new account every 20 seeds, one server passed the
@@ -112,6 +113,8 @@ million statements, and the later ones two more in three million, so a clean run
 | 3100271 | `BIGINT UNSIGNED` `BETWEEN '18446744073709551615' AND '99.999'` | Not reduced. It has the form of 90641; the range is empty. |
 | 5000620 | A `DECIMAL` `BETWEEN` a string and a number | Ours; [fixed](bugs/between_combines_types_pairwise.md) |
 | 5200518, 5200575, 6100083 | `TIMEDIFF` of an invalid date; as 901288 | Ours; [fixed](bugs/temporal_function_reads_hidden_operand.md) |
+| 6300049 | `FIND_IN_SET` in a `SET` with a binary collation | [MariaDB ignores the collation](bugs/find_in_set_misses_member_in_other_case.md) |
+| 6300275 | `MAKE_SET(2, 'x', CONCAT('e', NULL))` | MariaDB is wrong: it gives `'e'`, although that argument is `NULL` |
 | 81773, 200038 | The collation of a JSON result | Ours; fixed |
 | 200779 | 10^15 became 999999999999999.9 in a set operation with a `FLOAT(7,3)` | Ours; fixed |
 | 400476 | An upsert that conflicts with two rows, one through a unique `TEXT` key | Ours; fixed |

@@ -9,4 +9,5 @@
 - Fix: The operand is rounded too, unless the subquery returns a floating-point number or text. A first fix also
   rounded it for text, so `1 / 32` missed `'0.03125'` in a text column.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[quotients_in_subquery_comparisons]`
-- Cost: None.
+- Cost: `p / 3 * 3 IN (SELECT …)` of a `DECIMAL(20,9)` matches as `=` does. So does MariaDB's, unless it materializes the
+  subquery; the independent client check confirmed that.

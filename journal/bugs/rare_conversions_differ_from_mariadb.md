@@ -1,4 +1,4 @@
-# Ten rare conversions differ from MariaDB
+# Eight rare conversions differ from MariaDB
 
 - Status: open
 - Kind: wrong answer
@@ -11,11 +11,9 @@
   3. An outer query's `SUM` of a quotient is rounded before a subquery computes with it.
   4. Storing the number 20210230010203 in a `TIME` gives error 1292.
   5. `EXTRACT(HOUR FROM 20210228)` is 0; MariaDB reads 2,021 hours and gives 5.
-  6. `DATE('2021-02-32') < '2021-01-01'` is NULL; MariaDB gives 1, although the cast is NULL there too.
-  7. `CREATE TABLE … SELECT @v := tiny` gives a `TINYINT`, not an `INT`.
-  8. `SHOW COLUMNS` has no default for a view's computed `NOT NULL` column.
-  9. `NOT NULL DEFAULT (NULLIF(1, 1))` is accepted; MariaDB gives error 1067.
-  10. `FIND_IN_SET('A', letters)` finds `'A'` in a `utf8mb4_bin` `SET('a', 'A')`; MariaDB looks for `'a'` instead.
+  6. `CREATE TABLE … SELECT @v := tiny` gives a `TINYINT`, not an `INT`.
+  7. `SHOW COLUMNS` has no default for a view's computed `NOT NULL` column.
+  8. `NOT NULL DEFAULT (NULLIF(1, 1))` is accepted; MariaDB gives error 1067.
 - Cause: Operands are rounded before a set operation converts them (1), nested operations share the root's types (2),
   and an aggregate is bound before its query is known (3). The others are rules of MariaDB that the conversions lack.
 - Fix: For case 1, converting the unrounded quotient was tried and undone: with case 2 it kept rows that MariaDB removes

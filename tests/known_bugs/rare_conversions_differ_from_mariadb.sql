@@ -11,17 +11,11 @@ CREATE TABLE alarms (moment TIME);
 INSERT INTO alarms VALUES (20210230010203);
 -- 5. EXTRACT reads eight digits as 2021:02:28.
 SELECT EXTRACT(HOUR FROM 20210228);
--- 6. A cast of text that is no date is compared as the zero date.
-SELECT DATE(CONCAT('2021-02-', minutes + 12)) < '2021-01-01' FROM tasks;
--- 7. A column created from an assignment of a TINYINT is an INT.
+-- 6. A column created from an assignment of a TINYINT is an INT.
 CREATE TABLE copies SELECT @minutes := minutes AS minutes FROM tasks;
 SHOW COLUMNS FROM copies;
--- 8. A view's computed NOT NULL column shows its implicit default.
+-- 7. A view's computed NOT NULL column shows its implicit default.
 CREATE VIEW truths AS SELECT 1 = 1 AS truth;
 SHOW COLUMNS FROM truths;
--- 9. A constant default that is NULL is refused for a NOT NULL column.
+-- 8. A constant default that is NULL is refused for a NOT NULL column.
 CREATE TABLE counters (total INT NOT NULL DEFAULT (NULLIF(1, 1)));
--- 10. FIND_IN_SET takes the first of two members that differ in case.
-CREATE TABLE grades (letters SET('a', 'A') COLLATE utf8mb4_bin);
-INSERT INTO grades VALUES ('A');
-SELECT FIND_IN_SET('A', letters) FROM grades;

@@ -48,8 +48,11 @@ bool is_unrounded_aggregate(const ast::Call& call, const Scope& scope) {
   const auto has_window = [](const SelectItem& item) {
     return item.syntax != nullptr && contains_node(*item.syntax, is_window_call);
   };
+  // ROLLUP sorts the rows of a single table without one.
+  const bool is_sorted = scope.syntax != nullptr && scope.syntax->has_rollup &&
+                         !scope.syntax->is_distinct && scope.block->join.sources.size() == 1;
   return (call.name == "sum" || call.name == "min" || call.name == "max") &&
-         call.window == nullptr && scope.has_implicit_grouping &&
+         call.window == nullptr && (scope.has_implicit_grouping || is_sorted) &&
          std::ranges::none_of(scope.items, has_window);
 }
 
@@ -171,7 +174,8 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
     type.column_width = static_cast<std::uint8_t>(aggregate->type().length);
   }
   const ExpressionPtr result = make_result_node(call, scope, slot, type);
-  return call.name == "avg" || owner->has_implicit_grouping ? result : factory_.make_result(result);
+  return call.name == "avg" || is_unrounded_aggregate(call, *owner) ? result
+                                                                    : factory_.make_result(result);
 }
 
 ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& scope) {

@@ -309,7 +309,7 @@ void StatementBinder::use_exact_outputs(Query& query) {
   if (query.kind != Query::Kind::kBlock) return;
   auto& block = static_cast<QueryBlock&>(query);
   // MariaDB passes the rows of other blocks through a temporary table, which rounds them.
-  if (block.group_by.empty() && block.windows.empty()) {
+  if ((block.group_by.empty() || !block.rollup_slots.empty()) && block.windows.empty()) {
     std::ranges::copy(block.exact_outputs, block.outputs.begin());
   }
 }

@@ -2,7 +2,6 @@
 #include <cstring>
 
 #include "sql/expression/function_tables.h"
-#include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -95,7 +94,7 @@ Value find_in_set(const Arguments& arguments, const Collation& collation) {
 }
 
 // For a SET column and a constant that spells a member, the result is its position in the
-// definition. As in MariaDB, the case of ASCII letters may differ under any collation.
+// definition.
 ExpressionPtr build_find_in_set(const Call& call) {
   if (call.get_type(1).id != TypeId::kSet || !call.arguments[0]->is_statement_constant()) {
     return build_collated<find_in_set>(call);
@@ -103,15 +102,10 @@ ExpressionPtr build_find_in_set(const Call& call) {
   call.get_comparison_collation();  // Throws for collations that conflict.
   return call.build(
       get_integer_result(),
-      [ignores_case = !call.factory.options().has_legacy_rules](const Arguments& arguments) {
+      [](const Arguments& arguments) {
         const Type& type = arguments.get_type(1);
-        const std::string_view name = arguments.get_text(0);
-        std::optional<std::size_t> index = find_member(type, name);
-        for (std::size_t member = 0; ignores_case && !index && member < type.members->size();
-             ++member) {
-          if (ascii::equals_ignoring_case((*type.members)[member], name)) index = member;
-        }
-        if (!index || (*type.members)[*index].size() != name.size()) {
+        const std::optional<std::size_t> index = find_member(type, arguments.get_text(0));
+        if (!index || (*type.members)[*index].size() != arguments.get_text(0).size()) {
           return find_in_set(arguments, *type.collation);
         }
         const bool is_present = (arguments.get_bits(1) >> *index & 1) != 0;

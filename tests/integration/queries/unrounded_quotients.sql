@@ -14,3 +14,7 @@ SELECT minutes FROM tasks WHERE minutes / 60 = (SELECT MIN(minutes / 60) FROM ta
 SELECT SUM(minutes) / 300 AS share FROM tasks HAVING share * 3 = 1;
 SELECT minutes / 60 AS share FROM tasks HAVING share * 3 = 1;
 SELECT DISTINCT minutes / 60 AS share FROM tasks HAVING share * 3 = 1;
+-- So they do with ROLLUP.
+CREATE TABLE totals (total DECIMAL(20,9), share DECIMAL(20,9));
+INSERT INTO totals SELECT SUM(minutes / 60), SUM(minutes) / 60 FROM tasks GROUP BY hours WITH ROLLUP;
+SELECT * FROM totals;
