@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kTargetDelay = 5ms;
 constexpr double kMaxFragmentCount = 32;
+// Less than this delays no other commit, so smaller fragments share a round trip.
+constexpr std::size_t kMinWindowBytes = std::size_t{16} << 10;
 
 }  // namespace
 
@@ -22,7 +24,12 @@ void FragmentWindow::record_progress(Sequence applied, TimePoint now) {
 }
 
 std::optional<Sequence> FragmentWindow::find_awaited_fragment() const {
-  if (static_cast<double>(fragments_.size()) < max_fragment_count_) {
+  std::size_t byte_count = 0;
+  for (const Fragment& fragment : fragments_) {
+    byte_count += fragment.byte_count;
+  }
+  if (byte_count < kMinWindowBytes ||
+      static_cast<double>(fragments_.size()) < max_fragment_count_) {
     return std::nullopt;
   }
   return fragments_.front().sequence;

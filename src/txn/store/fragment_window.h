@@ -14,7 +14,9 @@ namespace tenantdb::txn {
 // keeps that delay near a few milliseconds. Not thread-safe.
 class FragmentWindow {
  public:
-  void add_fragment(Sequence sequence, TimePoint now) { fragments_.push_back({sequence, now}); }
+  void add_fragment(Sequence sequence, std::size_t byte_count, TimePoint now) {
+    fragments_.push_back({sequence, byte_count, now});
+  }
   void record_progress(Sequence applied, TimePoint now);
   // The fragment that must be applied before the next one is added, if the window is full.
   std::optional<Sequence> find_awaited_fragment() const;
@@ -22,6 +24,7 @@ class FragmentWindow {
  private:
   struct Fragment {
     Sequence sequence;
+    std::size_t byte_count;
     TimePoint time;
   };
 

@@ -95,7 +95,7 @@ Result<void> FragmentWriter::write_fragment(FragmentKind kind, std::string_view 
   TDB_ASSIGN(const Gate::Entry entry, parameters_.gate.enter());
   TDB_ASSIGN(last_sequence_, parameters_.log.sequence_fragment(std::move(fragment), !staging_));
   staging_ = staging_.value_or(changelog::StagingId{to_number(last_sequence_)});
-  window_.add_fragment(last_sequence_, parameters_.runtime.now());
+  window_.add_fragment(last_sequence_, byte_count, parameters_.runtime.now());
   parameters_.reservation->release(byte_count);
   offset_ += byte_count;
   return {};

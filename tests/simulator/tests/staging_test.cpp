@@ -153,6 +153,20 @@ TEST(StagingTest, AThrottledSmallCommitDoesNotQueueBehindALargeOne) {
   });
 }
 
+TEST(StagingTest, SmallFragmentsShareSyncsOfVaryingDuration) {
+  Scenario scenario = make_scripted_scenario(2, 2);
+  scenario.store.min_staged_bytes = 16 << 10;
+  scenario.store.fragment_bytes = 1 << 10;
+  scenario.disk.min_sync_time = 2ms;
+  scenario.disk.max_sync_time = 30ms;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const TimePoint start_time = cluster.root.now();
+    cluster.insert_key("shop", "key", 400 << 10).value();
+    EXPECT_LT(to_seconds(cluster.root.now() - start_time), 2);
+  });
+}
+
 // The row occupies the link for two seconds of virtual time.
 TEST(StagingTest, SmallCommitsDoNotWaitForALargeRowOnASlowLink) {
   Scenario scenario = make_scripted_scenario(2, 2);
