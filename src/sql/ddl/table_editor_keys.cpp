@@ -205,7 +205,8 @@ void TableEditor::add_foreign_key(const Change& change) {
   }
   // As in MariaDB, the latest key on these columns names their index.
   std::erase_if(definition_.indexes, [&index](const IndexDefinition& other) {
-    return other.is_implicit && other.parts == index.parts;
+    return other.is_implicit &&
+           std::ranges::mismatch(other.parts, index.parts).in1 == other.parts.end();
   });
   if (find_index_on(definition_, foreign_key.column_indexes) == nullptr) {
     index.name = choose_index_name(definition_,

@@ -331,7 +331,8 @@ void ForeignKeyEnforcer::open_child_links() {
                 find_foreign_key_index(*child->definition, foreign_key.column_indexes)};
       if (link.own_columns.empty()) continue;
       const IndexDefinition* index = link.find_own_index();
-      link.sort_key = {index != nullptr ? index->write_position : 0,
+      const bool is_secondary = index != nullptr && index->kind != IndexKind::kPrimary;
+      link.sort_key = {is_secondary ? index->write_position + 1 : 0,
                        child->database_name + '/' + foreign_key.name};
       links.push_back(std::make_unique<Link>(std::move(link)));
     }

@@ -6,3 +6,7 @@ ALTER TABLE posts ADD CONSTRAINT fk_new FOREIGN KEY (user_id) REFERENCES users (
 SELECT id FROM posts FORCE INDEX (fk_new);
 ALTER TABLE posts DROP FOREIGN KEY fk_new;
 ALTER TABLE posts DROP INDEX fk_new;
+CREATE TABLE versions (id INT, number INT, PRIMARY KEY (id, number));
+CREATE TABLE notes (id INT, number INT, FOREIGN KEY (id) REFERENCES users (id), FOREIGN KEY (id, number) REFERENCES versions (id, number));
+SELECT id FROM notes FORCE INDEX (id);
+ALTER TABLE notes RENAME INDEX id TO version_key;
