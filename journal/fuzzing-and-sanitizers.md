@@ -144,3 +144,5 @@ writes, and `KILL QUERY` now commits. It now waits for the writer's.
   Both scenarios then passed at a load average of about 100, with 23 filtered reports.
 - **The six reports** were the destruction of an `SstFile`, in three processes. Two name an earlier `Read`, and four lack the earlier read's stack. RocksDB orders the two by
   atomic reference counts, which are not instrumented. `SstFile` now tells the sanitizer that reads which have returned precede its destructor.
+  A scratch program that orders a read and the destructor by a relaxed atomic gave six reports before that change, none after it,
+  and one with a planted race.

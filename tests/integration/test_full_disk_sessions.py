@@ -69,3 +69,15 @@ def test_kill_query_succeeds_on_a_full_disk(make_cluster):
         for form in ["QUERY", "CONNECTION"]:
             assert get_error_number(killer, f"KILL {form} {victim.thread_id()}") is None
         cluster.run("account", "kill", shop.name)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/kill_fails_without_wal_space.md")
+def test_many_kills_succeed_on_a_full_disk(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):
+        cluster.start()
+        shop = create_shop(cluster)
+        victim, killer = open_session(shop, "DO 1"), open_session(shop)
+        fill_disk(cluster, cluster.servers[0])
+        for _ in range(10_000):
+            assert get_error_number(killer, f"KILL QUERY {victim.thread_id()}") is None
