@@ -42,8 +42,9 @@ enum class LockMode : std::uint8_t {
 
 enum class LockWait : std::uint8_t {
   kWait,
-  kNoWait,      // Fail with kLockTimeout at once.
-  kSkipLocked,  // Treat a key that another transaction has locked as absent.
+  kNoWait,        // Fail with kLockTimeout at once.
+  kSkipLocked,    // Treat a key that another transaction has locked as absent.
+  kWaitAsVictim,  // Wait, but fail with kDeadlock in place of a holder that closes a cycle.
 };
 
 // The keys that a locking cursor locks. Except under kAllKeys, its user locks the keys that it

@@ -232,6 +232,30 @@ def test_write_stays_behind_a_swap_that_deadlocks_a_reader(tenant: Tenant) -> No
     assert (tenant.execute("SELECT id FROM archive"), error_number) == ([(2,)], 1213)
 
 
+# On MariaDB, the insert into the child does not wait.
+@pytest.mark.parametrize("tenant", ["tenantdb"], indirect=True)
+@pytest.mark.parametrize("moves", [False, True])
+@pytest.mark.parametrize("two_table_write", [
+    "INSERT INTO archive SELECT * FROM products WHERE id = 9", "INSERT IGNORE reviews VALUES (9)"])
+def test_write_stays_behind_a_swap_that_needs_a_waiters_table(
+    tenant: Tenant, two_table_write: str, moves: bool
+) -> None:
+    tenant.execute("CREATE TABLE reviews (id INT, FOREIGN KEY (id) REFERENCES products (id))")
+    reader = open_session(tenant, "BEGIN", "SELECT * FROM products")
+    statements = [
+        start_blocked_statement(tenant, tenant.connect(), statement) for statement in (
+            "RENAME TABLE products TO retired, archive TO products, retired TO archive",
+            two_table_write, "INSERT INTO products (id) VALUES (2)",
+        )
+    ]
+    if moves:
+        tenant.move()
+    reader.commit()
+    for statement in statements:
+        statement.result()
+    assert tenant.execute("SELECT id FROM products") == [(2,)]
+
+
 def test_insert_select_regains_its_statement_lock_after_a_move(tenant: Tenant) -> None:
     tenant.execute(
         "CREATE TABLE tags (id INT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE)",

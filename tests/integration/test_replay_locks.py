@@ -227,6 +227,22 @@ def test_replay_does_not_lock_the_keys_of_skipped_rows(shop, late_gateway):
     assert query_rows(other, "SELECT * FROM items") == [(1, 1), (2, 2), (3, 3), (4, 4)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/replay_locks_key_of_skipped_self_reference.md")
+def test_replay_does_not_lock_a_skipped_row_that_is_its_own_parent(shop):
+    shop.execute(
+        "CREATE TABLE nodes (id INT PRIMARY KEY, code INT UNIQUE, parent INT NOT NULL,"
+        " UNIQUE (parent, id), FOREIGN KEY (parent) REFERENCES nodes (id))",
+        "INSERT INTO nodes VALUES (1, 1, 1)", database="shop")
+    setup = ["SET innodb_lock_wait_timeout = 1", "BEGIN"]
+    connections = [
+        open_session(shop, *setup, f"INSERT IGNORE nodes VALUES {row}")
+        for row in [(5, 1, 5), (5, 5, 1)]]
+    kill_owner(shop)
+    assert [get_error_number(connection, "DO 0") for connection in connections] == [None, None]
+
+
 @pytest.mark.parametrize("event", ["move", "failover"])
 def test_unused_snapshot_stays_discarded_on_the_next_owner(shop, event):
     read, update = "SELECT amount FROM stock WHERE id = 1", "UPDATE shop.stock SET amount = {}"

@@ -81,7 +81,10 @@ bool TableLocker::lock_space(txn::Space space, txn::SpaceLockMode mode, txn::Loc
     transaction_ = &context_.host.get_transaction();
     has_earlier_locks_ = transaction_->holds_locks();
   }
-  Result<void> result = transaction_->lock_space(space, mode, wait);
+  const bool can_release_locks =
+      wait != txn::LockWait::kNoWait && !has_earlier_locks_ && transaction_->holds_locks();
+  Result<void> result = transaction_->lock_space(
+      space, mode, can_release_locks ? txn::LockWait::kWaitAsVictim : wait);
   if (has_earlier_locks_ || !result.has_error(ErrorCode::kDeadlock)) [[likely]] {
     get_or_throw(std::move(result));
     return true;

@@ -189,20 +189,26 @@ bool is_finishing_schema_change(const LockRequest& request) {
          });
 }
 
-// A schema change that has excluded writers is omitted: it would first copy its table again. So is
-// a plain read, which finishes on the source.
+// A schema change that has excluded writers is omitted, unless it waits for another table: it would
+// first copy its table again. So is a plain read, which finishes on the source.
 void append_reservations(const SpaceLocks& locks, TimePoint deadline,
+                         const absl::btree_map<TransactionId, LockRequest*>& waiting_groups,
                          std::vector<LockReservation>& output) {
   const std::size_t initial_count = output.size();
   bool has_exclusive = false;
   const auto append_reservation = [&](const LockOwner& owner, SpaceLockMode mode) {
     output.push_back({locks.space, owner.session_id, mode, deadline});
-    has_exclusive |= mode == SpaceLockMode::kExclusive;
+    has_exclusive |= mode >= SpaceLockMode::kUpdate;
   };
   for (const LockQueue::Holder& holder : locks.queue.get_holders()) {
     const unsigned modes = holder.modes & ~unsigned{kEscalatedFlag};
+    const auto wait = waiting_groups.find(holder.group);
+    const bool waits_elsewhere = wait != waiting_groups.end() &&
+                                 wait->second->queue != &locks.queue &&
+                                 !is_finishing_schema_change(*wait->second);
     if (holder.owner->is_restartable && modes > to_mode_set(SpaceLockMode::kMetadata) &&
-        (modes & to_mode_set(SpaceLockMode::kUpdate)) == 0) {
+        ((modes & to_mode_set(SpaceLockMode::kUpdate)) == 0 ||
+         (waits_elsewhere && (holder.modes & kEscalatedFlag) == 0))) {
       append_reservation(*holder.owner, static_cast<SpaceLockMode>(std::bit_width(modes) - 1));
     }
   }
@@ -518,6 +524,7 @@ Result<LockOutcome> LockTable::acquire(Guard& guard, LockQueue& queue, LockOwner
     request.rank = options.statement.inputs->lock_queue_rank;
     request.is_preferred_victim = options.statement.inputs->is_preferred_victim;
   }
+  request.is_preferred_victim |= options.wait == LockWait::kWaitAsVictim;
   queue.add_waiter(request);
   if (const Result<void> status = wait_for_grant(guard, request, options); !status.ok()) {
     queue.remove_waiter(request);
@@ -895,7 +902,7 @@ std::vector<LockReservation> LockTable::export_reservations() {
   const Guard guard(lock_);
   std::vector<LockReservation> reservations;
   for (const auto& [space, locks] : spaces_) {
-    append_reservations(*locks, deadline, reservations);
+    append_reservations(*locks, deadline, waiting_groups_, reservations);
   }
   std::ranges::copy(reservations_.get_entries(), std::back_inserter(reservations));
   std::ranges::stable_sort(reservations, {}, &LockReservation::space);

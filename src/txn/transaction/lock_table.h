@@ -180,7 +180,7 @@ class LockTable {
   std::size_t get_held_weight(const LockOwner& owner);
   // Grants the exported locks without checking for conflicts. Returns false if they are malformed.
   bool import_locks(LockOwner& owner, const carried::Locks& input);
-  // The statements that a move would restart, in each space whose queue has a kExclusive one.
+  // The statements that a move would restart, in each space whose queue has an exclusive one.
   std::vector<LockReservation> export_reservations();
   void import_reservations(std::vector<LockReservation> reservations);
   void cancel_reservations(SessionId session_id);
