@@ -11,6 +11,8 @@
   they applied by table and declaration, after the whole row was written.
 - Fix: Keys apply in InnoDB's order, and a row remains a child while its own cascades run. None of 5,000 generated
   cases differs.
+  The first attempt ordered the keys of upgraded tables by name alone, which the independent check found. They use the
+  definition's order of indexes (`test_upgraded_table_applies_keys_in_index_order`, which needs `OLD_TENANTDB`).
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[cascade_order]`
 - Cost: Statements that MariaDB refuses now give error 1451, also on existing tables.
 - Stored data: Every constraint held. The change log has the deleted rows.

@@ -8,6 +8,8 @@
   error 1452 or 1451, or the reverse. This follows adding a `VIRTUAL` column beside other changes, some changes of a
   unique column's nullability or length, and tables of earlier releases until `ALTER TABLE … FORCE`. Constraints
   always hold.
+  In a table without a primary key, an upsert that conflicts with two rows can then update the other one (2 of 2,493
+  generated histories, and 15 on f901cce).
 - Cause: MariaDB's answer depends on which alterations InnoDB rebuilt, and on when its keys were sorted.
 - Fix: Partial. Ordering by definition or by creation refused rows that MariaDB accepts. Each index now stores
   InnoDB's position, which `ddl/index_write_order.cpp` maintains (`index_write_order.sql`). That left 4 of 5,940

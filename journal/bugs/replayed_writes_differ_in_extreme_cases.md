@@ -10,7 +10,7 @@
 - Cause: Each has its own.
 - Fix: The cascade [counts the rows that are being deleted](cascades_run_in_other_order.md), and `IGNORE` skips a
   row whose cascade is too deep. The others follow MariaDB's rules. [Some
-  counts](affected_rows_differ_in_rare_writes.md) and [nested forms](nested_extreme_scales_differ.md) still differ.
+  counts](replace_counts_identical_row_twice.md) and [nested forms](nested_extreme_scales_differ.md) still differ.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[cascade_order]`, `[extreme_scales]`,
   `[auto_increment_null_copy]`
 - Cost: None.

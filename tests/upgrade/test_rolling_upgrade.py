@@ -126,3 +126,19 @@ def test_old_owner_refuses_tables_that_it_would_evaluate_differently(make_cluste
         with account.connect("shop") as connection:
             assert [get_error_number(connection, f"INSERT INTO {table} (id) VALUES (1)")
                     for table in elements] == expected
+
+
+def test_upgraded_table_applies_keys_in_index_order(make_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
+        cluster = make_cluster(server_count=1)
+        account = create_shop(cluster)
+    account.execute("CREATE TABLE shop.users (id INT UNIQUE, phone INT UNIQUE) "
+                    "SELECT 1 AS id, 2 AS phone")
+    account.execute("CREATE TABLE shop.tokens (id INT, phone INT, "
+                    "CONSTRAINT late FOREIGN KEY (id) REFERENCES users (id) ON DELETE CASCADE, "
+                    "CONSTRAINT early FOREIGN KEY (phone) REFERENCES users (phone))")
+    account.execute("INSERT INTO shop.tokens VALUES (1, 2)")
+    cluster.servers[0].restart()
+    account.execute("DELETE FROM shop.users")
+    assert account.execute("SELECT * FROM shop.tokens") == []

@@ -154,19 +154,23 @@ class TableAlteration {
   // InnoDB keeps an index that one statement drops and adds.
   void keep_recreated_indexes() {
     std::vector<IndexDefinition>& indexes = draft_.definition.indexes;
-    std::vector<SpaceId> kept_spaces;
+    std::vector<SpaceId> taken_spaces;
+    // That excludes a unique key that serves as the primary one.
+    if (old_definition_.has_clustered_index() && !old_definition_.has_primary_key()) {
+      taken_spaces.push_back(old_table_->index_spaces.front());
+    }
     for (std::size_t position = 0; position < old_definition_.indexes.size(); ++position) {
       if (std::ranges::count(indexes, old_definition_.indexes[position].write_position,
                              &IndexDefinition::write_position) != 0) {
-        kept_spaces.push_back(old_table_->index_spaces[position]);
+        taken_spaces.push_back(old_table_->index_spaces[position]);
       }
     }
     for (IndexDefinition& index : indexes) {
-      const std::optional<std::size_t> old_index = find_equal_index(index, kept_spaces);
+      const std::optional<std::size_t> old_index = find_equal_index(index, taken_spaces);
       if (old_index && index.write_position == IndexDefinition::kNewWritePosition &&
           index.is_implicit == old_definition_.indexes[*old_index].is_implicit) {
         index.write_position = old_definition_.indexes[*old_index].write_position;
-        kept_spaces.push_back(old_table_->index_spaces[*old_index]);
+        taken_spaces.push_back(old_table_->index_spaces[*old_index]);
       }
     }
     // If nothing else changes, the definition keeps its order too.

@@ -109,7 +109,9 @@ struct ForeignKeyEnforcer::Link {
   const Table* other = nullptr;
   std::optional<ForeignKeyIndex> other_index;
   std::unique_ptr<StandaloneEditor> child_editor;  // Created when a cascade reaches the child.
-  std::pair<std::uint32_t, std::string> sort_key;  // Among the links to children.
+  // Orders the links to children: by the referenced index's write position, which can be unknown,
+  // its position in the definition, and the key's name.
+  std::tuple<std::uint32_t, std::ptrdiff_t, std::string> sort_key;
 
   // Returns nullopt if the other table's columns cannot hold the row's values.
   std::optional<std::string> make_key(std::span<const ForeignKeyIndex::Part> parts,
@@ -331,8 +333,8 @@ void ForeignKeyEnforcer::open_child_links() {
                 find_foreign_key_index(*child->definition, foreign_key.column_indexes)};
       if (link.own_columns.empty()) continue;
       const IndexDefinition* index = link.find_own_index();
-      const bool is_secondary = index != nullptr && index->kind != IndexKind::kPrimary;
-      link.sort_key = {is_secondary ? index->write_position + 1 : 0,
+      link.sort_key = {index != nullptr ? index->write_position : 0,
+                       index != nullptr ? index - table_.definition->indexes.data() : 0,
                        child->database_name + '/' + foreign_key.name};
       links.push_back(std::make_unique<Link>(std::move(link)));
     }

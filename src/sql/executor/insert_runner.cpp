@@ -2,6 +2,7 @@
 #include <iterator>
 
 #include "base/task.h"
+#include "sql/catalog/long_keys.h"
 #include "sql/executor/auto_increment.h"
 #include "sql/executor/block_runner.h"
 #include "sql/executor/delimited_reader.h"
@@ -30,7 +31,10 @@ class InsertRunner {
     }
     if (execution.plan().is_ignore && plan.on_duplicate_key.empty())
       editor_.writer().share_duplicate_locks();
-    if (!plan.on_duplicate_key.empty()) editor_.writer().check_long_keys_first();
+    if (!plan.on_duplicate_key.empty()) {
+      editor_.writer().check_long_keys_first();
+      editor_.validate_updated_virtual_columns();
+    }
     if (plan.row_count == 1 && !execution.plan().is_ignore) editor_.reject_nulls();
     if (plan.row_count == 1) editor_.reject_failed_checks();
   }
@@ -319,9 +323,15 @@ class InsertRunner {
           !are_identical(existing.values[column], editor_.row()[column]))
         return false;
     }
+    const auto is_null = [this](const KeyPart& part) {
+      return editor_.row()[part.column_index].is_null();
+    };
+    const auto may_conflict = [&](const IndexDefinition& index) {
+      return index.is_unique() && !(is_long_unique_key(*table.definition, index) &&
+                                    std::ranges::any_of(index.parts, is_null));
+    };
     return table.definition->engine == TableEngine::kInnoDb && table.child_tables.empty() &&
-           std::none_of(indexes.begin() + conflict.index + 1, indexes.end(),
-                        [](const IndexDefinition& index) { return index.is_unique(); });
+           std::none_of(indexes.begin() + conflict.index + 1, indexes.end(), may_conflict);
   }
 
   void update_existing_row(const StoredRow& existing) {

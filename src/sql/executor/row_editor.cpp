@@ -181,6 +181,9 @@ bool RowEditor::has_changed_input(const Expression& expression,
 
 void RowEditor::update_generated_column(const GeneratedColumn& generated,
                                         std::span<const Value> old_row) {
+  if (validates_updated_virtual_columns_ && generated.ignores_warnings &&
+      has_changed_input(*target_.column_expressions[generated.column], old_row))
+    return compute_generated_column({.column = generated.column});
   std::optional<SqlError> failure;
   try {
     return compute_generated_column(generated);

@@ -54,7 +54,8 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Val
   }
   for (std::uint32_t index = first_secondary_index_; index < definition_.indexes.size(); ++index) {
     prepare_index(index);
-    if (const auto conflict = find_index_conflict(index, row, {})) return conflict;
+    if (const auto conflict = find_index_conflict(index, row, {}))
+      return find_first_written_conflict(*conflict, row);
   }
 
   row_bytes_.clear();
@@ -192,6 +193,20 @@ std::optional<TableWriter::Conflict> TableWriter::find_index_conflict(
   const auto entry = lock_unique_key(table_.get_index_space(index), entry_key_);
   if (!entry || get_entry_row_key(*entry) == own_row_key) return std::nullopt;
   return Conflict{index, get_entry_row_key(*entry)};
+}
+
+TableWriter::Conflict TableWriter::find_first_written_conflict(Conflict conflict,
+                                                               std::span<const Value> row) {
+  const std::vector<IndexDefinition>& indexes = definition_.indexes;
+  for (std::uint32_t index = conflict.index + 1; index < indexes.size(); ++index) {
+    if (!indexes[index].is_unique() ||
+        indexes[index].write_position >= indexes[conflict.index].write_position)
+      continue;
+    // The lookup reuses the key's buffer.
+    conflict.row_key = execution_.arena->copy(conflict.row_key);
+    conflict = find_index_conflict(index, row, {}).value_or(conflict);
+  }
+  return conflict;
 }
 
 void TableWriter::put_entries(std::uint32_t index, std::string_view row_key,

@@ -63,6 +63,8 @@ class TableWriter {
   txn::Transaction::OptionalValue lock_unique_key(txn::Space space, std::string_view key);
   std::optional<Conflict> find_index_conflict(std::uint32_t index, std::span<const Value> row,
                                               std::string_view own_row_key);
+  // Also tries the later indexes: InnoDB reports the conflict of the one that it writes first.
+  Conflict find_first_written_conflict(Conflict conflict, std::span<const Value> row);
   void put_entries(std::uint32_t index, std::string_view row_key, std::span<const Value> row);
   void erase_entries(std::uint32_t index, const StoredRow& row);
 

@@ -47,7 +47,9 @@ int get_operand_scale(const Call& call, std::size_t index) {
     return get_numeric_scale(type);
   const int scale = inspect_temporal_scale(call, index, false);
   // The number of a constant's fractional digits is not known before it is evaluated.
-  return scale != 0 && call.arguments[index]->is_statement_constant() ? kFloatingScale : scale;
+  const Expression& operand = *call.arguments[index];
+  const Expression& date = operand.arguments().empty() ? operand : *operand.arguments().front();
+  return scale != 0 && date.is_statement_constant() ? kFloatingScale : scale;
 }
 
 int get_common_scale(const Call& call) {
