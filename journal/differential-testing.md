@@ -76,6 +76,7 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | Seeds 5200000 to 5201319, `32dfa24`; two loop iterations took up to 12.3 ms, at load averages up to 137 | 1,018,392 | 2 |
 | Seeds 6100000 to 6101339, `30549bb` | 1,033,892 | 1 |
 | Prepared statements, seeds 6300000 to 6300299, `a323300`; one loop iteration took 12.5 ms on an overloaded machine | 231,502 | 2 |
+| Seeds 6400000 to 6401319, `31ecf3d`; one loop iteration took 10.4 ms | 1,018,193 | 2 |
 
 The memory check failed again with 900 seeds in one account. A heap profile put 86% of the live memory under `verify`,
 which replays the account's whole history after each seed. With a new account every 20 seeds, one server passed the
@@ -109,12 +110,13 @@ million statements, and the later ones two more in three million, so a clean run
 | 2100524 | `JSON_SEARCH` of `latin1` text | Ours; [fixed](bugs/json_result_loses_column_collation.md) |
 | 2100523, 2200030, 3010133, 3020272 | `ALTER TABLE` of a `TIME` or `VARCHAR` to `NOT NULL` | As 90677: MariaDB stores the dropped default |
 | 2200021, 3100049, 3100135 | An upsert assigns `NULL` to `NULL` | As 200692. The generator did not record `SET DEFAULT`, which that rule needs; it now does. |
-| 3010379 | `WEEK(GREATEST(t, t), 6)` of a zero `TIMESTAMP` | MariaDB gives 1, and we the underflowed week of a zero date. Neither has a meaning. |
+| 3010379, 6401042 | `WEEK(GREATEST(t, t), 6)` of a zero `TIMESTAMP` | Ours; [fixed](bugs/zero_timestamp_has_other_week.md) |
 | 3100271 | `BIGINT UNSIGNED` `BETWEEN '18446744073709551615' AND '99.999'` | Not reduced. It has the form of 90641; the range is empty. |
 | 5000620 | A `DECIMAL` `BETWEEN` a string and a number | Ours; [fixed](bugs/between_combines_types_pairwise.md) |
 | 5200518, 5200575, 6100083 | `TIMEDIFF` of an invalid date; as 901288 | Ours; [fixed](bugs/temporal_function_reads_hidden_operand.md) |
 | 6300049 | `FIND_IN_SET` in a `SET` with a binary collation | [MariaDB ignores the collation](bugs/find_in_set_misses_member_in_other_case.md) |
 | 6300275 | `MAKE_SET(2, 'x', CONCAT('e', NULL))` | MariaDB is wrong: it gives `'e'`, although that argument is `NULL` |
+| 6401311 | `MAKE_SET` of a `SUBSTRING` and a `SHA1` | MariaDB is wrong: it returns characters of the hash for the substring |
 | 81773, 200038 | The collation of a JSON result | Ours; fixed |
 | 200779 | 10^15 became 999999999999999.9 in a set operation with a `FLOAT(7,3)` | Ours; fixed |
 | 400476 | An upsert that conflicts with two rows, one through a unique `TEXT` key | Ours; fixed |

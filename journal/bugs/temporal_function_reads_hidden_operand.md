@@ -9,6 +9,7 @@
 - Cause: In MariaDB the consumer decides whether a cast checks the day, and a decimal zero can have a sign.
 - Fix: These consumers bind their operand's raw form (`Expression::get_raw_form`), which casts, `/`, `%`, `CASE` and
   `COALESCE` provide. Values still have no negative zero, so keys are unaffected.
+  The first version also kept the sign at scale 0, where MariaDB reads an integer (seed 6500672).
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[hidden_temporal_operands]`
 - Cost: None.
 - Stored data: Tables with expressions from f901cce keep the former results.

@@ -75,9 +75,9 @@ ExpressionPtr build_from_unix_time(const Call& call) {
   const int scale = get_numeric_scale(call.get_type(0));
   Type type = get_temporal_result(TypeId::kDatetime, scale);
   type.hides_zero_fraction = scale == kFloatingScale;
-  // As in MariaDB, a negative zero precedes the epoch.
-  const bool keeps_sign =
-      call.get_type(0).id == TypeId::kDecimal && !call.factory.options().has_legacy_rules;
+  // As in MariaDB, a negative zero with fractional digits precedes the epoch.
+  const bool keeps_sign = call.get_type(0).id == TypeId::kDecimal && scale > 0 &&
+                          !call.factory.options().has_legacy_rules;
   ExpressionPtr datetime = make_function(
       make_nullable(type), {keeps_sign ? use_raw_form(call.arguments[0]) : call.arguments[0]},
       convert_from_unix_time);

@@ -170,7 +170,7 @@ WeekOfYear get_week(const CivilTime& date, int mode) {
   // MariaDB's and MySQL's day count underflows for the zero date, and their results show it.
   constexpr int kUnderflowedWeek = 613'566'757;
   if (date.year == 0 && date.month == 0) {
-    return mode == 3 ? WeekOfYear{1, 1} : WeekOfYear{0, kUnderflowedWeek};
+    return mode == 3 || mode >= 6 ? WeekOfYear{1, 1} : WeekOfYear{0, kUnderflowedWeek};
   }
   const bool has_week_zero = (mode & 2) == 0;
   const std::int64_t day_number = get_day_number(date.year, date.month, date.day);

@@ -17,4 +17,5 @@ SELECT DISTINCT minutes / 60 AS share FROM tasks HAVING share * 3 = 1;
 -- So they do with ROLLUP.
 CREATE TABLE totals (total DECIMAL(20,9), share DECIMAL(20,9));
 INSERT INTO totals SELECT SUM(minutes / 60), SUM(minutes) / 60 FROM tasks GROUP BY hours WITH ROLLUP;
+INSERT INTO totals SELECT minutes / 60, COUNT(*) FROM tasks GROUP BY minutes + 0 WITH ROLLUP LIMIT 2;
 SELECT * FROM totals;
