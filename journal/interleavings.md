@@ -5,62 +5,89 @@ Earlier runs found [a subquery that ran before its row's lock](bugs/subquery_run
 [a skipped row](bugs/sorted_update_skips_moved_row.md), and the locks of
 [undone inserts](bugs/undone_insert_keeps_key_locks.md).
 
-| Run | Commit | No difference | Other result | Other wait or deadlock |
+| 10,000 seeds from | Commit | No difference | Other result | Other wait or deadlock |
 |---|---|---|---|---|
-| 10,000 seeds from 9,500,000, with lock traces | `c18a84d` | 7,608 | 5 | 2,387 |
-| 10,000 seeds from 9,600,000 | `e9c0913` | 7,345 | 12 | 2,643, not classified |
+| 9,500,000, with lock traces | `c18a84d` | 7,608 | 5 | 2,387 |
+| 9,600,000 | `e9c0913` | 7,345 | 12 | 2,643 |
+| 9,700,000, with lock traces | `30549bb` | 7,584 | 9 | 2,407 |
+| 9,800,000, with lock traces | `4969216` | 7,534 | 13 | 2,453 |
+| 9,800,000 | `8ac2967` | 7,245 | 12, and 1 unconfirmed | 2,742 |
 
-No seed broke an invariant. On `c18a84d` the locking patterns had no failure in 175,672 commits and 1,029 moves.
+No seed broke an invariant. On `8ac2967` the locking patterns had no failure in 90,460 commits and 525 moves.
+The traced runs give a woken statement 60 ms to finish, and the others 15 ms.
+The sections below analyze the run of `4969216`.
+
+## "Not serializable"
+
+The checker reported 9801060 and 9808905, and earlier 9602147, 9606490 and 9701032. It repeats each
+committed transaction serially, including its undone statements, and expects their replies too. But a
+partial rollback releases locks, so another session can take the key of an undone insert. Two
+experiments show that the reports are the checker's error:
+
+- Without the undone statements, it accepts all five seeds, in 10 of 10 runs each. With them, in none.
+- It rejects MariaDB's own run of `SAVEPOINT`, `INSERT`, `ROLLBACK TO`, and another session's insert of
+  that key, under `SERIALIZABLE`. In the five seeds MariaDB passes because its other session waits longer.
 
 ## Results
 
-| Cause | Seeds | Verdict |
-|---|---|---|
-| Below `REPEATABLE READ`, a scan also sees a row that was committed during its wait | 13, such as 9502060 and 9605824 | The result is that of the commit order; MariaDB misses the row. |
-| Under `READ COMMITTED`, an `UPDATE`'s subquery takes its snapshot at the first row, so it sees the awaited commit only if the wait came first | 9604231, 9608285 | Both servers do this, and their plans decide where they wait. In seed 8001249, index hints made them agree. |
-| Another session takes the key of an insert that `ROLLBACK TO` has undone | 9602147, 9606490 | Reported as not serializable, because the undone statement would have another row count in a serial run. The tables equal MariaDB's, where another lock delays that session. |
+The other 11 results all have a session below `REPEATABLE READ`. Its scan also sees a row that was
+committed during its wait, which MariaDB's misses. MariaDB gives tenantdb's replies and tables in all 11
+once the statements are sent in the order in which tenantdb completed them.
+
+The run of `8ac2967` reported two further seeds. 9803317 passes the same experiment. In 9800953, under
+`READ COMMITTED`, it is tenantdb that misses such a row; 30 more runs of that seed showed only a deadlock.
 
 ## Waits and deadlocks
 
 A build that logs each lock request ran beside InnoDB's lock monitor. At a seed's first difference, a
 script finds the awaited lock and the statement that took it, and looks for that lock on the other server.
-The first rule that matches counts. `EXPLAIN` ran on the seed's initial rows, so a differing plan is
-evidence for the cause, but no proof.
+The first rule that matches counts. A differing plan is evidence for the cause, but no proof.
+
+The rules of earlier runs left 27 seeds. `EXPLAIN` at the time of each statement, instead of on the
+initial rows, placed 8 of them, and new rules 18. In the last, 9807378, MariaDB locks the row after
+`category < 2`; with `category = 1` the difference disappears.
 
 | Only MariaDB has the wait, because | Waits | Deadlocks |
 |---|---|---|
-| `EXPLAIN` shows another index, scan or join order | 372 | 112 |
-| Its gap lock covers the inserted key | 165 | 54 |
-| It locks the record after a range, or after a unique key that it checks | 142 | 20 |
-| It locks a delete-marked record | 84 | 16 |
-| A holder's upgrade queues behind a waiter | | 62 |
-| A write takes its indexes and constraints in another order, or fails at another point | 10 | 20 |
-| It scans a table that tenantdb searches by a subquery's values | 9 | |
-| It upgrades a shared lock where tenantdb's was exclusive from the start | | 8 |
-| Its `READ COMMITTED` scan waits for a row that tenantdb's does not lock | | 3 |
-| No rule matches | 6 | 6 |
+| `EXPLAIN` shows another index, scan or join order | 436 | 116 |
+| Its gap lock covers the inserted key | 156 | 63 |
+| It locks the record after a range, or after a unique key that it checks | 145 | 24 |
+| It locks a delete-marked record | 79 | 23 |
+| A holder's upgrade queues behind a waiter | | 77 |
+| A write takes its indexes and constraints in another order, or fails at another point | 14 | 15 |
+| It scans a table that tenantdb searches by a subquery's values | 14 | 1 |
+| It upgrades a shared lock where tenantdb's was exclusive from the start | | 12 |
+| Its `READ COMMITTED` scan waits for a row that tenantdb's does not lock | 2 | 1 |
 
 | Only tenantdb has the wait, because | Waits | Deadlocks |
 |---|---|---|
-| `EXPLAIN` shows another index, scan or join order | 339 | 73 |
-| A shared lock through a covering index also locks the row | 150 | 20 |
-| A duplicate key is locked exclusively | 150 | 8 |
-| Reads of one absent key conflict | 56 | 7 |
-| An insert keeps an absent key while it waits, or after another key was a duplicate | 37 | 5 |
-| A write takes its indexes and constraints in another order, or fails at another point | 16 | 14 |
-| `READ COMMITTED` keeps the lock of a row that did not match | 14 | 2 |
-| `REPLACE` checks a parent that has not changed | 13 | |
-| An undone insert keeps its keys; in the samples read, `IGNORE` had skipped its row | 11 | 2 |
-| An `UPDATE` of a key range under `READ COMMITTED` waits for an uncommitted insert | 10 | |
-| The request queues behind a waiter | 3 | |
-| No rule matches | 12 | 8 |
+| `EXPLAIN` shows another index, scan or join order | 350 | 90 |
+| A shared lock through a covering index also locks the row | 151 | 10 |
+| A duplicate key is locked exclusively | 143 | 14 |
+| Reads of one absent key conflict | 64 | 6 |
+| An insert keeps an absent key while it waits, or after another key was a duplicate | 37 | 6 |
+| A write takes its indexes and constraints in another order, or fails at another point | 14 | 9 |
+| `READ COMMITTED` keeps the lock of a row that did not match | 11 | 2 |
+| `REPLACE` checks a parent that has not changed | 10 | 1 |
+| An `UPDATE` of a key range under `READ COMMITTED` waits for a row that MariaDB's skips | 9 | |
+| An undone write keeps a key or an index entry | 4 | |
+| The request queues behind a waiter | 2 | |
+| An anti-join locks all matching rows, and MariaDB only the first | 2 | |
+| Both have the cycle, and MariaDB reports it two or three steps later | | 2 |
 
-In 348 more, both servers report a deadlock at the same step, with other victims or replies.
-By reading, the 32 without a rule are variants of these causes, mostly another plan at the time of the
-statement. Two show one more: an anti-join locks all matching rows, and MariaDB only the first.
+In 338 more, both servers report a deadlock at the same step, with other victims or replies.
 
-## Is a missing wait safe?
+## Does another wait change a result?
 
-Each of the 1,089 seeds of the first table was cut off at its difference, committed in every order, and
-compared with a serial run. Only tenantdb differed from the serial run in 10. Nine have a session below
-`REPEATABLE READ`, which permits that. In 9506265 it is the row count of an undone `REPLACE`, as above.
+Each of the 2,453 seeds was cut off at its difference and committed. A deadlock's victim counts as a `ROLLBACK`.
+
+| First check that holds | Seeds |
+|---|---|
+| MariaDB gives tenantdb's replies and tables, if it gets the statements in tenantdb's order of completion | 2,398 |
+| They equal those of a serial run on MariaDB | 49 |
+| tenantdb gives MariaDB's, in MariaDB's order of completion | 5 |
+| None, but both servers' replies and tables are equal (9808507) | 1 |
+
+On `c18a84d`, the 1,089 seeds in which only MariaDB waited were also committed in every order.
+Only tenantdb differed from a serial run in 10. Nine have a session below `REPEATABLE READ`, which
+permits that. In 9506265 it is the row count of an undone `REPLACE`, as above.
