@@ -8,4 +8,4 @@
 - Cause: It resumed by position alone.
 - Fix: It sends the epoch of its latest output, and the server refuses to continue if the account has been recovered since.
 - Test: `tests/integration/test_disk_faults.py::test_follower_omits_no_commit_after_a_recovery`
-- Cost: A follower also ends with an error after a recovery or directory rebuild that lost nothing.
+- Cost: A follower also ends with an error after a recovery that lost nothing.

@@ -11,3 +11,4 @@
   Four runs then peaked at 470 to 498 MiB.
 - Test: `tests/unit/base/system_limits_test.cpp::FreePagesLeaveRoomForTheWholeSessionBudget`
 - Cost: A server whose caches and memtables exceed three eighths of the limit returns its free pages at each check.
+  With a limit of 512 MiB, one sorting workload had four times the page faults and about 50% more CPU time.

@@ -1,12 +1,15 @@
 """The disk space and memory that change logs and their readers use."""
 
+import http.client
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import wait_until
 from harness.isolation import read_memory_status
+from harness.admin_port import make_tls_context
 
 
 def create_files(cluster):
@@ -44,6 +47,38 @@ def test_unread_log_output_frees_a_moved_copy_and_resumes(make_cluster):
     wait_until(lambda: not any(cluster.servers[0].data_directory.glob("accounts/*")), timeout=120)
     assert [json.loads(line)["position"] for line in reader.stdout] == list(range(2, 303))
     assert reader.wait() == 0
+
+
+def test_unread_large_rows_delay_no_other_reader_at_a_low_memory_limit(make_cluster):
+    cluster = make_cluster(server_count=1, settings={"limits.server_memory": "500MiB"})
+    account = create_files(cluster)
+    account.execute(*["INSERT INTO shop.files VALUES (REPEAT('x', 2000000))"] * 15)
+    command = ["log", "show", f"{account.name}/shop", "--json"]
+    readers = [cluster.spawn(*command) for _ in range(2)]
+    for reader in readers:
+        reader.stdout.readline()
+    start_time = time.monotonic()
+    expected_lines = cluster.run(*command).stdout.splitlines()[1:]
+    assert time.monotonic() - start_time < 50
+    for reader in readers:
+        assert reader.stdout.read().splitlines() == expected_lines
+
+
+def test_large_row_may_take_longer_than_the_write_timeout(make_cluster):
+    cluster = make_cluster(server_count=1)
+    account = create_files(cluster)
+    account.execute("INSERT INTO shop.files VALUES (REPEAT(x'ff', 15000000))")
+    connection = http.client.HTTPSConnection(
+        "127.0.0.1", cluster.servers[0].get_port("admin.listen"),
+        context=make_tls_context(cluster.directory / "certificates"))
+    connection.request("POST", "/v1/log/read", json.dumps(
+        {"account": account.name, "database_id": 1, "from": 3, "to": 3}))
+    with connection.getresponse() as response:
+        for _ in range(65):
+            response.read(150_000)
+            time.sleep(1)
+        assert b"checksum" in response.read()[-100:]
+    connection.close()
 
 
 @pytest.mark.parametrize("command, row_mebibytes", [("verify {}", 4), ("log show {}/shop", 8)])

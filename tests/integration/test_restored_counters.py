@@ -40,6 +40,8 @@ def test_auto_increment_follows_a_copied_table(account, changes):
     (["DROP TABLE a", "RESTORE"], "shop.a"),
     (["DROP DATABASE shop", "RESTORE"], "shop.a"),
     (["RENAME TABLE a TO archive.b"], "archive.b"),
+    (["CREATE TABLE archive.b LIKE a", "RENAME TABLE a TO c, archive.b TO a, c TO archive.b"],
+     "archive.b"),
     (["RENAME TABLE a TO archive.a, other TO archive.other"], "archive.a"),
     (["RENAME TABLE other TO archive.c, a TO archive.b", "TRUNCATE archive.b"], "archive.b"),
 ])

@@ -69,7 +69,11 @@ Result<void> Request::write_output(std::string_view data) {
   if (!exchange_->is_streaming()) {
     TDB_TRY(exchange_->start_stream("application/octet-stream"));
   }
-  return exchange_->write_chunk(data);
+  constexpr std::size_t kMaxChunkBytes = 256 << 10;  // Each has the whole write timeout.
+  for (std::size_t offset = 0; offset < data.size(); offset += kMaxChunkBytes) {
+    TDB_TRY(exchange_->write_chunk(data.substr(offset, kMaxChunkBytes)));
+  }
+  return {};
 }
 
 Result<Permit> Request::acquire_permit(Runtime& runtime, Semaphore& permits) const {

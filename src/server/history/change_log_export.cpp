@@ -262,6 +262,7 @@ Result<bool> send_available_commits(const ServerParts& server, changelog::Reader
       TDB_ASSIGN(permit, request.acquire_permit(server.runtime, *server.large_row_output_permits));
     }
     TDB_TRY(formatter.add_record(*record));
+    permit.reset();  // The write waits for the client.
     if (output.size() >= kOutputBatchBytes) {
       TDB_TRY(request.write_output(std::exchange(output, {})));
     }

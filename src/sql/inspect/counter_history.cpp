@@ -9,13 +9,32 @@
 namespace tenantdb::sql {
 namespace {
 
-// Whether one commit may have moved the rows of `from` to `to` by a rename across databases. The
-// change logs do not pair such tables.
-bool can_be_renamed_to(const Table& from, const Table& to) {
+using TablesByBinding = std::map<std::size_t, const Table*>;
+
+// The bindings that may have got the rows of `removed` from the same commit. The change logs do not
+// pair the tables of a rename across databases, or of a restore.
+std::vector<std::size_t> find_successors(const Table& removed,
+                                         const TablesByBinding& added_tables) {
   const auto get_column_name = [](const auto& column) -> const std::string& { return column.name; };
-  return from.database != to.database &&
-         std::ranges::equal(from.definition->columns, to.definition->columns, {}, get_column_name,
-                            get_column_name);
+  std::vector<std::size_t> indexes;
+  std::vector<std::size_t> local_indexes;
+  std::optional<std::size_t> replacement_index;
+  for (const auto& [index, added] : added_tables) {
+    const bool is_local = removed.database == added->database;
+    const bool has_same_name = removed.definition->name == added->definition->name;
+    if (has_same_name && is_local) {
+      replacement_index = index;
+    } else if (std::ranges::equal(removed.definition->columns, added->definition->columns, {},
+                                  get_column_name, get_column_name)) {
+      if (has_same_name) {
+        return {index};
+      }
+      (is_local ? local_indexes : indexes).push_back(index);
+    }
+  }
+  std::ranges::copy(replacement_index ? std::vector{*replacement_index} : local_indexes,
+                    std::back_inserter(indexes));
+  return indexes;
 }
 
 }  // namespace
@@ -70,7 +89,7 @@ void CounterHistory::finish_commit() {
   for (const Table& table : old_tables_) {
     removed_tables[table.get_row_space()] = &table;
   }
-  std::map<std::size_t, const Table*> added_tables;  // By binding.
+  TablesByBinding added_tables;
   for (const Table& table : new_tables_) {
     const std::size_t index = add_binding(table);
     successors_[table.get_row_space()] = {index};
@@ -81,18 +100,8 @@ void CounterHistory::finish_commit() {
   // One ALTER TABLE can both copy and rename its table.
   const bool is_one_table = removed_tables.size() == 1 && added_tables.size() == 1;
   for (const auto& [space, removed] : removed_tables) {
-    std::vector<std::size_t> candidates;
-    for (const auto& [index, added] : added_tables) {
-      const bool is_candidate = is_one_table || can_be_renamed_to(*removed, *added);
-      if (removed->definition->name == added->definition->name &&
-          (is_candidate || removed->database == added->database)) {
-        candidates = {index};
-        break;
-      }
-      if (is_candidate) {
-        candidates.push_back(index);
-      }
-    }
+    const auto candidates = is_one_table ? std::vector{added_tables.begin()->first}
+                                         : find_successors(*removed, added_tables);
     std::ranges::copy(candidates, std::back_inserter(successors_[space]));
   }
   old_tables_.clear();

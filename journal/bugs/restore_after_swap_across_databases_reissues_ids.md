@@ -1,0 +1,12 @@
+# An in-place restore reissued ids after one `RENAME` swapped tables of two databases
+
+- Status: fixed
+- Kind: wrong answer
+- Reproducer: `restore_after_swap_across_databases_reissues_ids.py`
+- Found by: the independent check of the cluster and storage fixes
+- Symptom: The next id was 1 instead of 51.
+- Cause: The table that took the name counted as the only successor.
+- Fix: Tables with the same column names in other databases count too, and those in the same database if no table took
+  the name.
+- Test: `tests/integration/test_restored_counters.py::test_auto_increment_follows_a_table_through_restores_and_databases`
+- Cost: A restored table can skip the values of such a table.
