@@ -35,6 +35,11 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
   if (!failure_) {
     failure_ = find_failure(now, destination);
   }
+  // A slow disk can end every feed before its first answer. One loss may be a mere restart.
+  if (std::exchange(was_following_, destination.following_feed.has_value()) &&
+      !destination.following_feed && ++lost_feed_count_ > 1) {
+    slow_probe_time_ = std::min(slow_probe_time_, now);
+  }
   Step step = Step::kWait;
   if (failure_ || !destination.following_feed) {
     has_converged_ = false;
@@ -67,7 +72,10 @@ std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& 
   const Duration timeout = options_.move_stall_timeout;
   if (destination.stall_duration > timeout ||
       now - std::min(progress_time_, slow_probe_time_) > timeout) {
-    return fmt::format("no progress for {:.0f} s: {}", to_seconds(timeout), status_.detail);
+    return fmt::format("no progress for {:.0f} s: {}", to_seconds(timeout),
+                       status_.detail.empty() && lost_feed_count_ > 1
+                           ? "the destination keeps losing its feed"
+                           : status_.detail);
   }
   if (destination.pinned_tail_bytes >= kMinAbortedTailBytes && destination.exceeds_pinned_budget) {
     TDB_PROBE("cluster.move_over_budget");
@@ -123,6 +131,7 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
   if (has_converged_) {
     progress_time_ = now;
     slow_probe_time_ = kNoDeadline;
+    lost_feed_count_ = 0;
   } else {
     slow_probe_time_ = std::min(slow_probe_time_, now);
   }

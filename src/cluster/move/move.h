@@ -77,6 +77,8 @@ class Move {
   // Since when probes have been too slow. A slow disk also ends feeds, so a new
   // feed does not reset it.
   TimePoint slow_probe_time_ = kNoDeadline;
+  bool was_following_ = false;
+  int lost_feed_count_ = 0;  // Since a probe last passed.
   Duration backoff_;
   std::string delay_reason_;
   std::optional<TimePoint> first_fence_time_;

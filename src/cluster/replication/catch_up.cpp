@@ -225,7 +225,8 @@ Result<bool> CatchUp::send_records() {
   const Duration latency = context_.runtime.now() - start_time;
   // The smallest chunk's latency is that of the round trip and the replica's sync, which may rise.
   min_latency_ = chunk_bytes_ == kMinChunkBytes ? latency : std::min(min_latency_, latency);
-  if (latency > min_latency_ + kChunkTime) {
+  // Slow syncs vary by more than kChunkTime, whatever the chunk's size.
+  if (latency > min_latency_ + std::max(kChunkTime, 2 * min_latency_)) {
     chunk_bytes_ = std::max(kMinChunkBytes, chunk_bytes_ / 2);
   } else if (!is_at_end) {
     chunk_bytes_ = std::min(kMaxChunkBytes, 2 * chunk_bytes_);

@@ -191,6 +191,25 @@ TEST(ProgressTest, MoveFailsIfItsProbesStaySlow) {
   }
 }
 
+TEST(ProgressTest, MoveEndsAlthoughTheDestinationsSlowSyncsVary) {
+  Scenario scenario = make_scripted_scenario(2, 1);
+  scenario.disk.min_sync_time = 750us;
+  scenario.disk.max_sync_time = 2ms;
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    ScriptedCluster::run(
+        scenario,
+        [](ScriptedCluster& cluster) {
+          cluster.create_account("shop", "s0", kAccountBytes);
+          cluster.get_machine("s1").get_disk().set_sync_time_factor(400);
+          Writer writer(cluster, "shop", 20ms, 3000);
+          cluster.start_move("shop", "s1").value();
+          EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").move; }, 150s));
+          EXPECT_EQ(writer.get_error_count(), 0);
+        },
+        seed);
+  }
+}
+
 TEST(ProgressTest, PlannedStopEndsAMoveToAThirdServer) {
   ScriptedCluster::run(make_slow_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0", kAccountBytes);

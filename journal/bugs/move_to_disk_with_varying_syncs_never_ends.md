@@ -1,0 +1,13 @@
+# A move to a disk with slow and varying syncs never ended
+
+- Status: fixed
+- Kind: hang
+- Reproducer: `move_to_disk_with_varying_syncs_never_ends.py`
+- Found by: the independent check of the core
+- Symptom: With syncs of 300 to 800 ms, the move stayed in `catching_up`, and the account fell from 156 to 5 commits a second.
+- Cause: A chunk of the catch-up shrank whenever it took 50 ms longer than the baseline, so each sync carried 16 KiB. With
+  larger chunks the destination caught up, but its feed ended before any probe was answered, and only an answer started
+  [the timeout](move_to_slow_disk_throttles_account_for_ever.md).
+- Fix: A chunk may take three times the baseline. The second loss of the feed before a probe passes starts that timeout too.
+- Test: `ProgressTest.MoveEndsAlthoughTheDestinationsSlowSyncsVary`, `MoveStepTest.FailsIfEveryFeedEndsBeforeAProbeIsAnswered`
+- Cost: A move whose destination is lost twice while `switching` must pass a probe within `moves.stall_timeout`.
