@@ -15,9 +15,10 @@
   With that alone, large commits arrived in bursts, each burst raised the limit, and four of seven simulated moves did not
   converge. The limit now falls from its own value, and outlasts the lag by 1 s. All seven then completed. But with the
   former bound of 1 s for each 256 KiB, a real commit of 9 MB waited 32 s beside a slow destination, and 19 s before the
-  change. The bound is now 1 s for each 2 MiB. With 4 MiB, a move over a link of 4 MiB/s no longer converged.
+  change. A bound of 1 s for each 2 MiB applied to each connection alone, and an independent check showed that ten
+  writers then ignored the limit. An account's staged commits now share one queue, with a lowest rate of 2 MiB/s.
 - Test: `test_waiting_move_does_not_stall_the_writers_of_one_row[350]`,
-  `MoveTest.AThrottledLargeCommitDoesNotStallTheWritersOfItsRows`
-- Cost: One large commit adds to a move's tail at full speed. A connection that keeps making large commits gets about
+  `MoveTest.AThrottledLargeCommitDoesNotStallTheWritersOfItsRows`, `StagingTest.WritersOfLargeCommitsShareTheRateLimit`
+- Cost: One large commit adds to a move's tail at full speed. An account that keeps making large commits gets about
   2 MiB/s at least, so a move with a slower replay converges only after it has stopped. At that rate, a commit of over
   4 MiB takes its own connection more than 2 s.

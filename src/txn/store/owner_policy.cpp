@@ -8,8 +8,10 @@
 namespace tenantdb::txn {
 namespace {
 
-// However low the limit or large the commit, no write stalls for longer than this.
+// However low the limit, no write stalls for longer than this, unless it is staged.
 constexpr Duration kMaxThrottleDelay = 1s;
+// All staged commits of an account together get at least this rate.
+constexpr std::uint64_t kMinStagedBytesPerSecond = std::uint64_t{2} << 20;
 constexpr Duration kCommitBurstDuration = 1s;
 constexpr std::uint64_t kLargeCommitBytes = std::uint64_t{16} << 10;
 // An account that has made no small, or no large, commit for this long counts as having stopped.
@@ -46,6 +48,10 @@ void OwnerPolicy::set_confirmer(std::shared_ptr<OwnershipConfirmer> confirmer) {
 
 void OwnerPolicy::set_write_rate_limit(std::uint64_t bytes_per_second) {
   bytes_per_second_ = bytes_per_second;
+  if (bytes_per_second == 0) {
+    const std::lock_guard guard(lock_);
+    next_staged_commit_time_ = {};
+  }
   wake_waiters();
 }
 
@@ -54,7 +60,7 @@ void OwnerPolicy::wake_waiters() {
   changed_.notify_all();
 }
 
-void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {
+void OwnerPolicy::throttle_commit(std::uint64_t byte_count, bool is_staged, const Term& term) {
   const std::uint64_t bytes_per_second = bytes_per_second_.load(std::memory_order_relaxed);
   if (bytes_per_second == 0) {
     return;
@@ -70,6 +76,10 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {
   TimePoint commit_time = take_turn(next_commit_time_);
   if (byte_count < kLargeCommitBytes) {
     commit_time = take_turn(next_small_commit_time_);
+  } else if (is_staged) {
+    const std::chrono::milliseconds cost(1000 * byte_count /
+                                         std::max(bytes_per_second, kMinStagedBytesPerSecond));
+    commit_time = next_staged_commit_time_ = std::max(now, next_staged_commit_time_) + cost;
   }
   if (commit_time > now) {
     changed_.wait_until(lock, commit_time,

@@ -28,7 +28,7 @@ class OwnerPolicy {
   void wake_waiters();
 
   // Waits for the commit's turn under the rate limit, or until the limit or the term ends.
-  void throttle_commit(std::uint64_t byte_count, const Term& term);
+  void throttle_commit(std::uint64_t byte_count, bool is_staged, const Term& term);
   // Waits for the commit's turn under CommitLimits::max_commits_per_second, or until the term ends.
   void limit_commit_rate(std::uint64_t commits_per_second, const Term& term);
   // Waits for the commit's turn at the rate of the LargeCommitPacer, or until the term ends.
@@ -50,6 +50,7 @@ class OwnerPolicy {
   ConditionVariable changed_;
   std::shared_ptr<OwnershipConfirmer> confirmer_ TDB_GUARDED_BY(lock_);
   TimePoint next_small_commit_time_ TDB_GUARDED_BY(lock_);
+  TimePoint next_staged_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint next_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint last_turn_time_ TDB_GUARDED_BY(lock_);  // Of limit_commit_rate().
   TimePoint next_large_commit_time_ TDB_GUARDED_BY(lock_);

@@ -20,8 +20,6 @@ constexpr std::size_t kWalShareBytes = std::size_t{128} << 10;
 // A staged transaction is written to a fragment file and to engine files.
 constexpr std::uint64_t kStagingAmplification = 2;
 constexpr std::uint64_t kMaxIngestionFlushBytes = std::uint64_t{1} << 20;
-// Two consecutive turns under the write rate limit last 1 s at most. A staged commit takes several.
-constexpr std::uint64_t kMaxThrottleTurnBytes = std::uint64_t{1} << 20;
 
 }  // namespace
 
@@ -380,11 +378,8 @@ Result<void> Sequencer::wait_until_applied(Sequence sequence) {
 }
 
 void Sequencer::throttle_writer(std::uint64_t byte_count) {
-  const bool is_staged = requires_staging(byte_count);
-  for (; is_staged && byte_count > kMaxThrottleTurnBytes; byte_count -= kMaxThrottleTurnBytes) {
-    policy_.throttle_commit(kMaxThrottleTurnBytes, *term_);
-  }
-  policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
+  policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, requires_staging(byte_count),
+                          *term_);
 }
 
 void Sequencer::report_read_error(const Error& error) {

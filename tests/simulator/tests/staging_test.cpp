@@ -153,6 +153,24 @@ TEST(StagingTest, AThrottledSmallCommitDoesNotQueueBehindALargeOne) {
   });
 }
 
+TEST(StagingTest, WritersOfLargeCommitsShareTheRateLimit) {
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.get_machine("s0").call("throttle", [](Server& server) {
+      server.store->list_copies().front()->set_write_rate_limit(4 << 20);
+    });
+    const TimePoint start_time = cluster.root.now();
+    TaskGroup clients(cluster.root);
+    for (int index = 0; index < 8; ++index) {
+      clients.spawn("client", [&, index] {
+        cluster.insert_key("shop", std::to_string(index), 5 << 20).value();
+      });
+    }
+    clients.join();
+    EXPECT_NEAR(to_seconds(cluster.root.now() - start_time), 10, 1);
+  });
+}
+
 TEST(StagingTest, SmallFragmentsShareSyncsOfVaryingDuration) {
   Scenario scenario = make_scripted_scenario(2, 2);
   scenario.store.min_staged_bytes = 16 << 10;
