@@ -12,8 +12,8 @@
 
   Creations now wait. Each registration holds the term, and a server refuses to create accounts while another has been
   silent since before the term in which it started itself. A server that ran through the restore has seen the later state,
-  unless it was paused or cut off. That case remains, as does the account of a server that joined after the copy was made,
-  of which nothing knows.
+  unless it was paused or cut off. That case remains. So do the accounts of a server that answers but cannot reach etcd, and
+  of one that joined after the copy was made, of which nothing knows.
 
   For the takeover, no fix keeps the other promises. Take two runs that are equal until the standby is paused. In the first,
   the owner then dies and etcd restarts. In the second, etcd's files are copied, the owner removes the standby, commits and
@@ -24,6 +24,6 @@
   `test_creation_waits_for_a_server_only_after_etcd_and_the_creator_restart` pass.
   `test_removed_standby_does_not_take_over_in_a_restored_snapshot[back_up_etcd]` is expected to fail.
 - Cost: With a dead server still registered, a later election of etcd and then a restart of another server make that one
-  refuse `account create` and `restore`, until `remove-server` or `directory rebuild`. Each process lists the servers
-  once, at its first creation.
+  refuse `account create` and `restore`, until `remove-server` or `directory rebuild`. The command tries no other
+  server. Each process lists the servers once, at its first creation.
 - Stored data: A registration of an earlier release has no term, and causes no refusal.
