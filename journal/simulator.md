@@ -201,7 +201,8 @@ The cap, the staging time and their probes are gone, so every seed again has the
 That check fails 3 of the 1,534 fault-free seeds among 22,000,001 to 22,025,000 at `30549bb`: two from arrivals that outpace
 the hot rows, and one from a staged commit. Such a seed is now excused by an experiment instead of a rule: its scenario must
 exceed the 2 s without any move as well, and pass with moves at half the load. Each of three overloaded seeds stalled in its
-first run without moves. A stall that needs no move could hide in this way, so a sweep allows few such seeds.
+first run without moves. The first version had 40 runs without moves and one at half the load, and an independent review
+showed that it excused a planted rare sleep. There are now 5 and 100, and the seeds of `ctest` have no such exception.
 
 | Earlier exemption | Now |
 |---|---|

@@ -24,7 +24,9 @@ namespace {
 
 // CPU time, so that a loaded machine causes no failure. It ends a task that never suspends.
 constexpr rlim_t kCpuLimitSeconds = 300;
-constexpr int kMaxControlRunCount = 40;
+constexpr int kMaxControlRunCount = 5;
+// Far more, so that a rare stall which occurs at any load shows in these too.
+constexpr int kHalfLoadRunCount = 100;
 // More overloads than one in this many seeds show that the system has become slower.
 constexpr std::uint64_t kSeedsPerOverload = 2000;
 
@@ -132,25 +134,30 @@ class SeedRunner {
     return !lines.empty() && lines.back().find(kStallMessage) != std::string::npos;
   }
 
-  // Whether the seed has no faults, and its arrival rate exceeds the stall limit without any move.
+  // Whether the seed has no faults, and its scenario exceeds the stall limit without any move, but
+  // never at half the arrival rate.
   bool is_overloaded(std::uint64_t seed) {
-    for (int index = 1; draw_scenario(seed).faults.empty() && index <= kMaxControlRunCount;
+    bool is_confirmed = false;
+    for (int index = 1;
+         !is_confirmed && draw_scenario(seed).faults.empty() && index <= kMaxControlRunCount;
          ++index) {
-      if (has_stalled(wait_for_child(start_child(seed, {.control_index = index})))) {
-        fmt::print("OVERLOADED: --seed {} also stalls with --control {}; running --half-load\n",
-                   seed, index);
-        return true;
-      }
+      is_confirmed =
+          has_stalled(wait_for_child(start_child(seed, {.index = index, .omits_moves = true})));
     }
-    return false;
+    for (int index = 1; is_confirmed && index <= kHalfLoadRunCount; ++index) {
+      is_confirmed =
+          wait_for_child(start_child(seed, {.index = index, .halves_load = true})).status == 0;
+    }
+    return is_confirmed;
   }
 
   void reap_child() {
     Child child = wait_for_child(-1);
     if (child.status != 0 && has_stalled(child) &&
-        overload_count_ <= options_.seed_count / kSeedsPerOverload && is_overloaded(child.seed)) {
+        overload_count_ < options_.seed_count / kSeedsPerOverload && is_overloaded(child.seed)) {
+      fmt::print("OVERLOADED: seed={}\n", child.seed);
       ++overload_count_;
-      child = wait_for_child(start_child(child.seed, {.halves_load = true}));
+      return;
     }
     if (child.status != 0) {
       ++failure_count_;
@@ -211,7 +218,8 @@ int main(int argument_count, char** arguments) {
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", seed, "Run only this seed, in this process, and print its log");
   app.add_flag("--verbose", is_verbose, "With --seed: include debug messages");
-  app.add_option("--control", variation.control_index, "With --seed: this run without moves");
+  app.add_option("--variation", variation.index, "With --seed: other transactions and timing");
+  app.add_flag("--no-moves", variation.omits_moves, "With --seed: move no account");
   app.add_flag("--half-load", variation.halves_load, "With --seed: halve the arrival rate");
   app.add_option("--first", options.first_seed, "The first seed");
   app.add_option("--count", options.seed_count, "The number of seeds");

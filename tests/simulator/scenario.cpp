@@ -128,9 +128,9 @@ Scenario Scenario::draw(Random& random, const Variation& variation) {
     // Derived from an earlier draw, so that it changes no other scenario.
     scenario.has_clock_steps = scenario.cluster.max_transfer_count == 1;
   }
-  scenario.has_moves = scenario.server_count > 1 && variation.control_index == 0;
+  scenario.has_moves = scenario.server_count > 1 && !variation.omits_moves;
   scenario.transaction_interval *= variation.halves_load ? 2 : 1;
-  for (int index = 0; index < variation.control_index; ++index) {
+  for (int index = 0; index < variation.index; ++index) {
     random.draw();
   }
   return scenario;

@@ -36,8 +36,8 @@ enum class Fault : std::uint8_t {
 
 // Changes to a seed's run, which tell an overload from a stall that a move causes.
 struct Variation {
-  // If it is positive, no account moves, and each value gives other transactions and timing.
-  int control_index = 0;
+  int index = 0;  // Each value gives other transactions and timing.
+  bool omits_moves = false;
   bool halves_load = false;
 };
 

@@ -84,7 +84,7 @@ void recover_accounts(World& world, Machine& machine) {
 }
 
 // Whether the account's retired copy on `server` ends with commits in doubt, and the owner's log
-// holds all before them.
+// lacks the last of them but holds all before the first.
 bool has_only_commits_in_doubt(World& world, Server& server, const cluster::AccountRecord& record) {
   return std::ranges::any_of(server.store->list_copies(), [&](const auto& copy) {
     const txn::Progress progress = copy->get_progress();
@@ -94,16 +94,17 @@ bool has_only_commits_in_doubt(World& world, Server& server, const cluster::Acco
         })) {
       return false;
     }
-    const auto owner_head =
-        std::make_shared<txn::Head>();  // The call outlives a crash of `server`.
+    const Result<txn::Head> committed = copy->find_head(progress.committed);
+    const auto result = std::make_shared<bool>(false);  // The call outlives a crash of `server`.
     world.get_machine(record.owner.server).call("find_head", [=](Server& owner) {
       if (const auto owned = owner.store->find_copy({record.id, record.owner.copy_id})) {
-        const Result<txn::Head> head = owned->find_head(progress.committed);
-        *owner_head = head.ok() ? *head : txn::Head();
+        const Result<txn::Head> prefix = owned->find_head(progress.committed);
+        const Result<txn::Head> tail = owned->find_head(progress.sequenced.sequence);
+        *result = committed.ok() && prefix.ok() && *prefix == *committed &&
+                  (tail.ok() ? *tail != progress.sequenced : tail.has_error(ErrorCode::kNotFound));
       }
     });
-    const Result<txn::Head> head = copy->find_head(progress.committed);
-    return head.ok() && *head == *owner_head;
+    return *result;
   });
 }
 

@@ -83,6 +83,7 @@ TEST_F(HistoryTest, DetectsAnExposedRecordThatWasDiscarded) {
 
 TEST_F(HistoryTest, AcceptsADiscardedRecordOfARejectedImageOnlyWithoutAnOutcome) {
   history_.seen_records.push_back({Sequence{3}, 99, "s0#2", TransactionId{3}, true});
+  EXPECT_THAT(find_violation(), StartsWith("P1: a log reader saw"));
   history_.commits[TransactionId{3}].outcome = Outcome::kUnknown;
   EXPECT_EQ(find_violation(), "");
   history_.commits[TransactionId{3}].outcome = Outcome::kRolledBack;

@@ -158,8 +158,8 @@ class HistoryChecker {
       // A rejected disk image may end with a commit that has no outcome, and that the recovered
       // disk lacks.
       const auto attempt = history_.commits.find(record.transaction_id);
-      if (record.needs_recovery &&
-          (attempt == history_.commits.end() || attempt->second.outcome == Outcome::kUnknown)) {
+      if (record.needs_recovery && attempt != history_.commits.end() &&
+          attempt->second.outcome == Outcome::kUnknown) {
         continue;
       }
       const StateNumber number = to_number(record.sequence);
