@@ -10,3 +10,6 @@
   the name.
 - Test: `tests/integration/test_restored_counters.py::test_auto_increment_follows_a_table_through_restores_and_databases`
 - Cost: A restored table can skip the values of such a table.
+
+In 2 of 40 random schedules, formerly 6, an id still recurs: a table is restored under an earlier name, written and
+dropped, and then restored under a later name. No counter of that later name decreases, so this keeps the promise.

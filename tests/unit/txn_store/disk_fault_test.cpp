@@ -79,7 +79,8 @@ TEST_F(DiskFaultTest, AnOpenFailsIfConcurrentOnesHaveUsedTheDescriptorReserve) {
   TestServer server(runtime_);
   commit_rows(server.create_owner(), "old", 1);
   server.get_store().run_checkpoint().value();
-  Account& account = server.restart_as_owner();
+  server.restart().value();
+  Account& account = server.get_copy();
   auto& file_system = server.get_file_system();
   file_system.set_read_hook([&](const std::string&) {
     file_system.set_descriptor_reserve(0.25);
@@ -88,6 +89,7 @@ TEST_F(DiskFaultTest, AnOpenFailsIfConcurrentOnesHaveUsedTheDescriptorReserve) {
   EXPECT_TRUE(account.get_snapshot().has_error(ErrorCode::kResourceExhausted));
   file_system.set_read_hook({});
   file_system.set_descriptor_reserve(1);
+  account.become_owner({.epoch = Epoch{2}}).value();
   EXPECT_EQ(read_rows(account).size(), 1);
 }
 
