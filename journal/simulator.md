@@ -212,3 +212,5 @@ showed that it excused a planted rare sleep. There are now 5 and 100, and the se
 Seeds 21,000,001 to 21,010,000 at `30549bb` found [a repeated epoch](bugs/second_rebuild_repeats_epoch.md). In seeds
 21007092, 21007423 and 21009299, a server rightly [kept a former owner's commits in doubt](bugs/crashed_owners_last_commit_escapes_divergence_check.md)
 after a recovery, and the simulated operator never discarded them. It now does, if the owner's log holds all earlier commits.
+In seed 25002430, a move after a recovery left a partial copy of only earlier commits, which retention then removed from the
+owner's log. Its server cannot rule out a divergence and keeps it, so the operator now also discards that in a later repair.

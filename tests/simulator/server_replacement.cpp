@@ -108,11 +108,31 @@ bool has_only_commits_in_doubt(World& world, Server& server, const cluster::Acco
   });
 }
 
+// Whether retention has removed from the owner's log the last commit of a copy on `server`.
+bool is_comparison_impossible(World& world, Server& server, const cluster::AccountRecord& record) {
+  const auto result = std::make_shared<bool>(false);  // The call outlives a crash of `server`.
+  for (const auto& copy : server.store->list_copies()) {
+    if (copy->get_key().account != record.id) {
+      continue;
+    }
+    const Sequence sequence = copy->get_progress().sequenced.sequence;
+    world.get_machine(record.owner.server).call("find_head", [=](Server& owner) {
+      const auto owned = owner.store->find_copy({record.id, record.owner.copy_id});
+      *result |= owned && sequence < owned->get_progress().committed &&
+                 owned->find_head(sequence).has_error(ErrorCode::kNotFound);
+    });
+  }
+  return *result;
+}
+
 void discard_diverged_copies(World& world, Machine& machine, bool allows_any_difference) {
   machine.call("discard", [&](Server& server) {
     for (const cluster::CopyStatus& copy : server.node->list_copies()) {
       if (copy.has_diverged_copy &&
-          (allows_any_difference || has_only_commits_in_doubt(world, server, copy.record))) {
+          (allows_any_difference || (cluster::is_recovered_between(Epoch{}, copy.record.epoch) &&
+                                     (has_only_commits_in_doubt(world, server, copy.record) ||
+                                      (world.scenario.has_retention &&
+                                       is_comparison_impossible(world, server, copy.record)))))) {
         TDB_PROBE("fault.diverged_copy_discarded");
         std::ignore = server.node->get_membership().discard_copies(copy.record.name);
       }
@@ -142,7 +162,9 @@ void repair_server(World& world, Machine& machine, std::unique_ptr<Disk> origina
       // if the owner lacks one of its commits in doubt.
       const bool allows_any_difference = (may_diverge && &world.machines[index] == &machine) ||
                                          (allows_recovery && world.scenario.has_retention);
-      if (allows_any_difference || allows_recovery) {
+      // The recovery may also date from an earlier repair.
+      if (allows_any_difference || allows_recovery ||
+          world.root.now() > deadline - kRepairTimeout / 2) {
         discard_diverged_copies(world, world.machines[index], allows_any_difference);
       }
     }
