@@ -9,12 +9,25 @@ namespace {
 constexpr std::string_view kAddressSeparator = " via ";
 constexpr std::string_view kRelayPrefix = "relay ";
 constexpr std::string_view kGatewayPrefix = "gateway ";
+constexpr Duration kResetPollInterval = 100ms;
 
-// Returns the error that ended `source`, or success if `destination` ended first.
-Result<void> copy_messages(RpcStream& source, RpcStream& destination) {
+Result<void> check_reset(const RpcStream& stream) {
+  return stream.is_connection_reset()
+             ? Error{ErrorCode::kUnavailable, "the relayed connection was reset"}
+             : Result<void>();
+}
+
+// Returns the error that ended `source`, or success if `destination` ended first. A reset of
+// `source` does not wait for `destination` to consume the earlier messages.
+Result<void> copy_messages(Runtime& runtime, RpcStream& source, RpcStream& destination) {
   while (true) {
     TDB_ASSIGN(const std::string message, source.receive());
-    if (!destination.send(message).ok()) {
+    Result<void> sent;
+    while ((sent = destination.send(message, runtime.now() + kResetPollInterval))
+               .has_error(ErrorCode::kTimeout)) {
+      TDB_TRY(check_reset(source));
+    }
+    if (!sent.ok()) {
       return {};
     }
   }
@@ -64,16 +77,13 @@ Result<void> relay_messages(Runtime& runtime, RpcStream& caller, RpcStream& targ
       "rpc relay",
       [&] {
         // A target that has ended by itself may have sent messages that are still to be copied.
-        if (!copy_messages(caller, target).ok()) {
-          target.close_with_result(
-              caller.is_connection_reset()
-                  ? Error{ErrorCode::kUnavailable, "the relayed connection was reset"}
-                  : Result<void>());
+        if (!copy_messages(runtime, caller, target).ok()) {
+          target.close_with_result(check_reset(caller));
         }
       },
       Placement::kCurrentLoop);
-  const Result<void> result = copy_messages(target, caller);
-  target.close();
+  const Result<void> result = copy_messages(runtime, target, caller);
+  target.close_with_result(check_reset(caller));
   caller.interrupt_receive();
   requests.join();
   if (result.has_error(ErrorCode::kCancelled)) {

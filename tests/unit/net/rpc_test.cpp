@@ -238,6 +238,42 @@ TEST_F(RpcTest, RelayPassesOnAResetButNotAClose) {
   }
 }
 
+TEST_F(RpcTest, RelayPassesOnAResetWhileItWaitsToSend) {
+  RpcNode relay(runtime_, *network_);
+  relay.enable_relaying([](const std::string&) { return true; });
+  const std::string relay_address = relay.listen("127.0.0.1:0").value();
+  for (const bool resets_target : {false, true}) {
+    Event is_blocked;
+    Event has_ended;
+    auto target = std::make_unique<RpcNode>(runtime_, *network_);
+    auto caller = std::make_unique<RpcNode>(runtime_, *network_);
+    target->register_stream_handler("session", [&](RpcStream& stream) -> Result<void> {
+      while (stream.send(std::string(1 << 16, 'x'), runtime_.now() + 200ms)) {
+      }
+      is_blocked.set();
+      while (!stream.is_closed()) {
+        runtime_.sleep_for(1ms);
+      }
+      EXPECT_TRUE(resets_target || stream.is_connection_reset());
+      has_ended.set();
+      return {};
+    });
+    const auto stream = caller->open_stream(
+        make_relayed_address(target->listen("127.0.0.1:0").value(), relay_address), Lane::kSession,
+        "session");
+    while (stream->send(std::string(1 << 16, 'x'), runtime_.now() + 200ms)) {
+    }
+    is_blocked.wait();
+    (resets_target ? target : caller).reset();
+    has_ended.wait();
+    for (const TimePoint deadline = runtime_.now() + 10s;
+         !stream->is_closed() && runtime_.now() < deadline;) {
+      runtime_.sleep_for(1ms);
+    }
+    EXPECT_TRUE(stream->is_connection_reset());
+  }
+}
+
 TEST_F(RpcTest, PeerWithAnotherProtocolVersionIsRefused) {
   constexpr std::string_view kFutureGreeting("TDBR\x63\0\0\0", 8);
   const auto exchange_greetings = [&](Stream& peer) {
