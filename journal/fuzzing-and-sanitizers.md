@@ -146,3 +146,5 @@ writes, and `KILL QUERY` now commits. It now waits for the writer's.
   atomic reference counts, which are not instrumented. `SstFile` now tells the sanitizer that reads which have returned precede its destructor.
   A scratch program that orders a read and the destructor by a relaxed atomic gave six reports before that change, none after it,
   and one with a planted race.
+
+After `6e5feb7`, those two scenarios and the tests of gateways and broken links passed, 42 in all, with no report.

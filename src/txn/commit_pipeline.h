@@ -71,6 +71,7 @@ struct CommitRequest {
   // For a small commit without which a statement that stores nothing would fail. It needs only room
   // in the WAL's allocated segments.
   bool ignores_disk_budget = false;
+  bool uses_disk_allowance = false;  // See CommitLimits.
 };
 
 // What transactions need from the layer that orders, logs and applies an account's commits.

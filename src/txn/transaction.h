@@ -171,7 +171,7 @@ struct CommitLimits {
   // Commits beyond this rate, after a burst of one second's worth, are delayed. At 0, they fail
   // with kResourceExhausted.
   std::uint64_t max_commits_per_second = kUnlimited;
-  bool ignores_disk_budget = false;  // See CommitRequest. The WAL must still have a spare segment.
+  bool uses_disk_allowance = false;  // See DiskBudget::charge_allowance().
 };
 
 struct SpaceStatistics {

@@ -71,6 +71,23 @@ def test_kill_query_succeeds_on_a_full_disk(make_cluster):
         cluster.run("account", "kill", shop.name)
 
 
+def test_kills_leave_the_margin_to_deletions(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):
+        cluster.start()
+        connection = open_session(create_shop(cluster))
+        wait_until(
+            lambda: fill_file_system(cluster.servers[0].data_directory, 34 << 20) is None,
+            "34 MiB of the margin of 40 MiB are free", ignored=(OSError,))
+        wait_until(
+            lambda: get_error_number(connection, "INSERT INTO orders VALUES ()") == DISK_FULL,
+            f"an INSERT gets error {DISK_FULL}")
+        for _ in range(20):
+            for _ in range(250):
+                get_error_number(connection, f"KILL QUERY {connection.thread_id()}")
+            assert get_error_number(connection, "DELETE FROM stock LIMIT 1") is None
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/kill_fails_without_wal_space.md")
 def test_many_kills_succeed_on_a_full_disk(make_cluster):
     cluster = make_cluster(start=False, server_count=1, gateway_count=1)

@@ -24,7 +24,7 @@ constexpr std::string_view kOriginKeyPrefix = "xo";
 constexpr std::string_view kTargetKeyPrefix = "xt";
 
 // Connectors implement query timeouts with KILL QUERY, also for reads.
-constexpr txn::CommitLimits kRevocationLimits{.ignores_disk_budget = true};
+constexpr txn::CommitLimits kRevocationLimits{.uses_disk_allowance = true};
 
 std::string append_number(std::string_view prefix, std::uint64_t number) {
   std::string bytes(prefix);

@@ -23,6 +23,7 @@ struct CommitSummary {
   bool has_drops = false;
   bool has_writes = false;
   bool ignores_disk_budget = false;
+  bool uses_disk_allowance = false;
 
   bool frees_space() const { return has_drops || data_byte_change < 0; }
 };

@@ -19,6 +19,9 @@ constexpr std::uint64_t kUnlimitedInodes = std::uint64_t{1} << 48;
 constexpr std::uint64_t kHeadroomMarginCount = 16;
 // Compactions leave this fraction of the margin free.
 constexpr std::uint64_t kCompactionMarginDivisor = 4;
+constexpr std::uint64_t kAllowanceMarginDivisor = 16;
+// A commit that is synced alone occupies a whole block of the WAL.
+constexpr std::uint64_t kWalPaddingBytes = 4096;
 // An account may start logs while this many times its own files remain usable.
 constexpr std::uint64_t kInodeShareDivisor = 4;
 
@@ -65,6 +68,9 @@ void DiskBudget::update_space(DiskSpace space, Lsn lsn) {
   total_inodes_ = limit_inodes(space.total_inodes);
   available_inodes_ = limit_inodes(space.available_inodes);
   measured_lsn_ = lsn;
+  if (get_usable_bytes() > 0 && get_usable_inodes() > 0) {
+    used_allowance_bytes_ = 0;
+  }
 }
 
 std::uint64_t DiskBudget::get_wal_bytes_since_checkpoint() const {
@@ -119,6 +125,16 @@ Result<void> DiskBudget::check_write(std::uint64_t byte_count, bool frees_space)
                       available_inodes_.load());
   }
   return {};
+}
+
+Result<void> DiskBudget::charge_allowance(std::uint64_t byte_count) {
+  Result<void> result = check_write(byte_count);
+  const std::uint64_t charged_bytes = kCheckpointAmplification * (byte_count + kWalPaddingBytes);
+  if (!result &&
+      (used_allowance_bytes_ += charged_bytes) <= get_margin_bytes() / kAllowanceMarginDivisor) {
+    return {};
+  }
+  return result;
 }
 
 Result<void> DiskBudget::check_new_log(std::uint64_t account_file_count) const {

@@ -38,6 +38,9 @@ class DiskBudget final : public engine::CompactionBudget {
 
   // A write that frees space may use half of the margin, so that customers can make room.
   Result<void> check_write(std::uint64_t byte_count, bool frees_space = false) const;
+  // As check_write(), but admits small commits beyond it until they have used a sixteenth of the
+  // margin. A measurement with usable space renews that allowance.
+  Result<void> charge_allowance(std::uint64_t byte_count);
   // For a commit that starts a change log, in an account that has `account_file_count` log files.
   // The fewer inodes remain, the fewer an account may have, so no account can take the last ones.
   Result<void> check_new_log(std::uint64_t account_file_count) const;
@@ -63,6 +66,7 @@ class DiskBudget final : public engine::CompactionBudget {
   std::atomic<Lsn> measured_lsn_{};
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::int64_t> available_bytes_ = 0;
+  std::atomic<std::uint64_t> used_allowance_bytes_ = 0;
   std::atomic<std::uint64_t> reserved_bytes_ = 0;
   std::atomic<std::int64_t> compaction_bytes_ = 0;
   std::atomic<std::int64_t> total_inodes_ = 0;

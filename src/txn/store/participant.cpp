@@ -49,6 +49,9 @@ Result<void> ChangeLogParticipant::prepare(const PrepareRequest& request) {
   if (request.summary.ignores_disk_budget) {
     return {};
   }
+  if (request.summary.uses_disk_allowance) {
+    return disk_budget_.charge_allowance(request.summary.record_bytes);
+  }
   Result<void> may_start_log = disk_budget_.check_new_log(logs_.get_segment_count());
   if (!may_start_log && std::ranges::any_of(request.summary.databases, [&](DatabaseId database) {
         const changelog::LogExtent extent = logs_.get_extent(database);

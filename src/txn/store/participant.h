@@ -62,7 +62,7 @@ class ChangeLogParticipant final : public Participant {
 
  private:
   changelog::LogSet& logs_;
-  const DiskBudget& disk_budget_;
+  DiskBudget& disk_budget_;
 };
 
 }  // namespace tenantdb::txn

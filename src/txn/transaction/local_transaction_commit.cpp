@@ -123,7 +123,7 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
                         .annotations = effects.annotations,
                         .on_sequenced = on_sequenced,
                         .max_data_bytes = limits.max_data_bytes,
-                        .ignores_disk_budget = limits.ignores_disk_budget};
+                        .uses_disk_allowance = limits.uses_disk_allowance};
   for (const Space space : effects.dropped_spaces) {
     request.dropped_bytes += get_space_statistics(space).byte_count;
   }
