@@ -129,6 +129,23 @@ def test_33rd_opening_savepoint_releases_row_locks(tenant: Tenant) -> None:
         assert get_error_number(open_session(tenant), LOCK_POST) is None
 
 
+@expect_tenantdb_failure("writes_overtake_restarted_swap")
+def test_swap_keeps_its_locks_when_it_deadlocks_an_older_transaction(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE revised LIKE posts")
+    reader = open_session(tenant, "BEGIN", "SELECT * FROM posts")
+    other = open_session(tenant, "BEGIN", "SELECT * FROM revised")
+    swap = start_blocked_statement(
+        tenant, tenant.connect(), "RENAME TABLE posts TO retired, revised TO posts")
+    read = start_blocked_statement(tenant, other, "SELECT * FROM posts")
+    insert = start_blocked_statement(tenant, tenant.connect(), "INSERT posts VALUES (2, 2, 2)")
+    reader.commit()
+    read.exception()  # Error 1213 on MariaDB.
+    other.commit()
+    swap.result()
+    insert.result()
+    assert tenant.execute("SELECT id FROM posts") == [(2,)]
+
+
 def keeps_snapshot(tenant: Tenant, clauses: str) -> bool:
     read = "SELECT topic FROM posts"
     with open_session(tenant, "BEGIN", f"{read} {clauses}") as connection:
