@@ -72,6 +72,34 @@ def test_preparation_reports_columns_and_clears_warnings(table_client: RawClient
     assert {text: describe_preparation(table_client, text) for text in expected} == expected
 
 
+def expect_open_bug(request: pytest.FixtureRequest, bug_name: str) -> None:
+    if request.node.callspec.id == "tenantdb":
+        request.applymarker(pytest.mark.xfail(
+            strict=True, raises=AssertionError, reason=f"journal/bugs/{bug_name}.md"))
+
+
+def test_preparation_resolves_nested_queries(
+    table_client: RawClient, request: pytest.FixtureRequest
+) -> None:
+    expect_open_bug(request, "preparation_skips_nested_queries")
+    expected = {
+        "SET STATEMENT max_statement_time = 5 FOR SELECT a FROM t": (1, True),
+        "SET @a = (SELECT a FROM t)": (0, True), "DO (SELECT a FROM t)": (0, True),
+        "FLUSH TABLES t": (0, True),
+    }
+    assert {text: describe_preparation(table_client, text) for text in expected} == expected
+
+
+def test_out_of_range_date_parameter_becomes_zero(
+    table_client: RawClient, request: pytest.FixtureRequest
+) -> None:
+    expect_open_bug(request, "out_of_range_temporal_parameter_is_refused")
+    statement = table_client.prepare("SELECT CONCAT(?)")
+    command = b"\x17" + statement + b"\0\1\0\0\0\0\1" + bytes([DATE, 0]) + b"\4\xe5\7\x0d\3"
+    assert [row[3:] for row in table_client.read_rows(command)] == [b"0000-00-00"]
+    assert len(table_client.read_rows(b"\3SHOW WARNINGS")) == 1
+
+
 def test_end_of_columns_counts_the_warnings_so_far(table_client: RawClient) -> None:
     table_client.run_command(b"\3SET sql_mode = 'ERROR_FOR_DIVISION_BY_ZERO'")
     statement = table_client.prepare("SELECT 1 FROM DUAL WHERE 1 / 0")
