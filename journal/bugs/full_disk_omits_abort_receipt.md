@@ -6,6 +6,6 @@
 - Found by: reading the code
 - Symptom: A gateway stayed paused or cut off through two failovers. Between them, on an owner with a full disk, another session took a lock of its open transaction and left the row unchanged. The transaction committed instead of getting error 1213.
 - Cause: `LocalTransaction::record_aborts` ignored `kNoSpace`, so no [receipt](second_failover_erases_lock_history.md) told the next owner that rows were locked.
-- Fix: The receipt's commit is exempt from the disk budget, and uses the WAL's allocated segments. If it fails all the same, so does the statement. Only returning the error was rejected: `LOCK TABLES`, and so a default dump, would fail on every full disk.
-- Test: `tests/integration/test_full_disk_sessions.py::test_replay_is_rolled_back_after_a_conflicting_lock_on_a_full_disk`, `tests/unit/mysql_failover/abort_receipt_test.cpp`
-- Cost: One small record of the free-space margin for each opening of an account and each abort. A standby whose disk is full too refuses it, and is removed. If the WAL is full, locking statements after such an event wait 10 s and get error 1213.
+- Fix: The receipt's commit is admitted whenever a deletion is, and then within [the allowance of kills](kill_query_fails_on_full_disk.md). A first version had no bound. The allowance alone would refuse deletions in transactions while their margin is still free. If it fails all the same, so does the statement. Only returning the error was rejected: `LOCK TABLES`, and so a default dump, would fail on every full disk.
+- Test: `tests/integration/test_full_disk_sessions.py::test_replay_is_rolled_back_after_a_conflicting_lock_on_a_full_disk`, `test_abort_receipts_are_bounded_beyond_the_margin_of_deletions`, `tests/unit/mysql_failover/abort_receipt_test.cpp`
+- Cost: One small record of the free-space margin for each opening of an account and each abort. A standby whose disk is full too refuses it, and is removed. Millions of aborts could use up the margin of deletions. Beyond the allowance, or after 10 s with a full WAL, locking statements after such an event get error 1213.

@@ -68,9 +68,8 @@ struct CommitRequest {
   std::uint64_t max_data_bytes = UINT64_MAX;  // See CommitLimits.
   std::uint64_t dropped_bytes = 0;            // Of the keys and values in `dropped_spaces`.
   StagedChanges* staged = nullptr;            // The result of stage_changes() for this request.
-  // For a small commit without which a statement that stores nothing would fail. It needs only room
-  // in the WAL's allocated segments.
-  bool ignores_disk_budget = false;
+  // For a small commit that deletions depend on. It is admitted whenever they are.
+  bool uses_deletion_margin = false;
   bool uses_disk_allowance = false;  // See CommitLimits.
 };
 

@@ -71,6 +71,28 @@ def test_kill_query_succeeds_on_a_full_disk(make_cluster):
         cluster.run("account", "kill", shop.name)
 
 
+@pytest.mark.parametrize("free_bytes, expected_error", [(34 << 20, None), (1 << 20, ROLLED_BACK)])
+def test_abort_receipts_are_bounded_beyond_the_margin_of_deletions(
+    make_cluster, free_bytes, expected_error
+):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):
+        cluster.start()
+        connection = open_session(create_shop(cluster))
+        wait_until(
+            lambda: fill_file_system(cluster.servers[0].data_directory, free_bytes) is None,
+            "the filler file is allocated", ignored=(OSError,))
+        wait_until(
+            lambda: get_error_number(connection, "INSERT INTO orders VALUES ()") == DISK_FULL,
+            f"an INSERT gets error {DISK_FULL}")
+        for _ in range(600):
+            connection.close()
+            connection.connect()
+            connection.begin()
+            error_number = get_error_number(connection, "DELETE FROM stock LIMIT 1")
+        assert error_number == expected_error
+
+
 def test_kills_leave_the_margin_to_deletions(make_cluster):
     cluster = make_cluster(start=False, server_count=1, gateway_count=1)
     with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):

@@ -142,7 +142,7 @@ Result<void> check_part_size(std::size_t byte_count) {
 
 Result<CommitSummary> summarize_commit(const CommitRequest& request) {
   CommitSummary summary{.record_bytes = request.receipt.size(),
-                        .ignores_disk_budget = request.ignores_disk_budget,
+                        .uses_deletion_margin = request.uses_deletion_margin,
                         .uses_disk_allowance = request.uses_disk_allowance};
   const auto add_mutation = [&summary](DatabaseId database, std::size_t byte_count) {
     const auto next = std::ranges::lower_bound(summary.databases, database);

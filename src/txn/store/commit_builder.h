@@ -22,7 +22,7 @@ struct CommitSummary {
   std::int64_t data_byte_change = 0;             // Without the dropped databases.
   bool has_drops = false;
   bool has_writes = false;
-  bool ignores_disk_budget = false;
+  bool uses_deletion_margin = false;
   bool uses_disk_allowance = false;
 
   bool frees_space() const { return has_drops || data_byte_change < 0; }

@@ -46,7 +46,8 @@ void EngineParticipant::commit(std::string_view records, Sequence last) {
 }
 
 Result<void> ChangeLogParticipant::prepare(const PrepareRequest& request) {
-  if (request.summary.ignores_disk_budget) {
+  if (request.summary.uses_deletion_margin &&
+      disk_budget_.check_write(request.summary.record_bytes, /*frees_space=*/true)) {
     return {};
   }
   if (request.summary.uses_disk_allowance) {

@@ -174,7 +174,8 @@ Result<void> LocalTransaction::record_aborts() {
          .counters = {&counter, 1},
          .receipt = receipt,
          .on_sequenced = [](Sequence) {},
-         .ignores_disk_budget = true});
+         .uses_deletion_margin = true,
+         .uses_disk_allowance = true});
     if (!sequence.ok()) {
       return Error{
           sequence.has_error(ErrorCode::kNotOwner) ? ErrorCode::kNotOwner : ErrorCode::kAborted,
