@@ -214,3 +214,6 @@ Seeds 21,000,001 to 21,010,000 at `30549bb` found [a repeated epoch](bugs/second
 after a recovery, and the simulated operator never discarded them. It now does, if the owner's log holds all earlier commits.
 In seed 25002430, a move after a recovery left a partial copy of only earlier commits, which retention then removed from the
 owner's log. Its server cannot rule out a divergence and keeps it, so the operator now also discards that in a later repair.
+
+Seed 23001409 found [the cause of the slow staged commits](bugs/small_fragments_take_a_sync_each.md). With that fix and the
+simulator of `422161a`, seeds 26,000,001 to 26,010,000 all passed, and none was excused as overloaded.
