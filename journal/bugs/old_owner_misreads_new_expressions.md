@@ -15,4 +15,5 @@
   which needs `OLD_TENANTDB`
 - Cost: On an old owner, statements that open or list such a table give error 1030. `verify` reports an old server's
   copy with "invalid format version". Both end when that server is upgraded.
+  A move to such a server ends a session that has such a temporary table. Literals of 80 digits are not guarded.
 - Stored data: `CHECK TABLE` reports the rows, and `REPAIR TABLE` recomputes them.

@@ -115,12 +115,13 @@ def test_old_owner_refuses_tables_that_it_would_evaluate_differently(make_cluste
     elements = {
         "flags": "matches INT AS (CONCAT(id, 'a') = '1A') STORED",
         "profiles": "body TEXT CHARSET latin1, KEY ((LENGTH(JSON_VALUE(body, '$.b'))))",
+        "visits": "body TEXT, start TIME AS (CAST(body AS TIME))",
         "stock": "body JSON, total INT AS (id * 2), day DATE DEFAULT (CURDATE()), CHECK (id > 0)",
     }
     for table, element in elements.items():
         account.execute(f"CREATE TABLE shop.{table} (id INT, {element})")
 
-    for server, expected in [(old_server, [1030, 1030, None]), (new_server, [None] * 3)]:
+    for server, expected in [(old_server, [1030] * 3 + [None]), (new_server, [None] * 4)]:
         wait_until_healthy(cluster.directory)
         cluster.run("move", account.name, "--to", server.name)
         with account.connect("shop") as connection:

@@ -79,7 +79,13 @@ bool may_depend_on_table_collation(const std::string& text) {
 }
 
 bool may_depend_on_expression_rules(const std::string& text) {
-  return may_depend_on_table_collation(text) || contains_call(text, [](const ast::Call& call) {
+  bool has_cast = false;
+  const auto inspect = [&](const ast::Expression& node) {
+    has_cast |= node.kind == ast::ExpressionKind::kCast;
+  };
+  visit_expression(text, {.inspect = inspect});
+  return has_cast || may_depend_on_table_collation(text) ||
+         contains_call(text, [](const ast::Call& call) {
            return call.name == "/" || call.name == "between" || call.name == "date" ||
                   (call.name.starts_with("json_") && call.name != "json_valid");
          });

@@ -276,6 +276,7 @@ const Collation& resolve_character_set_clause(const ast::CharacterSetClause& cla
 std::string print_table_expression(SessionContext& context, const ast::Expression& expression,
                                    bool must_be_deterministic) {
   const auto validate_node = [must_be_deterministic](const ast::Expression& node) {
+    if (node.kind == ast::ExpressionKind::kCast) return;
     const auto* call = node.try_as<ast::Call>();
     if (call == nullptr) {
       throw_error(ErrorNumber::kSubqueryNotAllowed,

@@ -41,7 +41,7 @@ class WriteOrderUpdate {
                                                       original_.indexes.front().write_position)) ||
            (has_fulltext_index(definition_) && !has_fulltext_index(original_)) ||
            std::ranges::any_of(definition_.indexes, [this](const IndexDefinition& index) {
-             return is_long_unique_key(definition_, index) && is_built(index);
+             return is_long_unique_key(definition_, index) && builds_unique_index();
            });
   }
 
@@ -64,6 +64,12 @@ class WriteOrderUpdate {
   static bool has_fulltext_index(const TableDefinition& definition) {
     return std::ranges::count(definition.indexes, IndexKind::kFulltext, &IndexDefinition::kind) !=
            0;
+  }
+
+  bool builds_unique_index() const {
+    return std::ranges::any_of(definition_.indexes, [this](const IndexDefinition& index) {
+      return index.is_unique() && is_built(index);
+    });
   }
 
   // Whether the index is new, or a column of it gets another collation.

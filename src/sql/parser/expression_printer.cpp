@@ -85,7 +85,8 @@ void TreePrinter::write_expression(const ast::Expression& expression, Precedence
 
 void TreePrinter::write_node(const ast::Expression& expression) {
   using Kind = ast::ExpressionKind;
-  if (options_.inspect && (expression.kind == Kind::kCall || expression.kind == Kind::kSubquery)) {
+  if (options_.inspect && (expression.kind == Kind::kCall || expression.kind == Kind::kCast ||
+                           expression.kind == Kind::kSubquery)) {
     options_.inspect(expression);
   }
   switch (expression.kind) {

@@ -25,7 +25,7 @@ struct PrintOptions {
   std::string_view default_database;
   // If set, returns the name to write for each column, which is then written unqualified.
   std::function<std::string(const ast::Column&)> map_column;
-  // If set, is called with each call and each subquery.
+  // If set, is called with each call, cast and subquery.
   std::function<void(const ast::Expression&)> inspect;
   // If set, stars are expanded, USING and NATURAL become ON, and each column of a table is
   // qualified by an unambiguous alias.
