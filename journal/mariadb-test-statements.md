@@ -1,11 +1,26 @@
 # MariaDB's test statements
 
+## Fourth replay, at `c5aab4e`
+
+Of 373,156 statements in 2,462 files, 898 differed in rows, 145 in stored values and 5 in counts. None crashed tenantdb.
+The script excluded 23,163, and 47,993 depended on an earlier difference. A repetition at `e3e2407` completed 2,382
+files, with the same stored differences and 4 in counts. The kinds are model-labelled.
+
+| Kind of stored difference | Verdict |
+|---|---|
+| Follows a refused statement: `SET insert_id`, routines, other variables | No bug |
+| Random values, metadata, `max_allowed_packet`, rows or ids in an unspecified order | No bug |
+| NULL in an `AUTO_INCREMENT NULL` column | [Kept after an independent check](bugs/replayed_statements_still_differ.md) |
+| A quotient in a table's definition under the session's scale (1) | Stays: a definition means the same in every session |
+| Other gaps after explicit ids (3) | [Open](bugs/generated_ids_have_other_gaps.md) |
+| Counts | [One fixed, four kept after an independent check](bugs/replace_counts_identical_row_twice.md) |
+
 ## Third replay, at `a4aede2`
 
 Of 373,156 statements in 2,462 files, 900 differed in rows, 148 in stored values and 5 in counts. None crashed tenantdb.
 Most stored differences follow a refused statement such as `SET insert_id`, or are random values, ids in an unspecified
 order or with other gaps, metadata, or kinds that stay by the next table.
-[A few extreme cases](bugs/replayed_writes_differ_in_extreme_cases.md) are open. Sorting the writes that only MariaDB
+[A few extreme cases](bugs/replayed_writes_differ_in_extreme_cases.md) were open. Sorting the writes that only MariaDB
 refuses found [one more bug](bugs/added_column_stores_forbidden_zero_date.md).
 
 ## Second replay, at `cef61a9`

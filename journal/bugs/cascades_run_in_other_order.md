@@ -13,6 +13,8 @@
   cases differs.
   The first attempt ordered the keys of upgraded tables by name alone, which the independent check found. They use the
   definition's order of indexes (`test_upgraded_table_applies_keys_in_index_order`, which needs `OLD_TENANTDB`).
+  Their cycles still differed in 44 of 600 generated schemas, until an order on which definition and creation agree
+  counted as known. One error number differs now; f901cce differed in 119.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[cascade_order]`
 - Cost: Statements that MariaDB refuses now give error 1451, also on existing tables.
 - Stored data: Every constraint held. The change log has the deleted rows.

@@ -10,8 +10,7 @@
   always hold.
   In a table without a primary key, an upsert that conflicts with two rows can then update the other one (2 of 2,493
   generated histories, and 15 on f901cce).
-  Cycles of cascades in upgraded tables differed in 43 of 600 generated schemas. In one, `DELETE IGNORE` deleted rows
-  that both MariaDB and f901cce keep.
+  An `UPDATE` that violates both a foreign and a unique key can give error 1062 instead of 1451.
 - Cause: MariaDB's answer depends on which alterations InnoDB rebuilt, and on when its keys were sorted.
 - Fix: Partial. Ordering by definition or by creation refused rows that MariaDB accepts. Each index now stores
   InnoDB's position, which `ddl/index_write_order.cpp` maintains (`index_write_order.sql`). That left 4 of 5,940

@@ -140,6 +140,11 @@ def test_upgraded_table_applies_keys_in_index_order(make_cluster, monkeypatch):
                     "CONSTRAINT late FOREIGN KEY (id) REFERENCES users (id) ON DELETE CASCADE, "
                     "CONSTRAINT early FOREIGN KEY (phone) REFERENCES users (phone))")
     account.execute("INSERT INTO shop.tokens VALUES (1, 2)")
+    account.execute("CREATE TABLE shop.links (code INT UNIQUE, parent INT, "
+                    "FOREIGN KEY (parent) REFERENCES links (code))")
+    account.execute("INSERT INTO shop.links VALUES (1, 1)")
     cluster.servers[0].restart()
+    with account.connect("shop") as connection:
+        assert get_error_number(connection, "DELETE FROM links") == 1451
     account.execute("DELETE FROM shop.users")
     assert account.execute("SELECT * FROM shop.tokens") == []

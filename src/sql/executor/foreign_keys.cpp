@@ -63,6 +63,15 @@ bool is_written_before(const IndexDefinition* first, const IndexDefinition* seco
          (first->kind == IndexKind::kPrimary || first->write_position < second->write_position);
 }
 
+// If both write positions are unknown, the order is certain where definition and creation agree.
+bool precedes_without_positions(const Table& table, const IndexDefinition* first,
+                                const IndexDefinition* second) {
+  const IndexDefinition* const indexes = table.definition->indexes.data();
+  return first != nullptr && second != nullptr && first->write_position == second->write_position &&
+         first < second &&
+         table.index_spaces[first - indexes] < table.index_spaces[second - indexes];
+}
+
 std::string describe_constraint(const Table& child, const ForeignKeyDefinition& foreign_key) {
   std::string child_columns;
   std::string parent_columns;
@@ -178,10 +187,15 @@ struct ForeignKeyEnforcer::Link {
     const ColumnList& child_columns = foreign_key->column_indexes;
     for (const ForeignKeyEnforcer* source = &enforcer; source != nullptr;
          source = source->cascade_.parent) {
-      if (source->table_.get_row_space() == other->get_row_space() &&
-          links_rows(row, child_columns, source->old_row_) &&
-          is_written_before(source->current_link_->find_own_index(),
-                            find_first_written_index(*source->table_.definition, child_columns)))
+      const Table& child = source->table_;
+      if (child.get_row_space() != other->get_row_space() ||
+          !links_rows(row, child_columns, source->old_row_))
+        continue;
+      const IndexDefinition* current = source->current_link_->find_own_index();
+      const IndexDefinition* referencing =
+          find_first_written_index(*child.definition, child_columns);
+      if (is_written_before(current, referencing) ||
+          precedes_without_positions(child, current, referencing))
         return true;
     }
     return false;
