@@ -78,6 +78,7 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | Prepared statements, seeds 6300000 to 6300299, `a323300`; one loop iteration took 12.5 ms on an overloaded machine | 231,502 | 2 |
 | Seeds 6400000 to 6401319, `31ecf3d`; one loop iteration took 10.4 ms | 1,018,193 | 2 |
 | Seeds 6500000 to 6501319, `887c0f7`; two loop iterations took up to 21.9 ms, at load averages near 80 | 1,018,386 | 2 |
+| Seeds 6600000 to 6601309, `f7fca9e` | 1,009,727 | 4 |
 
 The memory check failed again with 900 seeds in one account. A heap profile put 86% of the live memory under `verify`,
 which replays the account's whole history after each seed. With a new account every 20 seeds, one server passed the
@@ -116,10 +117,11 @@ million statements, and the later ones two more in three million, so a clean run
 | 5000620 | A `DECIMAL` `BETWEEN` a string and a number | Ours; [fixed](bugs/between_combines_types_pairwise.md) |
 | 5200518, 5200575, 6100083 | `TIMEDIFF` of an invalid date; as 901288 | Ours; [fixed](bugs/temporal_function_reads_hidden_operand.md) |
 | 6300049 | `FIND_IN_SET` in a `SET` with a binary collation | [MariaDB ignores the collation](bugs/find_in_set_misses_member_in_other_case.md) |
-| 6300275 | `MAKE_SET(2, 'x', CONCAT('e', NULL))` | MariaDB is wrong: it gives `'e'`, although that argument is `NULL` |
+| 6300275, 6600940 | `MAKE_SET(2, 'x', CONCAT('e', NULL))` | MariaDB is wrong: it gives `'e'`, although that argument is `NULL` |
 | 6401311 | `MAKE_SET` of a `SUBSTRING` and a `SHA1` | MariaDB is wrong: it returns characters of the hash for the substring |
-| 6500065 | A `FLOAT(7,3)` at a bound of `BETWEEN` | [MariaDB contradicts its `<=`](bugs/fixed_float_is_rounded_in_between.md) |
+| 6500065 | A `FLOAT(7,3)` at a bound of `BETWEEN` | [Open](bugs/fixed_float_is_rounded_in_between.md) |
 | 6500672 | `FROM_UNIXTIME` of a zero remainder | Ours, from [the fix for 6100083](bugs/temporal_function_reads_hidden_operand.md); fixed |
+| 6600710, 6601120, 6601224 | `FLOOR` of an unsigned difference, malformed JSON, a zero date under an outer join | [Open](bugs/generated_queries_differ_in_rare_cases.md) |
 | 81773, 200038 | The collation of a JSON result | Ours; fixed |
 | 200779 | 10^15 became 999999999999999.9 in a set operation with a `FLOAT(7,3)` | Ours; fixed |
 | 400476 | An upsert that conflicts with two rows, one through a unique `TEXT` key | Ours; fixed |

@@ -8,6 +8,7 @@
   `IFNULL(JSON_TYPE('{}'), '') = 'object'` was false.
 - Cause: [An earlier fix](json_type_check_rejects_rows_in_bin_table.md) ignored case whenever `JSON_TYPE` itself came
   first. MariaDB's `LOCATE` starts from its second argument, and a non-ASCII literal keeps its own collation.
-- Fix: One rule covers both, and passes the collation on to string results.
+- Fix: One rule covers both, and passes the collation on to string results. The first version wrongly
+  included `CONCAT`.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[json_type_collation]`
 - Cost: None.

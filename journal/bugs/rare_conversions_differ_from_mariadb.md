@@ -1,4 +1,4 @@
-# Eight rare conversions differ from MariaDB
+# Ten rare conversions differ from MariaDB
 
 - Status: open
 - Kind: wrong answer
@@ -14,6 +14,8 @@
   6. `CREATE TABLE … SELECT @v := tiny` gives a `TINYINT`, not an `INT`.
   7. `SHOW COLUMNS` has no default for a view's computed `NOT NULL` column.
   8. `NOT NULL DEFAULT (NULLIF(1, 1))` is accepted; MariaDB gives error 1067.
+  9. `BINARY minutes / 60` has a double's digits, and four in MariaDB.
+  10. A comparison with a scalar subquery's cast of 30 February is NULL.
 - Cause: Operands are rounded before a set operation converts them (1), nested operations share the root's types (2),
   and an aggregate is bound before its query is known (3). The others are rules of MariaDB that the conversions lack.
 - Fix: For case 1, converting the unrounded quotient was tried and undone: with case 2 it kept rows that MariaDB removes

@@ -19,3 +19,7 @@ CREATE VIEW truths AS SELECT 1 = 1 AS truth;
 SHOW COLUMNS FROM truths;
 -- 8. A constant default that is NULL is refused for a NOT NULL column.
 CREATE TABLE counters (total INT NOT NULL DEFAULT (NULLIF(1, 1)));
+-- 9. BINARY applies to the whole quotient.
+SELECT BINARY minutes / 60 FROM tasks;
+-- 10. A scalar subquery's cast of 30 February is compared as a date.
+SELECT (SELECT DATE('2021-02-30') FROM tasks) > '2021-01-01';

@@ -332,7 +332,9 @@ Type Call::get_string_result(std::uint64_t length, std::size_t first, std::size_
   Type type = make_string_type_for_length(*unified.collation,
                                           std::min(length, kMaxResultBytes) * (is_binary ? 4 : 1));
   type.coercibility = unified.coercibility;
-  type.is_json_type_name = has_json_type_collation(get_arguments(first, count));
+  // MariaDB's CONCAT does not pass that collation on.
+  type.is_json_type_name =
+      !name.starts_with("concat") && has_json_type_collation(get_arguments(first, count));
   return type;
 }
 

@@ -4,7 +4,7 @@ INSERT INTO documents VALUES ('{}'), ('[]'), (NULL);
 SELECT LOCATE(JSON_TYPE(body), 'object'), LOCATE('object', JSON_TYPE(body)), INSTR(JSON_TYPE(body), 'object') FROM documents;
 SELECT body FROM documents WHERE STRCMP(JSON_TYPE(body), 'e') > 0;
 SELECT body FROM documents WHERE STRCMP(JSON_TYPE(body), 'é') > 0;
-SELECT IFNULL(JSON_TYPE(body), 'none') = 'object', LOWER(JSON_TYPE(body)) = 'OBJECT', CONCAT(JSON_TYPE(body), 'é') = 'objecté' FROM documents;
+SELECT IFNULL(JSON_TYPE(body), 'none') = 'object', LOWER(JSON_TYPE(body)) = 'OBJECT', CONCAT(JSON_TYPE(body), 'é') = 'objecté', CONCAT(JSON_TYPE(body), '') = 'array', CONCAT_WS('', JSON_TYPE(body)) = 'array' FROM documents;
 SELECT GREATEST(JSON_TYPE(body), 'b'), _latin1 'object' = JSON_TYPE(body), 'object' = JSON_TYPE(body) FROM documents;
 SET NAMES utf8mb4 COLLATE utf8mb4_nopad_bin;
 SELECT JSON_UNQUOTE(body) = JSON_TYPE(body) FROM documents;
