@@ -91,3 +91,17 @@ Each of the 2,453 seeds was cut off at its difference and committed. A deadlock'
 On `c18a84d`, the 1,089 seeds in which only MariaDB waited were also committed in every order.
 Only tenantdb differed from a serial run in 10. Nine have a session below `REPEATABLE READ`, which
 permits that. In 9506265 it is the row count of an undone `REPLACE`, as above.
+
+## Serial re-execution
+
+Another check runs random `REPEATABLE READ` transactions under faults and DDL, and repeats them in log
+order on a second account. One run on `8ac2967` diverged in its stored rows, and its first difference was
+lost. Two causes of such a divergence were then reproduced, and MariaDB shows both:
+
+- A variable is read after an opening savepoint, `ROLLBACK TO` releases the locks, and the variable is stored.
+  With that sequence added, a run diverged after 300 commits. Without its rollback, 1,949 commits agreed.
+- `SET v = v + 3 WHERE k = 20` under `UNIQUE (k, v)` succeeds through an index on `k`, and fails through the
+  unique one. Only the first account has the added indexes. This statement was the first different reply in one
+  of three runs without savepoints, of 50,719 commits. Whether the index existed just then was not recorded.
+
+Without DDL and faults, all 41,646 commits agreed, half of them with savepoints. The first run's cause stays unknown.

@@ -146,6 +146,20 @@ def test_swap_keeps_its_locks_when_it_deadlocks_an_older_transaction(tenant: Ten
     assert tenant.execute("SELECT id FROM posts") == [(2,)]
 
 
+@expect_tenantdb_failure("create_select_deadlocks_with_swap")
+def test_create_select_does_not_deadlock_with_a_swap(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE revised LIKE posts", "CREATE TABLE topics (id INT)")
+    holder = open_session(tenant, "LOCK TABLES topics WRITE")
+    statements = [
+        start_blocked_statement(tenant, tenant.connect(), statement) for statement in (
+            "CREATE TABLE report SELECT posts.id FROM revised, topics, posts",
+            "RENAME TABLE posts TO retired, revised TO posts, retired TO revised",
+        )
+    ]
+    query_rows(holder, "UNLOCK TABLES")
+    assert [statement.exception() for statement in statements] == [None, None]
+
+
 def keeps_snapshot(tenant: Tenant, clauses: str) -> bool:
     read = "SELECT topic FROM posts"
     with open_session(tenant, "BEGIN", f"{read} {clauses}") as connection:
