@@ -8,6 +8,10 @@
 - Cause: A chunk of the catch-up shrank whenever it took 50 ms longer than the baseline, so each sync carried 16 KiB. With
   larger chunks the destination caught up, but its feed ended before any probe was answered, and only an answer started
   [the timeout](move_to_slow_disk_throttles_account_for_ever.md).
-- Fix: A chunk may take three times the baseline. The second loss of the feed before a probe passes starts that timeout too.
+- Fix: A chunk may take three times the baseline. The second loss of the feed starts that timeout too, until the
+  destination accepts a probe. In a first version only a fast probe ended it, and an independent check showed that two resets
+  then failed a move that was still sending open transactions.
 - Test: `ProgressTest.MoveEndsAlthoughTheDestinationsSlowSyncsVary`, `MoveStepTest.FailsIfEveryFeedEndsBeforeAProbeIsAnswered`
-- Cost: A move whose destination is lost twice while `switching` must pass a probe within `moves.stall_timeout`.
+- Cost: A move whose destination is lost twice while `switching` must accept a probe within `moves.stall_timeout`.
+  The fix is partial. The reproducer's move failed within 120 s in two runs of the first version, but still ran after 240 s in
+  one run of the second, for an unknown reason. The account then made 143 commits a second.

@@ -38,7 +38,7 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
   // A slow disk can end every feed before its first answer. One loss may be a mere restart.
   if (std::exchange(was_following_, destination.following_feed.has_value()) &&
       !destination.following_feed && ++lost_feed_count_ > 1) {
-    slow_probe_time_ = std::min(slow_probe_time_, now);
+    feed_loss_time_ = std::min(feed_loss_time_, now);
   }
   Step step = Step::kWait;
   if (failure_ || !destination.following_feed) {
@@ -53,7 +53,7 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
   }
   if (destination.feed.phase == FeedPhase::kQueued ||
       destination.feed.phase == FeedPhase::kCopying) {
-    slow_probe_time_ = kNoDeadline;
+    slow_probe_time_ = feed_loss_time_ = kNoDeadline;
   }
   update_status(now, destination);
   return step;
@@ -71,7 +71,7 @@ std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& 
   }
   const Duration timeout = options_.move_stall_timeout;
   if (destination.stall_duration > timeout ||
-      now - std::min(progress_time_, slow_probe_time_) > timeout) {
+      now - std::min({progress_time_, slow_probe_time_, feed_loss_time_}) > timeout) {
     return fmt::format("no progress for {:.0f} s: {}", to_seconds(timeout),
                        status_.detail.empty() && lost_feed_count_ > 1
                            ? "the destination keeps losing its feed"
@@ -116,6 +116,8 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
     next_probe_time_ = now + options_.retry_interval;
     return Step::kWait;
   }
+  lost_feed_count_ = 0;
+  feed_loss_time_ = kNoDeadline;
   if (has_unexported_transactions_) {
     // A refusal restarts the export, so a move that is always refused at one point must time out.
     if (++partial_probe_count_ > max_partial_probe_count_) {
@@ -131,7 +133,6 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
   if (has_converged_) {
     progress_time_ = now;
     slow_probe_time_ = kNoDeadline;
-    lost_feed_count_ = 0;
   } else {
     slow_probe_time_ = std::min(slow_probe_time_, now);
   }

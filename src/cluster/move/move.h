@@ -78,7 +78,8 @@ class Move {
   // feed does not reset it.
   TimePoint slow_probe_time_ = kNoDeadline;
   bool was_following_ = false;
-  int lost_feed_count_ = 0;  // Since a probe last passed.
+  int lost_feed_count_ = 0;                 // Since the destination last accepted a probe.
+  TimePoint feed_loss_time_ = kNoDeadline;  // Of the second of those.
   Duration backoff_;
   std::string delay_reason_;
   std::optional<TimePoint> first_fence_time_;
