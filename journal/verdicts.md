@@ -7,7 +7,7 @@ left leads (L) without a reproducer.
 |---|---|---|
 | D1 | Accounts under an unmounted mount point | Fixed: `test_unconfirmed_disk_gets_no_only_copy` |
 | D2 | A move switches before its history | Same as [bug](bugs/source_loss_after_switch_loses_history.md) |
-| D3 | An outdated copy serves after a restore of etcd | Fixed: `RebuildTest.FormerOwnerDoesNotServeFromABackupOfBeforeItsMove`; [one case remains by reading](bugs/etcd_restore_after_crash_of_both_servers.md) |
+| D3 | An outdated copy serves after a restore of etcd | Fixed: `RebuildTest.FormerOwnerDoesNotServeFromABackupOfBeforeItsMove`; [bug](bugs/etcd_restore_after_crash_of_both_servers.md) |
 | D4 | A name is reused after a rebuild without its servers | Same as [bug](bugs/rebuild_gives_name_to_newer_account.md) |
 | D5 | One copy: a damaged last WAL group, or a recent disk image | Same as J2 and J3 |
 | D6 | Copy stays stopped after `EIO`; simulator restarts before its check | Fixed: `simulator_seeds` requires recovery and error-free transactions before any restart. That found [a bug](bugs/damaged_candidate_is_never_copied_again.md). |
@@ -15,7 +15,7 @@ left leads (L) without a reproducer.
 | D8 | A replaced owner's row counts and `PREPARE` replies | Fixed: `test_replaced_owner_gives_no_stale_reply` has both. The session confirms each statement; the simulator runs below that layer, and so still defers its locking reads |
 | D9 | A hung disk stalls writes for over 5 s | No bug: that is `disk_timeout`, which the documents now state beside the 2 s |
 | D10 | Locks held through a lost gateway | Fixed: `test_locks_of_a_lost_gateway_are_freed_within_five_seconds` now checks the bound for a killed and a paused gateway |
-| D11 | Error 1045 on an emptied etcd | Open: fixed (`test_server_without_copies_detects_an_emptied_etcd`), except that [a new disk looks like a new cluster](bugs/new_disk_on_emptied_etcd_starts_new_cluster.md) |
+| D11 | Error 1045 on an emptied etcd | Open: fixed (`test_server_without_copies_detects_an_emptied_etcd`), except that [a new disk looks like a new cluster](bugs/new_disk_on_emptied_etcd_starts_new_cluster.md), `test_empty_server_on_an_emptied_etcd_denies_no_valid_login[True]` |
 | D12 | One member's disk is lost and the other restarts | No bug: two faults, after which the restarted copy cannot know that it has every commit |
 | D13 | A gateway's key writes to an empty etcd | Same as [bug](bugs/gateway_key_writes_etcd_records.md) |
 | D14 | The reach of gateway and server keys | No bug: the documented roles; revocation is promised only after restarts |
@@ -24,7 +24,7 @@ left leads (L) without a reproducer.
 | D17 | Error 2013 for a lost reply that is too large to store | No bug: G21 promises a closed connection instead of a guessed reply, and lists these cases |
 | D18 | One failover can roll back an open transaction | No bug: the manual lists these cases. Without evidence that its locks held, error 1213 is the only safe reply; `test_replay_locks.py` checks both outcomes |
 | D19 | Error 1213 after two failed owners | No bug: G18 lists it, the error is true, and the limit keeps a statement that exhausts memory from a third server. `test_statement_is_not_sent_to_a_third_owner` |
-| D20 | A move can end a transaction with an old snapshot or over 32 MiB unsent | Not reproduced for dropped or rebuilt tables: five kinds of DDL gave the same replies with and without a move. The rest is no bug: the bounds on the pause and on disk use come first, and the manual lists both cases |
+| D20 | A move can end a transaction with an old snapshot or over 32 MiB unsent | Not reproduced: for dropped or rebuilt tables, five kinds of DDL gave the same replies with and without a move. The rest is no bug: the bounds on the pause and on disk use come first, and the manual lists both cases |
 | D21 | `restore --in-place --database` needs every database's history | No bug: promise O11 states it, and the command refuses before it changes anything |
 | D22 | Stale generated columns of 0.1.0's cascades | Same as [bug](bugs/upgrade_changes_results_of_stored_expressions.md): values stay stale until `REPAIR TABLE`, which `test_table_repair.py` covers |
 | D23 | Multi-table `UPDATE` that reads an earlier assignment | No bug: the result depends on the join order in MariaDB too; `multi_table_update.sql` compares the cases that do not |
@@ -43,12 +43,12 @@ left leads (L) without a reproducer.
 | D36 | Simulator accepts any client error | Fixed: `simulator_seeds` accepts only errors of the faults injected so far. Isolated faults include partial partitions, restarts, resets and directory faults. |
 | D37 | Wide exemptions of the differential test | Fixed: `known_differences.py` requires an assigned nullable column with a default, and several character sets or a `UNION`; `runner.py` compares the zero date's rows with MariaDB's for an equivalent query |
 | D38 | Wide limits of the short soak; minima | No bug: caches are still filling in three short rounds (one server went from 97 to 228 MiB in a round). The full soak checks minima and peaks, and `test_soak.py` plants each leak. |
-| D39 | Sanitizer suppressions and omitted tests | Fixed: races in RocksDB callbacks are reported, `test_race_reports.py`. The omitted tests measure resident memory, which the sanitizer inflates, and the fuzzers check leaks at their exit |
-| D40 | Moves slow down under ThreadSanitizer | No bug (by reading): each move copies the whole history, which grows meanwhile, and each completes. `test_hot_tenant.py` covers catching up. |
+| D39 | Sanitizer suppressions and omitted tests | Fixed: races in RocksDB callbacks are reported, `test_race_reports.py`. There is no suppression file; the filter drops only races with an access by RocksDB or by OpenSSL's `ASN1_STRING_cmp`, and `SstFile` annotates RocksDB's order of reads and destruction. The omitted tests measure resident memory or real time, and the fuzzers check leaks at their exit |
+| D40 | Moves slow down under ThreadSanitizer | No bug: by reading, each move copies the whole history, which grows meanwhile, and each completes. `test_hot_tenant.py` covers catching up. |
 | D41 | Larger model bounds disabled; tests need root | Fixed: `ModelTest.LargerBounds` runs in CI. Partitions and mounts need root, as docs/testing.md says. |
 | J1 | Two owners after a restore of etcd | Same as D3 |
 | J2 | One copy: a damaged last WAL group | Same as [its bug](bugs/known_damaged_last_wal_group_drops_commit.md) |
-| J3 | One copy: a disk image under 5 s old | Open: [no fix is possible](bugs/known_recent_disk_image_is_not_detected.md) |
+| J3 | One copy: a disk image under 5 s old | Open: fixed after an orderly stop (`test_recent_image_that_keeps_the_birth_times_is_detected`); after a crash, [no fix is possible](bugs/known_recent_disk_image_is_not_detected.md) |
 | J4 | History is lost with a disk during its fetch | Same as [bug](bugs/disk_replacements_lose_unfetched_history.md) |
 | J5 | History is lost with a move's source | Same as [bug](bugs/source_loss_after_switch_loses_history.md) |
 | J6 | A stale etcd read deletes a copy or frees a login | No bug: by reading, a missing record deletes no copy without a tombstone, and the account is read after the login, so an older answer is refused |
@@ -59,7 +59,6 @@ left leads (L) without a reproducer.
 | J11 | A restore after `account drop` has the snapshot's passwords | No bug: no later password exists anywhere, and the command says so |
 | J12 | A stall of 4 s while a server receives nothing | Not reproduced: the same command passed, and 50 more such faults stalled for at most 1.03 s |
 | J13 | Error 1213 in a move after a link returns | Same as [bug](bugs/move_after_healed_link_loses_session_state.md) |
-| J13 | Error 1213 in a move after a healed link | Same as [its bug](bugs/move_after_healed_link_loses_session_state.md) |
 | J14 | Handshakes delay heartbeats | Same as [bug](bugs/handshakes_cause_false_takeovers.md). The two bursts 30 s apart were not reproduced. |
 | J15 | An etcd timeout counts as a dead peer | No bug: by reading, `probe_peer` gives no verdict if its first etcd read fails, and a peer's address is cached from its link |
 | J16 | A drain never finished | Not reproduced: simulator seeds with drains converge; separate machines were unavailable. In the second case the destinations were full. |
@@ -68,14 +67,13 @@ left leads (L) without a reproducer.
 | J19 | A disk that hangs on reads | Same as [its bug](bugs/known_hung_read_never_fails_over.md) |
 | J20 | Damaged SST files on both copies | Same as [its bug](bugs/known_one_damaged_block_per_copy_stops_account.md) |
 | J21 | A gap of 3.45 s across four faults | No bug: the 2 s hold for a single fault. 96 faults under `--max-stall 2` passed; the soak was not rerun for this |
-| J22 | Seed 2000810 stages 696 fragments | No bug: the simulator's fragments of 1 KiB (256 KiB in production) each need a sync. Its bound now excludes that work. |
+| J22 | Seed 2000810 stages 696 fragments | Same as [bug](bugs/small_fragments_take_a_sync_each.md) |
 | J23 | Seed 80196: 2.9 s without a fault | No bug: two like seeds exceed 2 s without any move, since arrivals outpace the hot rows ([simulator](simulator.md)). Moves may lengthen that queue's tail. Seed 80196 itself was not rerun. |
 | J24 | A third seed over 2 s | Not reproduced: it is unnamed. New sweeps showed the causes of J22 and J23, and [a stall that is now fixed](bugs/partial_partition_during_publication_stalls_writes.md). |
 | J25 | Commits of 5 to 8 s at 5% packet loss | No bug: no bound is promised while all links lose packets, and no client got an error. Not rerun |
 | J26 | A hung disk stalls writes for 6 s | Same as D9 |
 | J27 | 13.7 s under contention with paused owners | Not reproduced: 9 pauses of the fault test stalled for at most 0.42 s; the benchmark itself was not rerun |
 | J28 | Locks behind a paused server or gateway | Same as D10 |
-| J28 | No bound on a lost gateway's locks | Same as D10 |
 | J29 | A write of 2.05 s with every commit staged | Fixed: a throttled small commit is not staged, so it waits once, `MoveTest.ReachesASlowDiskWhenEveryCommitIsStaged` |
 | J30 | A write of 2.5 s after a cancelled move | Not reproduced: one run of `single_copy` under a bound of 2 s, at a load average near 75 |
 | J31 | 2.6 s when a server and its etcd member are cut off | Not reproduced: 30 separate pauses and partitions of servers, and kills and partitions of etcd members, stalled for at most 0.42 s; both at once was not tried |
@@ -84,12 +82,11 @@ left leads (L) without a reproducer.
 | J34 | A follower lags under ThreadSanitizer after log damage | Not reproduced: in that scenario under ThreadSanitizer, on `dfd39a4`, the follower caught up |
 | J35 | Stale reads with `read_lease` and stopped clocks | No bug: off by default, and promised only while clocks run |
 | J36 | A replaced owner's row counts and `PREPARE` | Fixed: `test_replaced_owner_gives_no_stale_reply` |
-| J36 | The same | Same as D8 |
-| J37 | The same | Same as D27 |
+| J37 | `restore --to-time` under a clock that was always wrong | Same as D27 |
 | J38 | Random full-text patterns | No bug: see D24 |
 | J39 | `IS NULL` on a derived table's zero date in an outer join | Fixed: `test_script_matches_mariadb[derived_zero_dates]` |
-| J40 | `ALTER` of a `TIME` to `NOT NULL` stores zero | No bug: MariaDB stores the dropped default only for a `TIME` whose scale stays, and zero for a changed `TIME`, `INT` and `DATETIME`; tenantdb always stores zero, as does MySQL |
-| J41 | `FROM_UNIXTIME` of a negative quotient truncated to zero (seed 500201) | No bug: both servers show the operand as `0.0000`; only MariaDB's hidden sign of that zero makes it NULL |
+| J40 | `ALTER` of a `TIME` to `NOT NULL` stores zero | Same as [bug](bugs/not_null_alteration_ignores_old_default.md) |
+| J41 | `FROM_UNIXTIME` of a negative quotient truncated to zero (seed 500201) | Same as [bug](bugs/temporal_function_reads_hidden_operand.md) |
 | J42 | Statements that MariaDB refuses | Fixed: `self_references.sql`, `read_only_views.sql`. `SET c = DEFAULT` under `IGNORE`, `<=> '1e3'` and `UUID` arithmetic remain accepted, as listed |
 | J43 | Text variable reported as binary | No bug: metadata of a listed difference; the value is text |
 | J44 | `TIME` against more digits; arguments beyond 32 bits; overflows | Fixed: `skipped_operands.sql`. No bug otherwise: without the index MariaDB matches no `TIME` either, and its `ELT(4294967297, 'a')` is an integer overflow |
@@ -109,7 +106,7 @@ left leads (L) without a reproducer.
 | J58 | History beyond the disk budget is removed early | No bug: a documented limit, which is logged and counted |
 | J59 | `account drop` is final | No bug: a grace period would be a feature |
 | J60 | A file that is damaged between its check and its installation | No bug: it equals damage just after the installation, which checksums detect at every read; a second check would read the page cache |
-| J61 | A carried snapshot whose history is gone | No bug for a size limit, which an idle transaction must not override; it gets error 1213, never other rows. Unreachable history sources no longer arise, since a copy has its history before it becomes the owner |
+| J61 | A carried snapshot whose history is gone | No bug: an idle transaction must not override a size limit; it gets error 1213, never other rows. Unreachable history sources no longer arise, since a copy has its history before it becomes the owner |
 | J62 | A gateway that is starved just after a move | No bug: its transactions are replayed, as `test_session_histories[handover]` checks with a pause of 2.5 s. Those whose locks others used meanwhile get error 1213, because keeping the locks would stall those others |
 | J63 | A move pushes a write past `max_statement_time` | Fixed: `test_work_that_a_move_discards_does_not_count_towards_the_time_limit` |
 | J64 | A failover takes named locks, table locks and temporary tables | No bug: the manual lists each case, and the client gets error 1213. Replicating session state would be a feature |
@@ -129,7 +126,7 @@ left leads (L) without a reproducer.
 | J78 | Soak: descriptors and disk use rose | Not reproduced: the soak at `3608660` passed the descriptor check, and its total disk use was flat. A leak under 2 MiB a minute still passes. |
 | J79 | A restore with a bumped revision | Fixed: `RebuildTest.RestoreWithABumpedRevisionIsDetectedByAnAccountsRecord`; [names look free until it is noticed](bugs/restored_etcd_frees_name_of_absent_account.md) |
 | J80 | Exemptions for errors 2013 and 1045 | Fixed: `test_session_histories` never accepts 1045, and 2013 inside a row only after two failed owners |
-| J81 | Sanitizer runs were outdated | Open: on `dfd39a4`, ThreadSanitizer reported no race, but three scenarios of `test_session_histories` exceeded their time limits on an overloaded machine |
+| J81 | Sanitizer runs were outdated | Fixed: the run at `62672bf` failed because symbolizing a report stalled a server, and on false reports about `SstFile`; see [the runs](fuzzing-and-sanitizers.md) |
 | J82 | Areas that no check covered | No bug: gaps in coverage, without a symptom. The simulator still has no client connections, and no move of 30 GB was run for this row. |
 | L | "Disk full" errors in fifty moves | Not reproduced: see the [full-size runs](storage-leads.md#moves-at-full-size) |
 | L | Unexplained stalls around moves; long outages with every commit staged | Not reproduced: 96 faults beside over 1,200 moves passed `--max-stall 2`. With every commit staged, see J29 |
@@ -144,7 +141,7 @@ left leads (L) without a reproducer.
 | L | Fifty moves onto nearly full disks | Not reproduced: [two runs at full size](storage-leads.md#moves-at-full-size), and `test_small_disks.py` |
 | L | A deadlock through `flush_mutex_` or the flush permits | Same as [the pool's deadlock](bugs/recovery_deadlocks_blocking_pool.md) |
 | L | A compaction's read error | Fixed: `FileDamageTest.CompactionReportsAnUnreadableFile` |
-| L | One transaction over 13,000 databases | Fixed in disk admission: `DiskFaultTest.DiskAdmissionCountsTheDatabaseListOfEachRecord`; its size belongs to the record format |
+| L | One transaction over 13,000 databases | Fixed: in disk admission, `DiskFaultTest.DiskAdmissionCountsTheDatabaseListOfEachRecord`; its size belongs to the record format |
 | L | systemd's start limit | Fixed: `test_service_units.py` |
 | L | A route that returns to an older owner matches an old receipt | Same as [its bug](bugs/resume_on_recovered_copy_repeats_earlier_reply.md) |
 | L | Connection resets close connections or stall a read | Not reproduced: 98 resets of a gateway's links under 33,121 operations closed none; the longest took 2.4 s |
@@ -185,7 +182,7 @@ left leads (L) without a reproducer.
 | L | A move shuffles a row's waiters | Fixed: `test_move_keeps_the_order_of_waiters` |
 | L | `SKIP LOCKED` after lock escalation | Fixed: `test_skip_locked_finds_the_row_beyond_many_locks`; beyond about 500,000 locks it waits |
 | L | Eight untraced errors 1213 after failovers | Not reproduced: 20 runs of `test_session_histories` (`handover`, `combined`) had none that the checker forbids. The original runs were not examined |
-| L | A replay misses another session's use of a lock | Open: fixed (`test_lock_history_outlasts_a_change_of_owner`), [unless the intermediate owner's disk is full](bugs/full_disk_omits_abort_receipt.md) |
+| L | A replay misses another session's use of a lock | Fixed: `test_lock_history_outlasts_a_change_of_owner`, `test_replay_is_rolled_back_after_a_conflicting_lock_on_a_full_disk` |
 | L | Writes through a `TEMPTABLE` view, or one with a subquery on its table | Same as [bug](bugs/temptable_view_accepts_writes.md) and [bug](bugs/view_with_subquery_of_its_table_accepts_writes.md) |
 | L | Parent `UPDATE` with `EXISTS` on its cascading child gives 1062 | Not reproduced: one such update of four parents gave MariaDB's rows |
 | L | `SET autocommit = 1, autocommit = 0` | Same as [bug](bugs/enabling_and_disabling_autocommit_does_not_commit.md) |
@@ -220,13 +217,13 @@ left leads (L) without a reproducer.
 | L | `KILL CONNECTION` gives error 1094 across failovers | Fixed: `tests/integration/test_kill.py::test_kill_whose_reply_is_lost_takes_effect_once` |
 | L | `KILL CONNECTION` returns before the locks are free in moves | Fixed: `tests/integration/test_kill.py::test_locks_are_free_after_kill_during_moves` |
 | L | A nested `SET STATEMENT … FOR SET` differs from MariaDB | Fixed: `tests/integration/test_sessions.py::test_only_the_last_of_consecutive_set_statement_clauses_applies` |
-| L | `net_write_timeout` does not extend the limit on an unread reply | No bug: `sql.write_timeout` is the operator's documented limit; `docs/clients.md` now names the variable |
+| L | `net_write_timeout` does not extend the limit on an unread reply | Same as [bug](bugs/write_timeout_disconnects_reading_client.md) |
 | L | `ADD FOREIGN KEY` on `MyISAM` needs no privilege on the parent | No bug: only an index is kept, also after a change to InnoDB, and a missing parent gives the same reply. With `ENGINE=InnoDB` in the statement it gives error 1142 |
 | L | Uncharged memory in a differential run of 900 seeds | No bug: it repeated, and heap profiles put 86% of the live memory under each seed's `verify`, which replayed the whole history. The rest, without memtables, was 20 to 38 MB. Resident memory levelled off once the block cache was full |
 | L | Table definitions close connections at 256 MiB | Fixed: `test_listing_and_dropping_hold_one_definition_at_a_time`. A query that buffers 80 MB of `COLUMNS` is still evicted, and closes its session if that holds more in cached definitions, as documented |
 | L | The last phase of a long `SET` cannot be interrupted | No bug: it applies the values together. A whole `SET` of 150,000 assignments took 0.3 s, and one of 900,000 ended 0.4 s after its limit |
 | L | Node's `batch()` keeps rows after a duplicate key | No bug: bulk execution is not offered (`docs/clients.md`), so the batch is not one statement |
-| L | Differences in a million generated statements | Open: two in the last million, not attempted; `temporal_function_reads_hidden_operand.sql` |
+| L | Differences in a million generated statements | Open: four in the last million, one of them MariaDB's bug, three not attempted; `generated_queries_differ_in_rare_cases.sql` |
 | L | A `DELETE` whose cascade changes its subquery's table | No bug: the independent check found that MariaDB deletes rows that its `SELECT` does not match, and agrees with us under `in_to_exists=off` |
 | L | A killed `COMMIT` leaves its transaction open | Fixed: `test_killed_commit_ends_its_transaction` |
 | L | `SYSDATE()` fails a replay | Fixed: `test_replay_gets_the_same_clock_readings_and_relevances` |
@@ -234,3 +231,26 @@ left leads (L) without a reproducer.
 | L | Renaming a parent gives error 1213 | Fixed: `test_rename_of_a_parent_gives_way_to_a_transaction` |
 | L | Adding a foreign key gives error 1213 | No bug: of four workloads beside that DDL, one gets the error here, and the same one and another on MariaDB |
 | L | Expression defaults of `TEXT` and `BLOB` columns | Fixed: `table_expression_collations.sql` |
+| L | 512 of 97,948 statements of MariaDB's tests differ | Same as the bugs in [that comparison](mariadb-test-statements.md) |
+| L | A quotient in an `IN` subquery of `DECIMAL(20,9)` | No bug: MariaDB agrees unless it materializes the subquery; `plan_dependent_values.sql` |
+| L | `LOCATE` and `STRCMP` of `JSON_TYPE` | Fixed: `json_type_collation.sql` |
+| L | Two interleavings are not serializable | No bug: [the checker repeats undone statements](interleavings.md), and rejects MariaDB for that too |
+| L | An impossible `WHERE` takes the snapshot | Open: fixed except [where the optimizers differ](bugs/impossible_where_takes_snapshot.md), `test_contradictory_equalities_take_no_snapshot` |
+| L | Error 1213 after `SHOW TABLES` or many `SYSDATE()` readings | No bug: only after a crash, as documented for a reply that differs; `test_planned_change_of_owner_repeats_no_statement` |
+| L | Error 1213 for an untouched row after two failovers | No bug: the gateway missed an owner whose lock history is lost, so no evidence exists; `test_lock_history_outlasts_a_change_of_owner` |
+| L | Definitions with the new expression rules on servers of f901cce | Same as [bug](bugs/old_owner_misreads_new_expressions.md) |
+| L | `ON UPDATE CASCADE` into a `NOT NULL` child | Same as [bug](bugs/cascade_into_not_null_is_accepted.md) |
+| L | An invalid `VIRTUAL` UUID in `RETURNING` | Same as [bug](bugs/returning_accepts_invalid_virtual_value.md) |
+| L | `KILL QUERY` through a gateway of `f901cce` also cancels the next statement | No bug of this release: that gateway numbers no statements, and `f901cce` alone did it in 1 of 2,443 such kills under moves. Current gateways did it in none of 5,158 |
+| L | `account kill` in a cutover returns before the locks are free | Same as [bug](bugs/account_kill_returns_before_carried_locks_are_free.md) |
+| L | Prepared `CHECK TABLE` has no columns; client test `bug36004` | Same as [bug](bugs/preparation_omits_columns_and_keeps_warnings.md) |
+| L | Client test `bug15510` | Same as [bug](bugs/unbuffered_fetch_misses_warning_count.md) |
+| L | No test of `KILL` with two sessions of one id | Fixed: `KillTest.SparesBothSessionsWithOneConnectionId` |
+| L | Client test `datetime_ranges` | Open: [no attempt](bugs/out_of_range_temporal_parameter_is_refused.md), `test_out_of_range_date_parameter_becomes_zero` |
+| L | A throttled commit waits with its locks | Fixed: `test_waiting_move_does_not_stall_the_writers_of_one_row` |
+| L | An owner without etcd stalls after its standby removes itself | No bug: it waits as for a crashed standby, and trusting the report [lost commits](bugs/replaced_owner_adopts_record_of_its_successor.md) |
+| L | Stalls of 5.8 s after consecutive faults | Not reproduced with a standby: six second pauses stalled at most 0.48 s. Two that came before the standby had returned stopped the only member, for their whole 4 s. |
+| L | Syncs of 3 s stall a transaction for 6.1 s | No bug, by reading: a commit waits for the running sync and its own, and each is below `disk_timeout` |
+| L | Certificates that expire a second apart move all accounts to one server | No bug, by reading: the first server leaves while the second is still healthy, and accounts do not return by themselves |
+| L | A cluster mixed with `f901cce` loses updates | No bug of this release: in one such cluster, an old owner lost 3,531 of 8,657 guarded updates, and an upgraded owner none of 4,576 |
+| L | `verify --snapshot` fails during continuous moves | No bug: each move restarts it, and after 10 s it says that the account has left |

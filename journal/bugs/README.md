@@ -5,24 +5,33 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Open
 
-- [A `BIGINT` column between text bounds is compared exactly](bigint_between_fractional_text_is_exact.md)
-- [`log show --follow` omits new commits after `account recover`](follower_skips_commits_after_recovery.md)
-- [A second failover erases the evidence against a late replay if the intermediate owner's disk is full](full_disk_omits_abort_receipt.md)
+- [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
+- [Some alterations evaluate other checks and STORED columns than MariaDB](alteration_evaluates_other_expressions.md)
+- [`CREATE TABLE … SELECT` from two swapped tables can get error 1213](create_select_deadlocks_with_swap.md)
+- [`BETWEEN` and `IN` round a `FLOAT(M,D)`](fixed_float_is_rounded_in_between.md)
+- [MariaDB skips further ids after some explicit ones](generated_ids_have_other_gaps.md)
+- [Three generated queries differ from MariaDB](generated_queries_differ_in_rare_cases.md)
+- [Quotients under `ROLLUP` differ with a join or `DISTINCT`](grouped_quotient_is_rounded.md)
 - [With one copy, an identical clone of a hung server is taken for its reboot](identical_clone_is_taken_for_a_reboot.md)
-- [`GROUP_CONCAT` of a view's `BIT` column keeps its bytes in a grouped join](joined_bit_column_stays_bytes.md)
-- [`KILL QUERY` gets error 1021 on a completely full disk](kill_query_fails_on_full_disk.md)
-- [With one copy, a server started from an image under 5 s old serves without the later commits](known_recent_disk_image_is_not_detected.md)
+- [A `SELECT` with an impossible `WHERE` can take the transaction's snapshot](impossible_where_takes_snapshot.md)
+- [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
+- [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)
+- [Very long literals and date arithmetic on strings have other digits inside further expressions](nested_extreme_scales_differ.md)
 - [An account that is created on a new disk and an emptied etcd makes valid logins fail](new_disk_on_emptied_etcd_starts_new_cluster.md)
-- [A row may be its own parent where InnoDB's index order is uncertain](own_parent_depends_on_index_history.md)
-- [Four kinds of partial rollback keep locks that MariaDB releases](partial_rollback_keeps_locks.md)
-- [Five extreme cases store or count other values than MariaDB](replayed_writes_differ_in_extreme_cases.md)
+- [A binary date or time parameter with a field out of range gets error 1210](out_of_range_temporal_parameter_is_refused.md)
+- [After rare alterations, a table's indexes are checked in another order than InnoDB's](own_parent_depends_on_index_history.md)
+- [Some partial rollbacks keep locks that MariaDB releases](partial_rollback_keeps_locks.md)
+- [Preparing `SET STATEMENT`, `SET`, `DO` or `FLUSH` does not resolve its tables](preparation_skips_nested_queries.md)
+- [Ten rare conversions differ from MariaDB](rare_conversions_differ_from_mariadb.md)
+- [The replay of an undone row that references itself locks the released key](replay_locks_key_of_skipped_self_reference.md)
 - [An old copy of etcd's files is trusted until a server that has seen a later state reaches it](restored_etcd_frees_name_of_absent_account.md)
 - [A backslash converted to `sjis` has another code than in MariaDB](sjis_backslash_has_other_code.md)
-- [Two time functions differ for an operand that is shown as NULL or zero](temporal_function_reads_hidden_operand.md)
-- [A replay fails once the change logs since its last statement have been trimmed](trimmed_change_log_fails_replay.md)
+- [Hundreds of statements of just under 1 MiB exceed a small `limits.server_memory`](small_statements_exceed_server_memory.md)
+- [`DAYNAME` in a default has the table's collation](stored_day_name_ignores_session_collation.md)
+- [Strict mode accepts two kinds of statements that MariaDB refuses](strict_mode_accepts_rare_statements.md)
+- [Unread `log show` commands on large rows exceed a small `limits.server_memory`](unread_log_shows_exceed_server_memory.md)
 - [Rows that f901cce stored can violate checks and generated columns whose functions were corrected](upgrade_changes_results_of_stored_expressions.md)
-- [Five edge cases of values differ from MariaDB](value_edge_cases_differ_from_mariadb.md)
-- [A move over a link of more than 300 ms throttles an account that keeps up](very_slow_link_throttles_waiting_move.md)
+- [Waiting writes overtake a swap that starts again](writes_overtake_restarted_swap.md)
 
 ## Fixed: lost data
 
@@ -79,6 +88,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A commit without changes was replayed, and undid a later update](replay_of_commit_without_changes_loses_update.md)
 - [A failed commit was replayed, and overwrote a later update](replay_of_failed_commit_loses_update.md)
 - [A deadlock victim was replayed, and overwrote a later update](replay_revives_deadlock_victim_and_loses_update.md)
+- [`restore` could not replay intact change logs if the last copy's logins were damaged](restore_fails_on_damaged_login_block.md)
 - [A write was acknowledged with the reply of an earlier one](resume_on_replaced_server_acknowledges_unexecuted_write.md)
 - [A diverged copy that returned after retention was not set aside](retention_lets_diverged_copy_be_deleted.md)
 - [Updates that a `FOR UPDATE` lock on another row guarded were lost](row_lock_released_before_commit_is_visible.md)
@@ -112,7 +122,9 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A `BIT` column was copied to text as control bytes](bit_column_converts_to_raw_bytes.md)
 - [A `BIT(1)` column did not match `'1'` under `SET NAMES binary`](bit_column_misses_binary_digits.md)
 - [An unindexed `BIT(8)` column compared with `_binary'1'` matched 49](bit_column_reads_fitting_digits_as_bytes.md)
+- [Strict mode accepted ON UPDATE CASCADE from a nullable column into a NOT NULL one](cascade_into_not_null_is_accepted.md)
 - [A cascade stored a value that the child's type cannot hold](cascade_stores_unconverted_value.md)
+- [A cascade deleted rows that MariaDB protects, or was refused where MariaDB runs it](cascades_run_in_other_order.md)
 - [`UPPER` and `LOWER` left newer letters unchanged](case_conversion_ignores_collation_version.md)
 - [After COM_CHANGE_USER, an old handle ran a new statement](change_user_reuses_statement_ids.md)
 - [`CHECKSUM TABLE` ignored the transaction and table locks](checksum_table_ignores_transaction.md)
@@ -152,9 +164,11 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A committed transaction got error 1213, so its retry wrote twice](error_1213_for_committed_transaction.md)
 - [Escalated locks hid a table's other rows from `SKIP LOCKED`](escalation_hides_rows_from_skip_locked.md)
 - [`EXECUTE … USING` lost the type `UUID` and the digits of a time](execute_parameter_loses_type.md)
+- [Error 1213 left a transaction open if the receipt of an abort failed](failed_abort_receipt_keeps_writes.md)
 - [A cursor returned a wrong value after a failed write to its file](failed_cursor_write_back_returns_wrong_value.md)
 - [A lone `SELECT` could get error 1213 beside `RENAME TABLE`](first_statement_deadlocks_with_schema_change.md)
 - [A `FLOAT` copied to `VARCHAR` lost digits](float_copied_to_varchar_loses_digits.md)
+- [`log show --follow` omits new commits after `account recover`](follower_skips_commits_after_recovery.md)
 - [`FOR UPDATE` also locked the rows of derived tables](for_update_locks_derived_table.md)
 - [A foreign key between two character sets was not enforced](foreign_key_charset_change_breaks_constraint.md)
 - [FOUND_ROWS() ignored INSERT ... SELECT](found_rows_ignores_insert_select.md)
@@ -182,6 +196,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [JSON functions returned `utf8mb4` for a `latin1` document](json_results_keep_utf8mb4.md)
 - [`JSON_SEARCH` missed escaped strings](json_search_misses_escaped_strings.md)
 - [`JSON_TYPE(body) = 'object'` was false in a `utf8mb4_bin` table](json_type_check_rejects_rows_in_bin_table.md)
+- [`LOCATE` and `STRCMP` of `JSON_TYPE` ignored a binary collation](json_type_collation_ignores_operand_order.md)
 - [JSON paths ignored later occurrences of a key](json_value_picks_other_match.md)
 - [During a move, KILL missed its victim or had no effect](kill_is_lost_in_cutover.md)
 - [`KILL` gave error 1094 for a live connection behind a silent gateway](kill_misses_unreachable_connection.md)
@@ -205,6 +220,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A move put a foreign id among those of an `INSERT … SELECT`](move_breaks_consecutive_ids.md)
 - [A move repeated rows of a streamed result](move_duplicates_result_rows.md)
 - [After a move during a schema change, an older snapshot read the table as empty](move_during_ddl_commit_empties_snapshot.md)
+- [After a move, writes overtook a waiting `RENAME` or `TRUNCATE`](move_lets_writes_overtake_waiting_rename.md)
 - [A move repeated a `GET_LOCK` in `SET`](move_repeats_named_lock_call_in_set.md)
 - [A subquery in INSERT ... VALUES missed the earlier rows](multi_row_insert_subquery_misses_earlier_rows.md)
 - [Concurrent `INSERT … SELECT MAX() + 1` on `MyISAM` gave deadlocks and duplicates](myisam_statements_are_not_serialized.md)
@@ -216,13 +232,17 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A column altered to `NOT NULL` got zeros instead of its old default](not_null_alteration_ignores_old_default.md)
 - [`SET @v = NULL` made a numeric variable text](null_assignment_makes_variable_text.md)
 - [A computed `NULL` kept a variable numeric](null_expression_keeps_variable_numeric.md)
+- [A server of f901cce stored wrong values in a table that an upgraded server had defined](old_owner_misreads_new_expressions.md)
+- [In a rolling upgrade, a failover gave a transaction a newer snapshot](old_standby_replays_with_newer_snapshot.md)
 - [An online index build missed a concurrent commit](online_fulltext_build_misses_commit.md)
 - [ORDER BY of an alias reordered variable assignments](order_by_alias_reorders_variable_assignments.md)
 - [An integer parameter in ORDER BY or GROUP BY was ignored](order_by_parameter_is_ignored.md)
 - [`GROUP_CONCAT` of a `BIT` column with `ORDER BY` gave bytes](ordered_group_concat_of_bit_gives_bytes.md)
 - [A full-text prefix with an apostrophe missed rows](prefix_search_with_apostrophe_misses_rows.md)
+- [Preparing `CHECK TABLE` or `SHOW` reports no columns, and preparing DDL keeps old warnings](preparation_omits_columns_and_keeps_warnings.md)
 - [A prepared statement ignored the current sql_mode](prepared_statement_ignores_current_sql_mode.md)
 - [A prepared statement's literals changed with SET NAMES](prepared_statement_text_changes_character_set.md)
+- [A quotient was rounded where MariaDB keeps its digits](quotient_is_rounded_too_early.md)
 - [A quotient missed its own value in `IN` and `ALL` subqueries](quotient_misses_all_or_in_subquery.md)
 - [A cascade under `READ COMMITTED` left an orphan](read_committed_cascade_leaves_orphan.md)
 - [A table scan under `READ COMMITTED` ran a subquery before its row's lock](read_committed_scan_runs_subquery_before_row_lock.md)
@@ -235,7 +255,11 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`account recover` failed although it had recovered the account](recover_fails_after_recovering_account.md)
 - [`account recover` served an older account of the same name](recover_serves_older_account_of_same_name.md)
 - [Renaming a child during its parent's `DELETE` left orphans](renamed_child_escapes_foreign_key.md)
+- [CHECK TABLE reported correct JSON columns as stale](repair_quotes_nested_json.md)
+- [An in-place restore reissued `AUTO_INCREMENT` values after an earlier restore or a rename across databases](repeated_in_place_restore_lowers_auto_increment.md)
+- [REPLACE counted an identical row twice beside a unique BLOB](replace_counts_identical_row_twice.md)
 - [A generated column kept the values of a replaced input](replaced_column_leaves_generated_column_stale.md)
+- [A foreign key that was added under another name kept the old index name](replaced_foreign_key_keeps_index_name.md)
 - [A replaced owner answered from an outdated catalog](replaced_owner_copies_stale_definition.md)
 - [Two sessions held one named lock, and neither got an error](replaced_owner_hides_lost_named_lock.md)
 - [A replaced owner gave stale reads](replaced_owner_process_confirms_stale_reads.md)
@@ -244,11 +268,15 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A replay continued after another session had held its lock](replay_misses_lock_use_without_commit.md)
 - [Two holders of one row lock both committed after a pause of the owner](replay_misses_lost_locks.md)
 - [Six unusual forms from MariaDB's tests gave other values](replayed_statements_still_differ.md)
+- [Four extreme cases stored other rows or values than MariaDB](replayed_writes_differ_in_extreme_cases.md)
 - [`COM_RESET_CONNECTION` during a move left its locks held](reset_during_move_keeps_locks.md)
 - [After a restart, a replayed snapshot read a new index as empty](restart_empties_table_in_replayed_snapshot.md)
+- [A swap that restarted after a deadlock let later writes reach the retired table](restarted_rename_lets_writes_overtake.md)
+- [An in-place restore reissued ids after one `RENAME` swapped tables of two databases](restore_after_swap_across_databases_reissues_ids.md)
 - [`restore --to-time` returned commits that `account recover` had abandoned](restore_to_time_returns_abandoned_history.md)
 - [Two results differed where MariaDB's plan avoids a temporary table](results_depend_on_temporary_tables.md)
 - [After two recoveries, an INSERT got the reply of an earlier one](resume_on_recovered_copy_repeats_earlier_reply.md)
+- [RETURNING gave NULL or 0 for an invalid VIRTUAL value](returning_accepts_invalid_virtual_value.md)
 - [Commands for a lost server reached the one that had taken its address](reused_address_hides_dead_server.md)
 - [Reusing a unique value hid a row of the snapshot from its index](reused_unique_value_hides_snapshot_row.md)
 - [`ROLLBACK` emptied a table from `CREATE TEMPORARY TABLE … SELECT`](rollback_empties_temporary_table_select.md)
@@ -259,6 +287,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A row was its own parent where InnoDB has not yet indexed it](row_is_its_own_parent_before_it_is_indexed.md)
 - [A row that references only itself escaped `RESTRICT`](row_that_references_itself_escapes_restrict.md)
 - [`SCHEMATA` found a database in another letter case](schemata_lookup_ignores_case.md)
+- [Assigning a column to itself failed on its zero date](self_assignment_rejects_zero_date.md)
 - [A row that references itself could not be deleted after `ADD UNIQUE`](self_referencing_root_row_cannot_be_deleted.md)
 - [`SET STATEMENT` refused or undid a `SET`](set_statement_refuses_or_discards_set.md)
 - [`SET @v = (SELECT …)` read the snapshot, so writing `@v` lost an update](set_with_subquery_reads_old_snapshot.md)
@@ -277,9 +306,12 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`DELETE … WHERE NOT EXISTS` deleted a parent that had just got a child](subquery_runs_before_row_lock.md)
 - [`SUBSTRING_INDEX` matched overlapping delimiters from the left](substring_index_counts_overlaps_from_left.md)
 - [`log show --json` printed invalid UTF-8](surrogate_in_row_breaks_log_show_json.md)
+- [A swap that closed a cycle of waits let later writes reach the retired table](swap_that_closes_a_cycle_lets_writes_overtake.md)
 - [A stored cast lost the binary collation of its session](table_cast_ignores_defining_binary_collation.md)
+- [Unrelated alterations changed STORED values, or failed on existing checks](table_copy_recomputes_stored_columns.md)
 - [A wait behind `LOCK TABLES` ended at `innodb_lock_wait_timeout`](table_lock_wait_uses_row_lock_timeout.md)
 - [Swapping a table with two equal indexes damaged the change log](table_swap_with_duplicate_index_corrupts_change_log.md)
+- [Time functions differed for an operand that is shown as NULL or zero](temporal_function_reads_hidden_operand.md)
 - [A view with `ALGORITHM=TEMPTABLE` accepted writes](temptable_view_accepts_writes.md)
 - [A constant default of a `TEXT` or `BLOB` column followed the defining session](text_default_follows_defining_session.md)
 - ['+05:30' was no time](time_with_plus_sign_is_invalid.md)
@@ -289,14 +321,18 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`TRIM` accepted operands whose collations conflict](trim_accepts_conflicting_collations.md)
 - [Rounding the largest double printed uninitialized memory](truncate_to_infinity_reads_stale_stack.md)
 - [JSON aggregates were invalid beyond `group_concat_max_len`](truncated_json_aggregate_is_invalid_json.md)
+- [`mysql_warning_count()` is 0 after an unbuffered fetch](unbuffered_fetch_misses_warning_count.md)
 - [An upsert that changed nothing skipped WITH CHECK OPTION](unchanged_upsert_skips_view_check_option.md)
+- [An upsert changed another row after a unique column became NOT NULL](unique_keys_change_order.md)
 - [`SET @@tx_isolation` changed the whole session](unscoped_transaction_variable_changes_session.md)
 - [An update cascaded through other tables back into its own](update_cascades_around_cycle.md)
 - [An UPDATE with a subquery on an ordered view did not swap two columns](update_swap_beside_merged_view_loses_value.md)
 - [An UPDATE with a subquery ignored its earlier assignments](update_with_subquery_ignores_earlier_assignments.md)
 - [A `UUID` that starts with a letter or zeros was false](uuid_truth_reads_leading_digits.md)
+- [Four edge cases of values differed from MariaDB](value_edge_cases_differ_from_mariadb.md)
 - [An assignment to a variable had its operand's coercibility](variable_assignment_keeps_coercibility.md)
 - [The variance of a `DOUBLE(M,D)` followed `div_precision_increment`](variance_of_double_follows_division_scale.md)
+- [`verify --snapshot` blamed a healthy copy for a snapshot of abandoned history](verify_blames_copy_for_abandoned_snapshot.md)
 - [`verify` and `snapshot create` accepted a copy that could never be opened again](verify_misses_damaged_manifest.md)
 - [A view returned other rows after ADD COLUMN](view_changes_meaning_after_add_column.md)
 - [A view's column list broke references to its aliases](view_column_list_replaces_aliases.md)
@@ -307,6 +343,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A view with `RAND()` was listed as updatable](volatile_view_is_listed_as_updatable.md)
 - [A window's key read a column instead of the alias](window_key_prefers_column_to_alias.md)
 - [A large transaction stopped seeing some of its own writes](write_set_compaction_hides_own_writes.md)
+- [The week of a zero `TIMESTAMP` differed in two modes](zero_timestamp_has_other_week.md)
 
 ## Fixed: crashes
 
@@ -325,6 +362,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A server crashed in the plan cache under concurrent queries](plan_cache_is_used_from_two_threads.md)
 - [A server that relayed many sessions aborted at `vm.max_map_count`](relayed_sessions_exhaust_mappings.md)
 - [A subquery in RETURNING that read an alias ended the server](returning_alias_in_subquery_crashes.md)
+- [`SHOW` read its columns' types after they were freed](show_reads_freed_columns.md)
 - [A server aborted when it could not start a thread](thread_limit_aborts_owner_and_standby.md)
 - [A scan of a truncated SST file aborted the server](truncated_sst_aborts_server.md)
 
@@ -367,6 +405,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A long replay ended in error 1053 although the account had an owner](long_replay_closes_connection.md)
 - [After one slow step, a computation ignored its time limit](long_step_ends_time_limit_checks.md)
 - [All commits hung after a used WAL segment was deleted](missing_old_wal_segment_hangs_commits.md)
+- [A move to a disk with slow and varying syncs never ended](move_to_disk_with_varying_syncs_never_ends.md)
 - [A move to a slow disk never ended, and throttled its account](move_to_slow_disk_throttles_account_for_ever.md)
 - [Many GET_LOCK calls stopped a server during a move](named_lock_calls_stop_server_during_move.md)
 - [One account's missing change log stopped the commits of all accounts](one_accounts_missing_log_blocks_all_commits.md)
@@ -383,13 +422,16 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A long `RENAME TABLE` ignored `KILL` and its time limit](rename_table_ignores_kill_and_time_limit.md)
 - [A replaced server that ran for a moment blocked all reads on the owner](replaced_server_blocks_reads_when_it_resumes.md)
 - [After a failover, a replayed transaction could wait 50 s and then get error 1213](replay_waits_for_lock_taken_later.md)
+- [Large transactions that wrote two databases escaped the change log budget](retention_keeps_fragments_of_two_databases.md)
 - [A dump blocked DDL on the tables that it had finished](rollback_to_savepoint_keeps_metadata_locks.md)
 - [`(a, b) NOT IN (SELECT …)` with `NULL`s took quadratic time](row_subquery_with_nulls_is_quadratic.md)
 - [`JSON_SEARCH` and phrase searches ignored `KILL`](searches_ignore_kill_and_time_limit.md)
 - [A server could not start while one of three etcd members was down](server_cannot_start_with_one_etcd_member_down.md)
 - [One silent name server stopped all accounts](silent_first_name_server_stops_accounts.md)
+- [Recovery of many accounts used up the descriptors for good](simultaneous_opens_exhaust_descriptors_for_ever.md)
 - [A replay ran a cancelled query in full](slow_replay_never_completes.md)
 - [An account never got a standby on a later server, while copies to a damaged one failed slowly](slowly_failing_candidate_is_never_replaced.md)
+- [Each small fragment of a staged commit waited for a sync of its own](small_fragments_take_a_sync_each.md)
 - [A copying `ALTER TABLE` failed after 100 copies beside one client](table_copy_never_finishes_beside_one_writer.md)
 - [Sessions waited 30 s after a takeover by a standby without history](takeover_with_missing_history_stalls_sessions.md)
 - [No read succeeded while the standby accepted no new connections](unconfirmed_reads_never_remove_standby.md)
@@ -397,12 +439,16 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [An insert that was rolled back kept its keys locked](undone_insert_keeps_key_locks.md)
 - [A table that was dropped under `LOCK TABLES` kept its waiters blocked](unlock_tables_keeps_lock_of_dropped_table.md)
 - [A server with an unreachable IPv6 address was never tried over IPv4](unreachable_first_address_is_never_skipped.md)
+- [An unread `log show` delayed other accounts' for 60 s](unread_log_show_blocks_other_accounts.md)
 - [An idle account with an unreadable file never failed over](unreadable_idle_account_never_fails_over.md)
+- [A throttled commit waited with its locks](very_slow_link_throttles_waiting_move.md)
 - [Commits hung when the WAL's file system was full](wal_device_full_hangs_commits.md)
 
 ## Fixed: other promises
 
+- [`account kill` during a cutover returns before its victim's locks are free](account_kill_returns_before_carried_locks_are_free.md)
 - [The documented remedy for a table's wrong checksum did nothing](alter_force_keeps_wrong_checksum.md)
+- [A relay that is sending does not pass on a reset](busy_relay_hides_connection_reset.md)
 - [Cached table definitions grew past `limits.server_memory`](catalog_cache_escapes_server_memory_limit.md)
 - [`--check` accepted settings with which the server does not start](check_accepts_wal_segment_size_that_stops_start.md)
 - [Comparing long strings ignored the time limit](collated_comparison_ignores_time_limit.md)
@@ -433,6 +479,8 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A takeover by a standby that had just returned took 6 s](failover_to_returned_standby_replays_backlog.md)
 - [`FIND_IN_SET` of a constant in a `SET` column accepted conflicting collations](find_in_set_accepts_conflicting_collations.md)
 - [A commit on a full disk failed with "Not implemented" or "Corruption"](flush_hides_full_disk_of_compaction.md)
+- [A small server's peak memory consisted mostly of free pages](free_pages_dominate_peak_memory.md)
+- [A second failover erased the evidence against a late replay if the intermediate owner's disk was full](full_disk_omits_abort_receipt.md)
 - [GROUP BY of an alias gave error 1052](group_by_alias_is_ambiguous.md)
 - [An idle connection kept its account open](idle_connection_keeps_account_open.md)
 - [An idle connection kept a dropped account's files on the disk](idle_connection_keeps_dropped_account_on_disk.md)
@@ -444,6 +492,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [An interrupted snapshot left its partial file](interrupted_snapshot_leaves_partial_file.md)
 - [`--json` printed invalid JSON for a path that is not UTF-8](json_output_has_invalid_utf8.md)
 - [`KILL CONNECTION` returned before its victim's locks were free](kill_leaves_carried_locks.md)
+- [`KILL QUERY` gets error 1021 on a completely full disk](kill_query_fails_on_full_disk.md)
 - [A delayed `KILL QUERY` cancelled the next statement](kill_query_hits_later_statement.md)
 - [`KILL QUERY` missed a statement between two attempts](kill_query_is_lost_when_gateway_changes_path.md)
 - [One `DROP TABLE` made other accounts fail over](large_ddl_commit_causes_false_failover.md)
@@ -455,12 +504,15 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`log show --to` failed on damage after the requested position](log_show_fails_on_damage_after_last_position.md)
 - [`log show` failed on an unreadable segment beside an intact standby](log_show_fails_on_unreadable_segment.md)
 - [`log show` without `--from` failed while retention ran](log_show_loses_race_with_retention.md)
+- [`log show` could not pass a large row on a slow link](log_show_of_large_row_fails_on_slow_link.md)
 - [An application kept writing to the temporary copy after a swap](login_stays_with_temporary_restore_copy.md)
 - [Some long regular expressions were refused below the documented limit](long_regexp_is_refused_below_limit.md)
 - [Long savepoint names made other accounts fail over during a move](long_savepoint_names_cause_false_failover.md)
 - [A long `SET` ignored its time limit](long_set_ignores_time_limit.md)
+- [A second wave of slow readers exceeded `limits.server_memory`](mixed_slow_readers_exceed_server_memory.md)
 - [A move just after a cut link had healed gave error 1213](move_after_healed_link_loses_session_state.md)
 - [A move after a healed partition stalled writes and lost named locks](move_after_healed_partition_stalls_writes.md)
+- [A move turned the wait of one `INSERT … SELECT` for another into a deadlock](move_deadlocks_insert_select.md)
 - [A move erased the evidence against a late replay](move_erases_lock_history_before_replay.md)
 - [A move failed the first streamed read of a transaction with error 1213](move_fails_first_read_without_autocommit.md)
 - [A busy account whose every commit is staged did not move to a slower server](move_fails_when_every_commit_is_staged.md)
@@ -482,6 +534,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [An orderly stop of the owner failed a running dump with error 1213](orderly_stop_fails_running_dump.md)
 - [An orderly stop failed other processes' reads with error 1317](orderly_stop_interrupts_forwarded_query.md)
 - [Simultaneous `verify` commands exceeded `limits.server_memory`](parallel_verify_exceeds_server_memory.md)
+- [Simultaneous `verify` and `log show` commands on large rows exceeded `limits.server_memory`](parallel_verify_of_large_rows_exceeds_server_memory.md)
 - [A parameter with COLLATE could not be prepared](parameter_with_collate_is_refused.md)
 - [Renaming a parent gave transactions an avoidable error 1213](parent_rename_fails_transactions.md)
 - [Writes stalled if an owner lost etcd and its next standby during a publication](partial_partition_during_publication_stalls_writes.md)
@@ -497,28 +550,35 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A read-only transaction got error 1213 because its replay chose another plan](replay_fails_on_other_plan.md)
 - [A replay after a move gave the interrupted statement a new `NOW()` and new timeouts](replay_forgets_interrupted_statement.md)
 - [A replay kept its locks after its gateway had died](replay_keeps_locks_of_dead_gateway.md)
+- [A replay mishandled a transaction whose locks had escalated](replay_of_escalated_transaction_exceeds_memory.md)
+- [A reset on a relayed path takes the locks of a session with a large unread result](reset_drops_locks_of_slow_reader.md)
 - [A reset connection to the owner took locks and temporary tables](reset_link_loses_session_state.md)
 - [A restore filled the disk and failed other accounts' commits](restore_fills_disk_and_fails_other_accounts.md)
 - [A restored account refused its own snapshot after retention](restored_account_refuses_its_own_snapshot.md)
 - [A `retention_age` below `min_age` removed younger history](retention_age_overrides_min_age.md)
 - [Retention removed the history from which a carried snapshot was being rebuilt](retention_removes_history_during_its_read.md)
 - [`certificate revoke` deleted the second authority's list](revoke_drops_second_revocation_list.md)
+- [`certificate revoke` failed if its authority was second in `authority.pem`](revoke_fails_with_second_authority.md)
 - [A move from an f901cce owner closed sessions after an earlier suspension](rolling_upgrade_fails_sessions.md)
 - [A running move kept an account on a full disk](running_move_blocks_evacuation_of_full_disk.md)
 - [A second failover erased the evidence against a late replay](second_failover_erases_lock_history.md)
 - [A second move loses the kill of a read on an earlier owner](second_move_loses_kill_of_running_read.md)
+- [A second rebuild repeated the epochs of the first](second_rebuild_repeats_epoch.md)
 - [systemd could leave a server stopped after five quick failures](service_stays_failed_after_start_limit.md)
 - [The stop of a former relay gave its sessions error 1213](session_stays_on_relay_after_healing.md)
 - [SIGTERM did not hand over an account that was moving](sigterm_skips_handover_of_moving_account.md)
 - [Readers of a large value exceeded the memory limits](slow_blob_readers_exhaust_memory.md)
 - [A snapshot replaced a dangling symbolic link](snapshot_replaces_dangling_symlink.md)
+- [`log show` with unread output kept a dropped or moved account's files](stalled_log_show_keeps_deleted_copy_on_disk.md)
 - [A standby stayed in its owner's zone after the other zone had returned](standby_stays_in_zone_of_owner.md)
 - [`status` was clean while `verify` failed on the standby](status_omits_damaged_standby.md)
+- [The stop of a relay takes the locks of another gateway's sessions](stopped_relay_drops_session_locks.md)
 - [A stored `ESCAPE ''` failed under `NO_BACKSLASH_ESCAPES`](stored_empty_escape_follows_session_mode.md)
 - [A strict multi-row insert into a MyISAM table failed where MariaDB adjusts values](strict_myisam_insert_rejects_later_rows.md)
 - [Temporary tables' definitions escaped the session's 32 MiB](temporary_definitions_escape_session_bound.md)
 - [The tests and the demo failed on a disk with under 17 GiB free](tests_require_17_gib_of_free_space.md)
 - [A power loss during a MANIFEST append quarantined an intact copy](torn_manifest_record.md)
+- [A replay failed once the change logs since its last statement had been trimmed](trimmed_change_log_fails_replay.md)
 - [Repeated `TRUNCATE` filled an account's storage limit](truncate_leaks_storage_quota.md)
 - [Views that MariaDB can write through refused writes](updatable_view_refuses_writes.md)
 - [An UPDATE that collects its ids in a variable failed](update_collecting_ids_in_variable_fails.md)
@@ -530,8 +590,12 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A view with EXISTS (SELECT t.* ...) was unreadable](view_exists_star_keeps_replaced_alias.md)
 - [A VIRTUAL column rejected rows that MariaDB stores](virtual_column_rejects_valid_rows.md)
 - [An insert that waited for a gap deadlocked the gap's holder](waiting_insert_deadlocks_gap_holder.md)
+- [The write timeout disconnects a reading client, and ignores `net_write_timeout`](write_timeout_disconnects_reading_client.md)
 - [A strict `UPDATE` failed on `DATEDIFF` of a zero date column](zero_date_column_fails_strict_update.md)
 
 ## No bug
 
+- [A `BIGINT` column between text bounds is compared exactly](bigint_between_fractional_text_is_exact.md)
+- [`FIND_IN_SET` respects a `SET` column's binary collation](find_in_set_misses_member_in_other_case.md)
+- [`GROUP_CONCAT` of a view's `BIT` column keeps its bytes in a grouped join](joined_bit_column_stays_bytes.md)
 - [Sorts without an index under `big5` and `latin7` differ from MariaDB](unindexed_big5_and_latin7_sorts_differ.md)

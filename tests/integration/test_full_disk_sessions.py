@@ -71,7 +71,11 @@ def test_kill_query_succeeds_on_a_full_disk(make_cluster):
         cluster.run("account", "kill", shop.name)
 
 
-@pytest.mark.parametrize("free_bytes, expected_error", [(34 << 20, None), (1 << 20, ROLLED_BACK)])
+@pytest.mark.parametrize("free_bytes, expected_error", [
+    (34 << 20, None), (1 << 20, ROLLED_BACK),
+    pytest.param(15 << 20, None, marks=pytest.mark.xfail(
+        strict=False, reason="journal/bugs/aborts_on_full_disk_block_other_accounts_dump.md")),
+])
 def test_abort_receipts_are_bounded_beyond_the_margin_of_deletions(
     make_cluster, free_bytes, expected_error
 ):
