@@ -1,11 +1,13 @@
 // A library for LD_PRELOAD that imitates a disk with slow syncs. While the file named by
-// $SLOW_SYNC_FILE exists, fsync and fdatasync take $SLOW_SYNC_MICROSECONDS longer.
+// $SLOW_SYNC_FILE exists, fsync and fdatasync take $SLOW_SYNC_MICROSECONDS longer, plus a random
+// part of $SLOW_SYNC_JITTER_MICROSECONDS.
 
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <chrono>
 #include <cstdlib>
+#include <random>
 #include <thread>
 
 namespace {
@@ -15,6 +17,10 @@ int sync_with_delay(int system_call, int descriptor) {
   static const char* const delay = secure_getenv("SLOW_SYNC_MICROSECONDS");
   if (path != nullptr && delay != nullptr && access(path, F_OK) == 0) {
     std::this_thread::sleep_for(std::chrono::microseconds(std::strtol(delay, nullptr, 10)));
+    if (const char* jitter = secure_getenv("SLOW_SYNC_JITTER_MICROSECONDS")) {
+      std::this_thread::sleep_for(std::chrono::microseconds(
+          std::random_device()() % (std::strtol(jitter, nullptr, 10) + 1)));
+    }
   }
   return static_cast<int>(syscall(system_call, descriptor));
 }

@@ -241,7 +241,7 @@ left leads (L) without a reproducer.
 | L | Definitions with the new expression rules on servers of f901cce | Same as [bug](bugs/old_owner_misreads_new_expressions.md) |
 | L | `ON UPDATE CASCADE` into a `NOT NULL` child | Same as [bug](bugs/cascade_into_not_null_is_accepted.md) |
 | L | An invalid `VIRTUAL` UUID in `RETURNING` | Same as [bug](bugs/returning_accepts_invalid_virtual_value.md) |
-| L | `KILL QUERY` through a gateway of `f901cce` also cancels the next statement | No bug of this release: that gateway numbers no statements, and `f901cce` alone did it in 1 of 2,443 such kills under moves. Current gateways did it in none of 5,158 |
+| L | `KILL QUERY` through a gateway of `f901cce` also cancels the next statement | No bug: that gateway numbers no statements, and `f901cce` alone did it in 1 of 2,443 such kills under moves. Current gateways did it in none of 5,158 |
 | L | `account kill` in a cutover returns before the locks are free | Same as [bug](bugs/account_kill_returns_before_carried_locks_are_free.md) |
 | L | Prepared `CHECK TABLE` has no columns; client test `bug36004` | Same as [bug](bugs/preparation_omits_columns_and_keeps_warnings.md) |
 | L | Client test `bug15510` | Same as [bug](bugs/unbuffered_fetch_misses_warning_count.md) |
@@ -249,8 +249,8 @@ left leads (L) without a reproducer.
 | L | Client test `datetime_ranges` | Open: [no attempt](bugs/out_of_range_temporal_parameter_is_refused.md), `test_out_of_range_date_parameter_becomes_zero` |
 | L | A throttled commit waits with its locks | Fixed: `test_waiting_move_does_not_stall_the_writers_of_one_row` |
 | L | An owner without etcd stalls after its standby removes itself | No bug: it waits as for a crashed standby, and trusting the report [lost commits](bugs/replaced_owner_adopts_record_of_its_successor.md) |
-| L | Stalls of 5.8 s after consecutive faults | Not reproduced with a standby: six second pauses stalled at most 0.48 s. Two that came before the standby had returned stopped the only member, for their whole 4 s. |
-| L | Syncs of 3 s stall a transaction for 6.1 s | No bug, by reading: a commit waits for the running sync and its own, and each is below `disk_timeout` |
-| L | Certificates that expire a second apart move all accounts to one server | No bug, by reading: the first server leaves while the second is still healthy, and accounts do not return by themselves |
-| L | A cluster mixed with `f901cce` loses updates | No bug of this release: in one such cluster, an old owner lost 3,531 of 8,657 guarded updates, and an upgraded owner none of 4,576 |
+| L | Stalls of 5.8 s after consecutive faults | Not reproduced: with a standby, six second pauses stalled at most 0.48 s. Two that came before the standby had returned stopped the only member, for their whole 4 s. |
+| L | Syncs of 3 s stall a transaction for 6.1 s | No bug: by reading, a commit waits for the running sync and its own, and each is below `disk_timeout` |
+| L | Certificates that expire a second apart move all accounts to one server | No bug: by reading, the first server leaves while the second is still healthy, and accounts do not return by themselves |
+| L | A cluster mixed with `f901cce` loses updates | No bug: in one such cluster, an old owner lost 3,531 of 8,657 guarded updates, and an upgraded owner none of 4,576 |
 | L | `verify --snapshot` fails during continuous moves | No bug: each move restarts it, and after 10 s it says that the account has left |

@@ -5,9 +5,11 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Open
 
+- [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
 - [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
 - [Some alterations evaluate other checks and STORED columns than MariaDB](alteration_evaluates_other_expressions.md)
 - [`CREATE TABLE … SELECT` from two swapped tables can get error 1213](create_select_deadlocks_with_swap.md)
+- [A time from `DOUBLE` seconds can be a microsecond later than MariaDB's](double_seconds_differ_by_a_microsecond.md)
 - [`BETWEEN` and `IN` round a `FLOAT(M,D)`](fixed_float_is_rounded_in_between.md)
 - [MariaDB skips further ids after some explicit ones](generated_ids_have_other_gaps.md)
 - [Three generated queries differ from MariaDB](generated_queries_differ_in_rare_cases.md)
@@ -16,6 +18,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A `SELECT` with an impossible `WHERE` can take the transaction's snapshot](impossible_where_takes_snapshot.md)
 - [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
 - [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)
+- [A move to a disk with slow and varying syncs may not end](move_to_disk_with_varying_syncs_never_ends.md)
 - [Very long literals and date arithmetic on strings have other digits inside further expressions](nested_extreme_scales_differ.md)
 - [An account that is created on a new disk and an emptied etcd makes valid logins fail](new_disk_on_emptied_etcd_starts_new_cluster.md)
 - [A binary date or time parameter with a field out of range gets error 1210](out_of_range_temporal_parameter_is_refused.md)
@@ -405,7 +408,6 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A long replay ended in error 1053 although the account had an owner](long_replay_closes_connection.md)
 - [After one slow step, a computation ignored its time limit](long_step_ends_time_limit_checks.md)
 - [All commits hung after a used WAL segment was deleted](missing_old_wal_segment_hangs_commits.md)
-- [A move to a disk with slow and varying syncs never ended](move_to_disk_with_varying_syncs_never_ends.md)
 - [A move to a slow disk never ended, and throttled its account](move_to_slow_disk_throttles_account_for_ever.md)
 - [Many GET_LOCK calls stopped a server during a move](named_lock_calls_stop_server_during_move.md)
 - [One account's missing change log stopped the commits of all accounts](one_accounts_missing_log_blocks_all_commits.md)

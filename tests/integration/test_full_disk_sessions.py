@@ -124,3 +124,21 @@ def test_many_kills_succeed_on_a_full_disk(make_cluster):
         fill_disk(cluster, cluster.servers[0])
         for _ in range(10_000):
             assert get_error_number(killer, f"KILL QUERY {victim.thread_id()}") is None
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/abort_receipts_consume_deletion_margin.md")
+def test_aborts_leave_the_margin_to_deletions(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with mount_small_file_system(cluster.servers[0].data_directory, 640 << 20):
+        cluster.start()
+        connection, neighbour = [open_session(create_shop(cluster)) for _ in range(2)]
+        wait_until(
+            lambda: fill_file_system(cluster.servers[0].data_directory, 40 << 20) is None,
+            "40 MiB of the margin of 64 MiB are free", ignored=(OSError,))
+        for _ in range(20):
+            for _ in range(300):
+                connection.close()
+                connection.connect()
+                connection.begin()
+                get_error_number(connection, "SELECT * FROM stock FOR UPDATE")
+            assert get_error_number(neighbour, "DELETE FROM stock LIMIT 1") is None

@@ -1,8 +1,12 @@
 """How servers notice that a peer is dead, paused or slow."""
 
+import os
 from pathlib import Path
 
+import pytest
+
 from harness import query_rows, wait_until
+from harness.background import run_in_background
 from harness.commands import get_build_directory
 
 
@@ -23,13 +27,36 @@ def test_paused_gateway_loses_its_locks(make_cluster):
     ) == [(11, 1)]
 
 
-def test_account_leaves_a_slow_disk_and_status_says_why(make_cluster, monkeypatch, tmp_path):
-    cluster = make_cluster()
+def restart_with_slow_syncs(server, monkeypatch, flag_path, delay_ms=600, jitter_ms=0):
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(get_build_directory() / "libtenantdb-slow-sync.so"))
-        patch.setenv("SLOW_SYNC_FILE", str(tmp_path / "slow"))
-        patch.setenv("SLOW_SYNC_MICROSECONDS", "600000")
-        cluster.get_server("s0").restart()
+        patch.setenv("SLOW_SYNC_FILE", str(flag_path))
+        patch.setenv("SLOW_SYNC_MICROSECONDS", str(delay_ms * 1000))
+        patch.setenv("SLOW_SYNC_JITTER_MICROSECONDS", str(jitter_ms * 1000))
+        server.restart()
+
+
+@pytest.mark.xfail(
+    strict=False, reason="journal/bugs/move_to_disk_with_varying_syncs_never_ends.md")
+def test_move_of_a_busy_account_to_a_slow_disk_ends(make_cluster, monkeypatch, tmp_path):
+    cluster = make_cluster(server_count=2, copies=1)
+    restart_with_slow_syncs(cluster.get_server("s1"), monkeypatch, tmp_path / "slow", 300, 500)
+    account = cluster.create_account(server="s0")
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.files (body BLOB)")
+
+    def insert_rows(stop_event):
+        with account.connect("shop") as connection:
+            while not stop_event.wait(0.02):
+                query_rows(connection, f"INSERT INTO files VALUES (x'{os.urandom(5000).hex()}')")
+
+    (tmp_path / "slow").touch()
+    with run_in_background(*[insert_rows] * 4):
+        cluster.spawn("move", account.name, "--to", "s1").wait(timeout=180)
+
+
+def test_account_leaves_a_slow_disk_and_status_says_why(make_cluster, monkeypatch, tmp_path):
+    cluster = make_cluster()
+    restart_with_slow_syncs(cluster.get_server("s0"), monkeypatch, tmp_path / "slow")
     account = cluster.create_account(server="s0")
     account.execute("CREATE DATABASE shop", "CREATE TABLE shop.orders (id SERIAL)")
     (tmp_path / "slow").touch()
