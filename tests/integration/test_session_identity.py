@@ -200,9 +200,11 @@ def test_nothing_commits_after_suspension(cluster):
         assert cluster.run_json("account", "sessions", account.name)["sessions"] == []
 
 
-def test_idle_session_keeps_no_file_of_a_dropped_account(make_cluster):
+def test_idle_session_keeps_no_file_of_a_dropped_account(make_cluster, tmp_path):
     cluster = make_cluster(server_count=2, gateway_count=1)
     account = create_shop(cluster)
-    with open_session(account, "SELECT * FROM stock"):
+    with open_session(account, "INSERT INTO orders VALUES ()"):
+        cluster.run("snapshot", "create", account.name, "--output", tmp_path / "snapshot")
+        assert list(cluster.directory.glob("s*/data/accounts/*/log"))
         cluster.run("account", "drop", account.name)
         wait_until(lambda: not list(cluster.directory.glob("s*/data/accounts/*/log")))
