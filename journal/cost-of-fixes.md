@@ -1,12 +1,14 @@
 # The cost of the correctness fixes
 
-Four commits were each compared with `f901cce`, called *old*. The latest is `fbad806`; later fixes are not measured.
-The runs of `cc65632` were disturbed by CPU steal.
+Five commits were each compared with `f901cce`, called *old*. The latest is `61f4e0b`.
+The comparisons of `61f4e0b` and `cc65632` were disturbed by CPU steal.
 
 Old and new ran alternately, without a warm-up run, on an otherwise idle AMD EPYC virtual machine with 32 CPUs, 128 GiB
-and one disk. Each comparison had its own machine. The benchmark code is the same, except that the harnesses of `cc65632`
-and `fbad806` set `storage.min_free_space` to 32 MiB, while that of `f901cce` leaves the default of 1 GiB. Their disk had 79 GiB free.
-[Performance](../docs/performance.md) defines the terms. After `make build`, each run was:
+and one disk. Each comparison had its own machine. The benchmark code is the same, except that the harnesses from `cc65632`
+on set `storage.min_free_space` to 32 MiB, while that of `f901cce` leaves the default of 1 GiB. Their disk had 79 GiB free.
+[Performance](../docs/performance.md) defines the terms. Prepare each checkout with
+`make build && scripts/install-packages packaging/demo-packages.txt`: without those packages, `bench/run` fails at
+`import pymysql`. Each run was:
 
 ```sh
 bench/run standard --repeats 1 --copies 2 --seconds 5 --systems tenantdb
@@ -15,6 +17,68 @@ bench/run failover-kill --repeats 1 --faults 2 --seconds 2
 ```
 
 Columns are in the order of the runs. Times are in ms, and a move's figures are medians unless named otherwise.
+
+## `61f4e0b` on a busy host
+
+| | Old | New | Old | New | Old | New |
+|---|---|---|---|---|---|---|
+| Autocommit writes/s | 101,398 | 85,372 | 37,122 | 82,679 | 45,204 | 98,823 |
+| Their steal | 0.004 | 0.006 | 3.80 | 0.016 | 2.62 | 0.004 |
+| Transactions/s | 33,940 | 29,398 | 12,115 | 28,502 | 11,372 | 31,867 |
+| Their steal | 0.011 | 0.005 | 4.13 | 0.012 | 3.29 | 0.005 |
+| Page loads/s | 9,178 | 8,224 | 5,616 | 8,092 | 3,841 | 8,354 |
+| Their steal | 0.008 | 0.017 | 2.69 | 0.014 | 4.95 | 0.014 |
+| Server CPU µs for a write | 84.4 | 98.2 | 222 | 105 | 176 | 87.9 |
+| For a transaction | 271 | 316 | 791 | 330 | 834 | 296 |
+| For a page load | 920 | 1,038 | 1,422 | 1,060 | 1,930 | 1,024 |
+| Commit median at 20,000/s | 1.14 | 1.40 | 1.29 | 1.23 | 4.75 | 1.16 |
+| Commit p99 at 20,000/s | 2.09 | 3.14 | 2.65 | 5.53 | 11.8 | 2.71 |
+| Steal at 20,000/s | 0.008 | 0.015 | 0.014 | 0.010 | 2.58 | 0.006 |
+| Move: stall | 12.5 | 25.8 | 7,886 | 2,770 | 20.9 | 21.9 |
+| Worst stall | 37.0 | 38.4 | 12,670 | 41,755 | 27.7 | 36.1 |
+| Stall without a move | 8.85 | 10.6 | 8,273 | 5,648 | 9.45 | 10.3 |
+| Worst without a move | 10.6 | 19.2 | 12,594 | 48,978 | 17.9 | 42.6 |
+| Pause | 1.29 | 1.41 | 4.95 | 2.98 | 1.82 | 1.46 |
+| Fence to first write | 2.96 | 3.57 | 14.7 | 10.2 | 3.57 | 3.65 |
+| Until the switch | 903 | 1,604 | 2,486 | 3,852 | 829 | 1,419 |
+| Duration | 1,367 | 1,604 | 3,918 | 3,852 | 1,397 | 1,419 |
+| Worst duration | 1,452 | 1,836 | 7,458 | 9,733 | 1,734 | 1,539 |
+| MB before the switch | 349 | 722 | 367 | 715 | 348 | 716 |
+| MB in all | 714 | 722 | 799 | 715 | 712 | 716 |
+| Copy, MB/s | 538 | 441 | 202 | 305 | 503 | 510 |
+| Disk, MB/s | 1,330 | 1,959 | 1,831 | 770 | 1,268 | 1,873 |
+| Neighbours' p99 | 6.84 | 6.40 | 24.0 | 106 | 5.98 | 6.75 |
+| The same without a move | 3.70 | 3.42 | 14.8 | 35.6 | 5.36 | 4.70 |
+| Steal during the moves | 0.032 | 0.025 | 3.89 | 5.09 | 0.275 | 0.069 |
+| Failovers after a kill | 69.6, 75.1 | 61.4, 63.4 | 54.2, 55.1 | 160, 370 | 57.0, 76.7 | 64.2, 75.3 |
+| Client errors in moves and failovers | 0 | 0 | 0 | 0 | 0 | 0 |
+
+| Run | Each move's stall, old | New |
+|---|---|---|
+| 1 | 35.1, 16.0, 37.0, 12.0, 10.9, 11.5, 12.5, 12.5 | 25.7, 30.0, 19.9, 38.4, 12.2, 26.1, 17.5, 25.8 |
+| 2 | 3,262; 8,814; 6,484; 9,735; 10,406; 12,670; 6,958; 2,687 | 23.8; 18.7; 24.8; 39.3; 5,501; 17,683; 29,127; 41,755 |
+| 3 | 26.7, 20.6, 27.7, 13.2, 14.5, 18.0, 21.1, 26.5 | 21.5, 36.1, 17.9, 24.0, 14.1, 22.4, 18.8, 23.0 |
+
+| New divided by old | First pair | Medians of three runs |
+|---|---|---|
+| Autocommit writes/s | 0.84 | 1.89 |
+| Transactions/s | 0.87 | 2.43 |
+| Page loads/s | 0.90 | 1.46 |
+| A move's stall | 2.1 | 1.23 |
+| A move's duration | 1.17 | 1.15 |
+| A run's worst failover | 0.84 | 1.00 |
+
+- **Only the first pair is undisturbed, and it shows 10% to 16% less throughput.** The ratios of the medians are no gain:
+  old's other two runs had a steal of 2.6 to 5.0 in those loads, and new's had almost none.
+- New's medians differ from those of `fbad806`, on another machine, by −7% for autocommit writes, −1% for transactions
+  and +2% for page loads.
+- **Both commits stalled for seconds under heavy steal**, with and without a move: new for up to 49 s, old for up to 13 s.
+  New's stalls grew with each of its last four moves, which fits a backlog, but that was not traced. New also had
+  more steal, so a regression under steal is neither shown nor ruled out.
+- The median stall of 24 moves is 24 ms against old's 27; 17 moves exceeded 20 ms against 15. Without the second pair,
+  the median of 16 moves rose from 17 to 23 ms.
+- **New's second run missed the failover target of 100 ms** twice, right after its disturbed moves. The failover benchmark
+  does not report steal. That run's commit p99 also missed 5 ms, with almost no steal.
 
 ## `fbad806`
 
