@@ -14,6 +14,8 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Backups | `restore --no-replay` failed once during moves. `restore --to-sequence` fails if it is the first to meet damaged logins, and succeeds when repeated. |
 | SQL | `sql_quote_show_create=0` and `NO_TABLE_OPTIONS` are ignored. A strict `UPDATE … WHERE indexed_datetime = ''` gives error 1292. Altering a `DECIMAL` of 1.5 to `ENUM` picks another member than MariaDB. Quotients in views may differ. |
 | | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
-| Moves | Throttled writers under `LOCK TABLES` stalled for 4.4 s. |
+| Restores | In-place restores under alternating table names [can repeat an id](bugs/restore_after_swap_across_databases_reissues_ids.md); one such schedule was not read. |
+| Moves | With one copy and a gateway cut off from both servers, one of three moves gave error 1213. Throttled writers under `LOCK TABLES` stalled for 4.4 s. |
 | Change logs | If the account moves while `log discard` waits, it covers only the former owner, which its output names. |
 | Tests | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
+| | `CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated` passes without `count_compaction_write`. `OpenEngineRewritesADamagedManifestOrCurrentFile` injects no failed sync. No test covers the severity that `status` gives an outage with missing history. |

@@ -110,3 +110,4 @@ restarted in the same round, and the other servers' peaks ranged from 160 to 326
 
 With that fix on `bacb994`, the soak passed at a load average of 80 to 145: 31 rounds, 2,554 moves, 90 kills, no stall over
 1.4 s, and peaks of 100 to 226 MiB.
+It passed again at `35f1c22`: 32 rounds, 956,474 acknowledged writes, and no stall over 1.7 s.

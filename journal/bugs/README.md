@@ -17,6 +17,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [With one copy, an identical clone of a hung server is taken for its reboot](identical_clone_is_taken_for_a_reboot.md)
 - [A `SELECT` with an impossible `WHERE` can take the transaction's snapshot](impossible_where_takes_snapshot.md)
 - [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
+- [A later `KILL QUERY` revives a connection for which `KILL` gave error 1094](kill_query_revives_connection_reported_unknown.md)
 - [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)
 - [A move to a disk with slow and varying syncs may not end](move_to_disk_with_varying_syncs_never_ends.md)
 - [Very long literals and date arithmetic on strings have other digits inside further expressions](nested_extreme_scales_differ.md)
@@ -390,6 +391,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`CREATE TABLE … SELECT` ignored `innodb_lock_wait_timeout`](create_table_select_ignores_row_lock_timeout.md)
 - [Clients waited for a cut link although another server reached the owner](cut_link_finds_no_relay.md)
 - [An account stayed without a standby after transient disk errors](damaged_candidate_is_never_copied_again.md)
+- [A damaged copy was made the standby and removed again for ever](damaged_candidate_is_promoted_for_ever.md)
 - [A damaged standby was removed and promoted repeatedly instead of being copied again](damaged_standby_is_promoted_repeatedly.md)
 - [A dead client of the owner's own port kept its locks while it waited](dead_client_on_owner_keeps_locks_while_waiting.md)
 - [A deadlock through a session's first named lock was not detected](deadlock_with_named_lock_is_not_detected.md)

@@ -11,5 +11,5 @@
 - Test: `tests/integration/test_restored_counters.py::test_auto_increment_follows_a_table_through_restores_and_databases`
 - Cost: A restored table can skip the values of such a table.
 
-In 2 of 40 random schedules, formerly 6, an id still recurs: a table is restored under an earlier name, written and
+In 3 of 100 random schedules, formerly 10, an id still recurs. In the two that were read, a table is restored under an earlier name, written and
 dropped, and then restored under a later name. No counter of that later name decreases, so this keeps the promise.

@@ -168,3 +168,18 @@ def test_locks_are_free_after_kill_during_moves(cluster):
     with run_in_background(*(partial(kill_sessions, row_id) for row_id in range(8))):
         for move_count in range(1, 61):
             account.move_to(f"s{move_count % 2}")
+
+
+@pytest.mark.xfail(
+    strict=False, reason="journal/bugs/kill_query_revives_connection_reported_unknown.md")
+def test_kill_query_does_not_revive_a_connection_that_was_reported_unknown(make_cluster):
+    account = create_shop(make_cluster(server_count=2, gateway_count=1))
+    victim = open_session(account, "BEGIN", "INSERT INTO orders VALUES ()")
+    killer = open_session(account, member="s1")
+    account.cluster.gateways[0].pause()
+    account.move_to("s1")
+    assert get_error_number(killer, f"KILL {victim.thread_id()}") == UNKNOWN_ID
+    account.move_to("s0")
+    get_error_number(killer, f"KILL QUERY {victim.thread_id()}")
+    account.cluster.gateways[0].resume()
+    assert get_error_number(victim, "COMMIT") in CONNECTION_ERRORS

@@ -22,6 +22,7 @@ foreach(shard RANGE 7)
 endforeach()
 
 add_test(NAME simulator_seeds COMMAND tenantdb-simulator --count 200 --jobs 2 --log-lines 30)
+add_test(NAME simulator_rejection_during_promotion COMMAND tenantdb-simulator --seed 31003503)
 # Separate processes, so that addresses and hash seeds differ between the two runs.
 add_test(NAME simulator_determinism
   COMMAND sh -c "first=$(\"$0\" --count 20) && test \"$first\" = \"$(\"$0\" --count 20)\""

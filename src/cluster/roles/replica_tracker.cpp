@@ -47,6 +47,7 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   const Epoch previous_epoch = parameters_.record.epoch;
   if (is_newer(record, parameters_.record)) {
     parameters_.record = record;
+    record_standby_corruption();  // The error may have arrived during the promotion.
     if (feed_) {
       feed_->send_record(record);
     }
@@ -123,9 +124,7 @@ void ReplicaTracker::poll_feed() {
         error_->code == ErrorCode::kIoError || error_->code == ErrorCode::kCorruption ? 1 : 0;
     close_feed();
     const bool is_standby = parameters_.record.standby == parameters_.replica;
-    if (is_standby && error_->code == ErrorCode::kCorruption) {
-      standby_corruption_ = error_;
-    }
+    record_standby_corruption();
     retry_time_ = now + (is_standby || is_transient(*error_) ? context_.get_options().retry_interval
                                                              : retry_delay_);
     retry_delay_ = std::min(kMaxRetryDelay, 2 * retry_delay_);
@@ -136,6 +135,13 @@ void ReplicaTracker::poll_feed() {
   const bool is_working = !error_ && status_.phase != FeedPhase::kAttaching;
   if (is_working || (error_ && error_->code == ErrorCode::kResourceExhausted)) {
     progress_time_ = now;
+  }
+}
+
+void ReplicaTracker::record_standby_corruption() {
+  if (parameters_.record.standby == parameters_.replica && error_ &&
+      error_->code == ErrorCode::kCorruption) {
+    standby_corruption_ = error_;
   }
 }
 

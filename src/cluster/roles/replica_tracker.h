@@ -22,6 +22,7 @@ class ReplicaTracker {
   TimePoint update(const AccountRecord& record, bool is_owner_current);
   // Only takes in the feed's status.
   void poll_feed();
+  void record_standby_corruption();
 
   // `is_standby` selects the stricter timeout.
   ReplicaView make_view(bool is_standby) const;
