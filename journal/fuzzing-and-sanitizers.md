@@ -148,3 +148,11 @@ writes, and `KILL QUERY` now commits. It now waits for the writer's.
   and one with a planted race.
 
 After `6e5feb7`, those two scenarios and the tests of gateways and broken links passed, 42 in all, with no report.
+
+**None of the three complete runs after that passed.** They shared 32 CPUs at load averages of up to 160.
+
+| Sanitizer | Commit | Result |
+|---|---|---|
+| Address | `1e17a82` | 1,315 passed, with no report. In `test_session_histories[storage]`, an owner was silent for 256 ms, and the takeover failed a move. |
+| Address | `61f4e0b` | All 1,323 passed. The script failed on one report file, with the single line "Unable to get registers from thread", probably from a process that was killed during its leak check. |
+| Thread | `35f1c22` | 219 passed, with no report. `test_session_histories[process]` had such a takeover, and in `[combined]` the bulk client made no progress for 58 s. Neither cause was traced. |

@@ -16,6 +16,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
 | Restores | In-place restores under alternating table names [can repeat an id](bugs/restore_after_swap_across_databases_reissues_ids.md); one such schedule was not read. |
 | Moves | With one copy and a gateway cut off from both servers, one of three moves gave error 1213. Throttled writers under `LOCK TABLES` stalled for 4.4 s. |
+| | Under heavy CPU steal, one benchmark move [stalled for 42 s](cost-of-fixes.md), and one of `f901cce` for 13 s. |
 | Change logs | If the account moves while `log discard` waits, it covers only the former owner, which its output names. |
 | Tests | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
 | | `CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated` passes without `count_compaction_write`. `OpenEngineRewritesADamagedManifestOrCurrentFile` injects no failed sync. No test covers the severity that `status` gives an outage with missing history. |

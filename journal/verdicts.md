@@ -126,7 +126,7 @@ left leads (L) without a reproducer.
 | J78 | Soak: descriptors and disk use rose | Not reproduced: the soak at `3608660` passed the descriptor check, and its total disk use was flat. A leak under 2 MiB a minute still passes. |
 | J79 | A restore with a bumped revision | Fixed: `RebuildTest.RestoreWithABumpedRevisionIsDetectedByAnAccountsRecord`; [names look free until it is noticed](bugs/restored_etcd_frees_name_of_absent_account.md) |
 | J80 | Exemptions for errors 2013 and 1045 | Fixed: `test_session_histories` never accepts 1045, and 2013 inside a row only after two failed owners |
-| J81 | Sanitizer runs were outdated | Fixed: the run at `62672bf` failed because symbolizing a report stalled a server, and on false reports about `SstFile`; see [the runs](fuzzing-and-sanitizers.md) |
+| J81 | Sanitizer runs were outdated | Open: the latest [runs](fuzzing-and-sanitizers.md) found no race or memory error, but none passed; `tests/run-sanitized` |
 | J82 | Areas that no check covered | No bug: gaps in coverage, without a symptom. The simulator still has no client connections, and no move of 30 GB was run for this row. |
 | L | "Disk full" errors in fifty moves | Not reproduced: see the [full-size runs](storage-leads.md#moves-at-full-size) |
 | L | Unexplained stalls around moves; long outages with every commit staged | Not reproduced: 96 faults beside over 1,200 moves passed `--max-stall 2`. With every commit staged, see J29 |
