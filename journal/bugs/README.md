@@ -29,6 +29,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [Ten rare conversions differ from MariaDB](rare_conversions_differ_from_mariadb.md)
 - [The replay of an undone row that references itself locks the released key](replay_locks_key_of_skipped_self_reference.md)
 - [An old copy of etcd's files is trusted until a server that has seen a later state reaches it](restored_etcd_frees_name_of_absent_account.md)
+- [Two simulator seeds stall a transaction for over 2 s without a fault](simulated_transaction_exceeds_stall_bound.md)
 - [A backslash converted to `sjis` has another code than in MariaDB](sjis_backslash_has_other_code.md)
 - [Hundreds of statements of just under 1 MiB exceed a small `limits.server_memory`](small_statements_exceed_server_memory.md)
 - [`DAYNAME` in a default has the table's collation](stored_day_name_ignores_session_collation.md)
