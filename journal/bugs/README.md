@@ -294,6 +294,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`SCHEMATA` found a database in another letter case](schemata_lookup_ignores_case.md)
 - [Assigning a column to itself failed on its zero date](self_assignment_rejects_zero_date.md)
 - [A row that references itself could not be deleted after `ADD UNIQUE`](self_referencing_root_row_cannot_be_deleted.md)
+- [An account had no default time zone or SQL mode](session_default_cannot_be_configured.md)
 - [`SET STATEMENT` refused or undid a `SET`](set_statement_refuses_or_discards_set.md)
 - [`SET @v = (SELECT …)` read the snapshot, so writing `@v` lost an update](set_with_subquery_reads_old_snapshot.md)
 - [`SHOW TABLES` ignored `sql_select_limit`](show_ignores_select_limit.md)
@@ -322,6 +323,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - ['+05:30' was no time](time_with_plus_sign_is_invalid.md)
 - [A time zone name in another letter case was unknown](time_zone_names_are_case_sensitive.md)
 - [A copied `TIMESTAMP` could be 1970-01-01 00:00:00](timestamp_copy_stores_invalid_epoch.md)
+- [A client could not ask whether its connection is encrypted](tls_status_variables_are_missing.md)
 - [A suspended account's data changed after account suspend had returned](transaction_commits_after_suspension.md)
 - [`TRIM` accepted operands whose collations conflict](trim_accepts_conflicting_collations.md)
 - [Rounding the largest double printed uninitialized memory](truncate_to_infinity_reads_stale_stack.md)

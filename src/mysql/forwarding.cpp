@@ -116,6 +116,13 @@ void encode_header(const SessionHeader& header, std::string& message) {
   fields.set_reports_found_rows(header.identity.reports_found_rows);
   fields.set_ignores_space(header.identity.ignores_space);
   fields.set_backend_number(header.backend_number);
+  const sql::ClientTls& tls = header.identity.tls;
+  fields.set_offers_tls(tls.is_offered);
+  if (!tls.version.empty()) {
+    fields.set_tls_version(tls.version);
+    fields.set_tls_cipher(tls.cipher);
+    fields.set_tls_cipher_list(tls.cipher_list);
+  }
   fields.SerializeToString(&message);
 }
 
@@ -132,7 +139,9 @@ Result<SessionHeader> decode_header(std::string_view message) {
                    .collation_id = static_cast<std::uint16_t>(fields.collation_id()),
                    .reports_found_rows = fields.reports_found_rows(),
                    .ignores_space = fields.ignores_space(),
-                   .session_id = SessionId{fields.session_id()}},
+                   .session_id = SessionId{fields.session_id()},
+                   .tls = {fields.offers_tls(), fields.tls_version(), fields.tls_cipher(),
+                           fields.tls_cipher_list()}},
       .backend_number = fields.backend_number()};
 }
 

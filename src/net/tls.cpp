@@ -99,6 +99,15 @@ class TlsStream final : public Stream {
     }
   }
 
+  TlsParameters get_parameters() {
+    const std::lock_guard guard(session_mutex_);
+    TlsParameters parameters{SSL_get_version(session_.get()), SSL_get_cipher_name(session_.get())};
+    for (int index = 0; const char* name = SSL_get_cipher_list(session_.get(), index); ++index) {
+      parameters.cipher_list.append(index == 0 ? "" : ":").append(name);
+    }
+    return parameters;
+  }
+
   Result<void> write_all(std::string_view data, TimePoint deadline) override {
     TDB_TRY(complete_handshake(deadline));
     while (!data.empty()) {
@@ -366,6 +375,10 @@ TlsContext::~TlsContext() {
 std::unique_ptr<Stream> accept_tls(const TlsContext& context, Stream& transport,
                                    std::string_view received) {
   return std::make_unique<TlsStream>(context, transport, TlsStream::Side::kServer, received);
+}
+
+TlsParameters get_tls_parameters(Stream& stream) {
+  return static_cast<TlsStream&>(stream).get_parameters();
 }
 
 std::unique_ptr<Network> make_tls_network(Runtime& runtime, Network& transport,

@@ -47,6 +47,15 @@ class TlsContext {
 std::unique_ptr<Stream> accept_tls(const TlsContext& context, Stream& transport,
                                    std::string_view received = {});
 
+struct TlsParameters {
+  std::string version;
+  std::string cipher;
+  std::string cipher_list;  // Those that this side accepts, separated by colons.
+};
+
+// Requires: `stream` is from accept_tls(), and has completed its handshake.
+TlsParameters get_tls_parameters(Stream& stream);
+
 // Mutual TLS over `transport`, which must outlive the result. Both sides require a certificate from
 // the context's authority, which is private to the cluster; host names are not checked, so that a
 // member's address may change; check the peer's role instead. A rejected handshake is

@@ -77,6 +77,19 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                         "Statements that take longer are logged, without their literals.");
 }
 
+void bind_account_defaults(Settings& settings, sql::NewAccountDefaults& defaults) {
+  settings.add_text("account_defaults.time_zone", defaults.time_zone,
+                    "The default time_zone of each account that this server creates; SYSTEM is "
+                    "UTC. The account keeps these defaults on every server, and changes them with "
+                    "SET GLOBAL.");
+  settings.add_text("account_defaults.sql_mode", defaults.sql_mode, "Its default sql_mode.");
+  settings.add_text("account_defaults.character_set", defaults.character_set,
+                    "Its character_set_server, which new databases get. If empty, it is that of "
+                    "`collation`, or utf8mb4.");
+  settings.add_text("account_defaults.collation", defaults.collation,
+                    "Its collation_server. If empty, it is the character set's default.");
+}
+
 void bind_server_memory(Settings& settings, std::optional<std::uint64_t>& limit) {
   settings.add_parsed_text(
       "limits.server_memory", [&limit] { return limit ? format_exact_byte_count(*limit) : "auto"; },
@@ -232,6 +245,7 @@ Result<void> check_server_settings(const Configuration& configuration) {
   TDB_TRY(require_setting("name", configuration.name));
   TDB_TRY(cluster::validate_name("server", configuration.name));
   TDB_TRY(require_setting("data_directory", configuration.store.directory));
+  TDB_TRY(sql::check_account_defaults(configuration.account_defaults));
   TDB_TRY(check_endpoint("rpc", configuration.rpc_endpoint));
   TDB_TRY(check_endpoint("admin", configuration.admin_endpoint));
   if (configuration.store.wal_segment_bytes % kBlockBytes != 0) {
@@ -300,6 +314,7 @@ Settings bind_settings(Configuration& configuration) {
                       {"debug", "info", "warning", "error"}, "The lowest level that is logged.");
   settings.add_choice("log.format", configuration.logging.format, {"text", "json"},
                       "The format of the lines on standard error.");
+  bind_account_defaults(settings, configuration.account_defaults);
   bind_limit_settings(settings, configuration);
   bind_storage_settings(settings, configuration.store);
   bind_cluster_settings(settings, configuration.cluster);

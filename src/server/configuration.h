@@ -11,6 +11,7 @@
 #include "server/cluster_access.h"
 #include "server/logging.h"
 #include "server/settings.h"
+#include "sql/inspect.h"
 #include "sql/session.h"
 #include "txn/store.h"
 
@@ -44,6 +45,7 @@ struct Configuration {
   AccessOptions access;
   LoggingOptions logging;
   mysql::ServerOptions mysql;
+  sql::NewAccountDefaults account_defaults;
   sql::SqlOptions sql;
   txn::StoreOptions store;
   cluster::ClusterOptions cluster;

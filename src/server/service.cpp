@@ -176,7 +176,8 @@ Result<void> Service::open_storage() {
       std::max<std::size_t>(1, configuration_.mysql.max_process_bytes / kMemoryPerPermit);
   parts_.emplace(ServerParts{runtime_, file_system, *store_, *node_, configuration_.name,
                              upload_directory, std::make_unique<Semaphore>(permit_count),
-                             std::make_unique<Semaphore>(permit_count)});
+                             std::make_unique<Semaphore>(permit_count),
+                             configuration_.account_defaults});
   return {};
 }
 

@@ -101,6 +101,7 @@ enum class ErrorNumber : std::uint16_t {
   kUnionColumnCountMismatch = 1222,
   kUserLimitReached = 1226,
   kPrivilegeRequired = 1227,
+  kSessionVariable = 1228,
   kGlobalVariable = 1229,
   kWrongValueForVariable = 1231,
   kWrongTypeForVariable = 1232,

@@ -14,6 +14,7 @@
 #include "base/time.h"
 #include "engine/snapshot.h"
 #include "sql/catalog/annotation.h"
+#include "sql/sql_mode.h"
 #include "txn/transaction_manager.h"
 
 // Access to an account's SQL-level contents without a session. No function throws. Those that take
@@ -25,9 +26,22 @@ using PasswordHash = std::optional<std::array<unsigned char, 20>>;
 
 PasswordHash hash_password(std::string_view password);
 
-// Commits the main login, which has every privilege.
+// The server's settings for the default variables of the accounts that it creates.
+struct NewAccountDefaults {
+  std::string time_zone = "SYSTEM";
+  std::string sql_mode = format_sql_mode({});
+  // Either may be empty, as in CREATE DATABASE.
+  std::string character_set;
+  std::string collation;
+};
+
+// Fails with kInvalidArgument if SET would refuse a value.
+Result<void> check_account_defaults(const NewAccountDefaults& defaults);
+
+// Commits the default variables and the main login, which has every privilege.
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
-                                const PasswordHash& password_hash);
+                                const PasswordHash& password_hash,
+                                const NewAccountDefaults& defaults = {});
 
 // The conditions under which a login may connect.
 struct Credentials {

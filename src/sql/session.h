@@ -31,6 +31,14 @@ struct SqlOptions {
   std::uint64_t max_storage_bytes = std::uint64_t{100} << 30;
 };
 
+// Describes the connection between a client and its gateway. The strings are empty without TLS.
+struct ClientTls {
+  bool is_offered = false;
+  std::string version;
+  std::string cipher;
+  std::string cipher_list;
+};
+
 // An authenticated connection.
 struct SessionIdentity {
   std::string login_name;
@@ -40,6 +48,7 @@ struct SessionIdentity {
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
   bool ignores_space = false;       // CLIENT_IGNORE_SPACE
   txn::SessionId session_id{};      // Unlike the 31-bit connection id, it is unique in practice.
+  ClientTls tls;
 };
 
 // What the owner has established at a session's login.
@@ -141,6 +150,9 @@ class Session {
   virtual const Reply& use_database(std::string_view name) = 0;
   // COM_RESET_CONNECTION: everything but the database returns to its initial state.
   virtual void reset() = 0;
+  // Gives the variables the account's defaults. Call it after a login and after reset(), but not
+  // with import_state(). `is_interactive` is CLIENT_INTERACTIVE.
+  virtual Result<void> load_account_defaults(bool is_interactive) = 0;
 
   // Makes the running statement, if there is one, fail with error 1317. Thread-safe.
   virtual void cancel() = 0;

@@ -261,3 +261,24 @@ def test_tls_unix_socket_and_server_limits(
     with pytest.raises(pymysql.Error, match="1045"):
         account.connect(unix_socket=socket_path)
     account.connect(ssl=context).close()
+
+
+def test_status_describes_the_tls_of_the_gateway(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(server_count=1, gateway_count=1, start=False)
+    server = cluster.servers[0]
+    cluster.gateways[0].configure({
+        f"sql.{name}": str(server.directory / server.get_setting(f"tls.{name}"))
+        for name in ["certificate", "private_key"]})
+    cluster.start()
+    account = cluster.create_account()
+    context = ssl.create_default_context(
+        cafile=server.directory / server.get_setting("tls.authority"))
+    for member, options, expected in [
+        ("s0", {}, "DISABLED"), ("g0", {}, "YES"), ("g0", {"ssl": context}, "YES")
+    ]:
+        with account.connect(None, member, **options) as connection:
+            assert query_value(connection, "SELECT @@have_ssl") == expected
+            status = dict(query_rows(connection, "SHOW STATUS"))
+            negotiated = getattr(connection, "_sock").cipher()[:2] if options else ("", "")
+            assert (status["Ssl_cipher"], status["Ssl_version"]) == negotiated
+            assert status["Ssl_cipher"] in status["Ssl_cipher_list"].split(":")

@@ -64,7 +64,7 @@ def test_statements_cannot_name_another_account(
             (f"DROP USER {neighbour.name}", [1396]),
             (f"ALTER USER {neighbour.name} IDENTIFIED BY 'changed'", [1396]),
             (f"SHOW GRANTS FOR {neighbour.name}", [1141]),
-            ("SET GLOBAL sql_mode = ''", [1227]),
+            ("SET GLOBAL max_connections = 1", [1227]),
             ("SELECT LOAD_FILE('/etc/hostname')", [1235, 1305]),
             ("SELECT 1 INTO OUTFILE 'output'", [1235]),
         ]:

@@ -144,7 +144,8 @@ SessionHeader Authenticator::make_header(const cluster::AccountRoute& account) c
                        .collation_id = login_.collation_id,
                        .reports_found_rows = (login_.capabilities & kClientFoundRows) != 0,
                        .ignores_space = (login_.capabilities & kClientIgnoreSpace) != 0,
-                       .session_id = SessionId{session_id_}}};
+                       .session_id = SessionId{session_id_},
+                       .tls = channel_.describe_tls()}};
 }
 
 // The message is the same for an unknown login and for a wrong password.

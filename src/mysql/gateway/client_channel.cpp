@@ -133,6 +133,13 @@ Error ClientChannel::refuse_packet(ErrorNumber number, std::string message, Time
   return {ErrorCode::kResourceExhausted, std::move(message)};
 }
 
+sql::ClientTls ClientChannel::describe_tls() const {
+  auto [version, cipher, cipher_list] =
+      uses_tls() ? net::get_tls_parameters(*tls_stream_) : net::TlsParameters();
+  return {context_.options.tls_context != nullptr, std::move(version), std::move(cipher),
+          std::move(cipher_list)};
+}
+
 void ClientChannel::start_tls() {
   tls_stream_ =
       net::accept_tls(*context_.options.tls_context, socket_, reader_.get_buffered_bytes());

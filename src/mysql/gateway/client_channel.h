@@ -39,6 +39,7 @@ class ClientChannel final : public ReplyChannel {
   // Whether nobody else can read the traffic.
   bool is_private() const { return uses_tls() || is_unix_socket_; }
   bool uses_tls() const { return tls_stream_ != nullptr; }
+  sql::ClientTls describe_tls() const;
   net::Stream& get_socket() const { return socket_; }
   // An IP address, or "localhost" for a Unix socket.
   const std::string& get_client_host() const { return client_host_; }

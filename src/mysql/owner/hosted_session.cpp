@@ -333,6 +333,12 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
                ? reply_with_error(channel, kLoginLocked, "Access denied, this account is suspended")
                : report_account_error(is_suspended.error(), channel);
   }
+  if (const Result<void> loaded =
+          session_->load_account_defaults((header_.capabilities & kClientInteractive) != 0);
+      !loaded) {
+    runner_.reset();
+    return report_account_error(loaded.error(), channel);
+  }
   const Response response = request.text.empty() ? runner_->reply_with_ok(channel)
                                                  : runner_->use_database(request.text, channel);
   if (response.completion != Completion::kAnswered || response.error_code != 0) {

@@ -90,6 +90,11 @@ Response RequestRunner::dispatch_request(const Request& request, ReplyChannel& c
       return list_fields(request, channel);
     case RequestKind::kReset:
       session_.reset();
+      if (const Result<void> loaded = session_.load_account_defaults(/*is_interactive=*/false);
+          !loaded) {
+        return {.completion = loaded.has_error(ErrorCode::kNotOwner) ? Completion::kNotOwner
+                                                                     : Completion::kClosed};
+      }
       return reply_with_ok(channel);
     default:
       return {.completion = Completion::kClosed};

@@ -70,7 +70,7 @@ OperationResult create_account(const ServerParts& server, Request& request) {
   const auto password_hash = sql::hash_password(get_text(request.get_parameters(), "password"));
   const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
     TDB_ASSIGN(const auto transactions, account->get_transactions());
-    return sql::initialize_account(*transactions, name, password_hash);
+    return sql::initialize_account(*transactions, name, password_hash, server.account_defaults);
   };
   TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + kOperationTimeout));
   return json::object();

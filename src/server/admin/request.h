@@ -7,6 +7,7 @@
 #include "cluster/node.h"
 #include "net/http/server.h"
 #include "server/admin/protocol.h"
+#include "sql/inspect.h"
 #include "txn/store.h"
 
 namespace tenantdb {
@@ -31,6 +32,7 @@ struct ServerParts {
   // that no long verification delays them.
   std::unique_ptr<Semaphore> verification_permits;
   std::unique_ptr<Semaphore> large_row_output_permits;
+  sql::NewAccountDefaults account_defaults;
   // Both are set before the first request.
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;

@@ -6,31 +6,30 @@
 #include "sql/inspect/catch_errors.h"
 #include "sql/inspect/system_transaction.h"
 #include "sql/parser/printer.h"
+#include "sql/session/account_defaults.h"
 
 namespace tenantdb::sql {
-namespace {
 
-Result<void> change_system_database(txn::TransactionManager& transactions,
-                                    std::string_view annotation,
-                                    absl::FunctionRef<void(LoginStore&)> change) {
-  return run_system_transaction(transactions, annotation, [&](txn::Transaction& transaction) {
-    LoginStore store(transaction, txn::LockMode::kExclusive);
-    change(store);
-  });
+Result<void> check_account_defaults(const NewAccountDefaults& defaults) {
+  const Result<void> result = catch_errors([&] { make_initial_defaults(defaults); });
+  return result ? result
+                : make_error(ErrorCode::kInvalidArgument, "account_defaults: {}",
+                             result.error().message);
 }
 
-}  // namespace
-
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
-                                const PasswordHash& password_hash) {
+                                const PasswordHash& password_hash,
+                                const NewAccountDefaults& defaults) {
   const Login main_login{.name = std::string(login_name),
                          .credentials = {password_hash},
                          .is_main = true,
                          .account_privileges = kAccountPrivileges | kGrantPrivilege};
-  return change_system_database(transactions, "CREATE USER " + quote_identifier(login_name),
-                                [&main_login](LoginStore& store) {
+  return run_system_transaction(transactions, "CREATE USER " + quote_identifier(login_name),
+                                [&](txn::Transaction& transaction) {
+                                  LoginStore store(transaction, txn::LockMode::kExclusive);
                                   store.put_logins(main_login.name, {main_login});
                                   store.replace_session_key();
+                                  store_defaults(transaction, make_initial_defaults(defaults));
                                 });
 }
 
@@ -45,11 +44,13 @@ Result<AccountLimits> get_account_limits(txn::TransactionManager& transactions) 
 
 Result<void> change_account_limits(txn::TransactionManager& transactions,
                                    absl::FunctionRef<void(AccountLimits&)> change) {
-  return change_system_database(transactions, "SET ACCOUNT LIMITS", [change](LoginStore& store) {
-    AccountLimits limits = store.get_limits();
-    change(limits);
-    store.put_limits(limits);
-  });
+  return run_system_transaction(transactions, "SET ACCOUNT LIMITS",
+                                [change](txn::Transaction& transaction) {
+                                  LoginStore store(transaction, txn::LockMode::kExclusive);
+                                  AccountLimits limits = store.get_limits();
+                                  change(limits);
+                                  store.put_limits(limits);
+                                });
 }
 
 Result<void> drop_pending_spaces(txn::TransactionManager& transactions, const PendingTable& table) {

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <new>
 
+#include "sql/inspect/catch_errors.h"
 #include "sql/parser/parser.h"
 #include "sql/preemption.h"
+#include "sql/session/account_defaults.h"
 #include "sql/session/commands.h"
 #include "sql/session/crash_guard.h"
 #include "sql/session/dispatcher.h"
@@ -149,6 +151,15 @@ class LocalSession final : public Session {
                                                   context_.get_arena()));
       reply_.changes = take_session_changes(context_);
       return nullptr;
+    });
+  }
+
+  Result<void> load_account_defaults(bool is_interactive) override {
+    return catch_errors([&] {
+      const auto catalog = CatalogCache::get_current(context_.get_transactions().get_manager());
+      const bool has_collation = find_collation(context_.get_identity().collation_id) != nullptr;
+      inherit_defaults(get_cached_defaults(*catalog), {has_collation, is_interactive},
+                       context_.change_settings().variables);
     });
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "sql/session/account_defaults.h"
 #include "sql/session/session_context.h"
 #include "sql/types/format.h"
 
@@ -65,9 +66,15 @@ const VariableDefinition& get_variable_definition(std::string_view name) {
 std::optional<std::string> read_variable(SessionContext& context,
                                          const VariableDefinition& definition,
                                          ast::VariableScope scope) {
-  static const SystemVariables global_variables;
-  const SystemVariables& variables =
-      scope == ast::VariableScope::kGlobal ? global_variables : context.get_variables();
+  return read_variable(context, definition,
+                       scope == ast::VariableScope::kGlobal
+                           ? get_cached_defaults(context.get_catalog())
+                           : context.get_variables());
+}
+
+std::optional<std::string> read_variable(SessionContext& context,
+                                         const VariableDefinition& definition,
+                                         const SystemVariables& variables) {
   if (definition.read != nullptr) {
     std::string text = definition.read(variables, context);
     return definition.is_nullable && text.empty() ? std::nullopt : std::optional(std::move(text));

@@ -94,7 +94,10 @@ std::span<const VariableDefinition> list_variable_definitions();
 // `name` is in lower case.
 const VariableDefinition& get_variable_definition(std::string_view name);
 
-// The global value is that of a new session.
+std::optional<std::string> read_variable(SessionContext& context,
+                                         const VariableDefinition& definition,
+                                         const SystemVariables& variables);
+// The global value is the account's default.
 std::optional<std::string> read_variable(SessionContext& context,
                                          const VariableDefinition& definition,
                                          ast::VariableScope scope);

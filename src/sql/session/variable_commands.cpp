@@ -1,5 +1,8 @@
 // SET and USE.
 
+#include "sql/inspect/system_transaction.h"
+#include "sql/parser/printer.h"
+#include "sql/session/account_defaults.h"
 #include "sql/session/commands.h"
 #include "sql/show/information_schema.h"
 
@@ -7,6 +10,36 @@ namespace tenantdb::sql {
 namespace {
 
 using Assignment = ast::VariableAssignment;
+
+// Returns the variable of a SET GLOBAL. Those without a session value belong to the server.
+const VariableDefinition& get_account_variable(SessionContext& context, std::string_view name) {
+  const std::span<const VariableDefinition> definitions = list_variable_definitions();
+  const auto definition = std::ranges::find(definitions, name, &VariableDefinition::name);
+  if (name == "timestamp" || name == "last_insert_id" || name == "identity") {
+    throw_error(ErrorNumber::kSessionVariable,
+                "Variable '{}' is a SESSION variable and can't be used with SET GLOBAL", name);
+  }
+  if (!context.get_login().is_main || definition == definitions.end() ||
+      definition->access == VariableDefinition::Access::kReadOnly) {
+    throw_error(ErrorNumber::kPrivilegeRequired,
+                "Access denied; you need (at least one of) the SUPER privilege(s) for this "
+                "operation");
+  }
+  if (name == "character_set_database") {
+    throw_not_supported("SET GLOBAL character_set_database; set character_set_server");
+  }
+  return *definition;
+}
+
+std::string format_global_assignments(const SystemVariables& changes) {
+  std::string statement;
+  for (const auto& [definition, text] : changes.assignments) {
+    const bool is_string = definition->kind == VariableDefinition::Kind::kString;
+    statement += fmt::format("{} {} = {}", statement.empty() ? "SET GLOBAL" : ",", definition->name,
+                             is_string ? quote_string(text) : text);
+  }
+  return statement;
+}
 
 // Collects the effects of one SET statement. Its expressions see the values from before it.
 class VariableChange {
@@ -36,6 +69,12 @@ class VariableChange {
   // Everything that can report a move comes before the first change.
   void apply(bool is_prefix) {
     TransactionControl& transactions = context_.get_transactions();
+    if (default_changes_) [[unlikely]] {
+      if (is_prefix) {
+        throw_not_supported("GLOBAL in SET STATEMENT");
+      }
+      write_defaults();
+    }
     if (is_prefix) {
       transactions.finish_prefix();
     } else if (enables_autocommit_) {
@@ -71,9 +110,48 @@ class VariableChange {
     assign_variable(variables_, *assigned_variables_.back(), std::string(text));
   }
 
+  // Includes the earlier assignments of this statement.
+  SystemVariables get_defaults() const {
+    SystemVariables defaults = get_cached_defaults(context_.get_catalog());
+    if (default_changes_) {
+      for (const auto& [definition, text] : default_changes_->assignments) {
+        assign_variable(defaults, *definition, text);
+      }
+    }
+    return defaults;
+  }
+
+  // SET GLOBAL neither ends the open transaction nor belongs to it. If the statement has no other
+  // effect, it commits like any write, whose receipt keeps a new owner from repeating it.
+  void write_defaults() {
+    TransactionControl& transactions = context_.get_transactions();
+    const std::string statement = format_global_assignments(*default_changes_);
+    if (statement.empty()) {
+      return;
+    }
+    if (transactions.is_in_transaction() || has_overrides_ || !assigned_variables_.empty() ||
+        !user_values_.empty()) {
+      transactions.note_external_effect();
+      get_or_throw(run_system_transaction(
+          transactions.get_manager(), statement,
+          [&](txn::Transaction& transaction) { store_defaults(transaction, *default_changes_); },
+          {.max_commits_per_second = context_.get_limits().max_commits_per_second.value_or(
+               txn::CommitLimits::kUnlimited)}));
+      return;
+    }
+    has_overrides_ = true;  // Those for the next transaction outlast this commit.
+    transactions.avoid_implicit_begin();
+    txn::Transaction& transaction = transactions.get_main_transaction();
+    transactions.note_base_table_write();
+    store_defaults(transaction, *default_changes_);
+    get_or_throw(transaction.set_annotation(kSystemDatabase, encode_annotation({statement})));
+  }
+
   std::string compute_text(const VariableDefinition& definition, const Assignment& assignment) {
     if (assignment.value == nullptr) {
-      return read_variable(context_, definition, ast::VariableScope::kGlobal).value_or("");
+      const bool is_global = assignment.scope == ast::VariableScope::kGlobal;
+      return read_variable(context_, definition, is_global ? SystemVariables() : get_defaults())
+          .value_or("");
     }
     return to_variable_text(context_, definition,
                             context_.evaluate(*assignment.value, parameters_));
@@ -97,9 +175,10 @@ class VariableChange {
       return;
     }
     if (assignment.scope == ast::VariableScope::kGlobal) {
-      throw_error(ErrorNumber::kPrivilegeRequired,
-                  "Access denied; you need (at least one of) the SUPER privilege(s) for this "
-                  "operation");
+      const VariableDefinition& definition = get_account_variable(context_, assignment.name);
+      std::string text = compute_text(definition, assignment);
+      return assign_variable(default_changes_ ? *default_changes_ : default_changes_.emplace(),
+                             definition, std::move(text));
     }
     const VariableDefinition& definition = get_variable_definition(assignment.name);
     std::string text = compute_text(definition, assignment);
@@ -131,8 +210,10 @@ class VariableChange {
   }
 
   void add_character_set(const Assignment& assignment) {
-    const Collation& collation = resolve_collation(assignment.name, assignment.collation,
-                                                   *SystemVariables().server_collation);
+    const Charset charset =
+        assignment.name.empty() ? get_defaults().client_charset : get_charset(assignment.name);
+    const Collation& collation =
+        resolve_collation(assignment.name, assignment.collation, get_default_collation(charset));
     assign("character_set_client", get_charset_name(collation.charset));
     assign("character_set_results", get_charset_name(collation.charset));
     assign("character_set_connection", get_charset_name(collation.charset));
@@ -144,6 +225,7 @@ class VariableChange {
   SessionContext& context_;
   std::span<const Value> parameters_;
   SystemVariables variables_;
+  std::optional<SystemVariables> default_changes_;  // Has the GLOBAL assignments.
   std::vector<const VariableDefinition*> assigned_variables_;
   TransactionControl::Overrides overrides_;
   bool has_overrides_ = false;

@@ -331,6 +331,11 @@ std::vector<Definition> list_computed_variables() {
                       [](const Variables&, SessionContext& context) {
                         return std::to_string(context.get_connection_id());
                       }),
+      define_computed("have_ssl", Kind::kString,
+                      [](const Variables&, SessionContext& context) {
+                        return std::string(context.get_identity().tls.is_offered ? "YES"
+                                                                                 : "DISABLED");
+                      }),
       define_computed("identity", Kind::kUnsigned, read_last_insert_id),
       define_computed("last_insert_id", Kind::kUnsigned, read_last_insert_id),
       define_computed("max_connections", Kind::kUnsigned, read_max_connections),
@@ -422,7 +427,6 @@ constexpr NamedValue kConstants[] = {
     {"have_profiling", "NO"},
     {"have_query_cache", "NO"},
     {"have_rtree_keys", "NO"},
-    {"have_ssl", "YES"},
     {"have_symlink", "DISABLED"},
     {"hostname", "tenantdb"},
     {"init_connect", ""},

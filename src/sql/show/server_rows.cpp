@@ -149,8 +149,15 @@ void add_status_rows(const RowOutput& output) {
   for (const std::string_view name : kUntrackedCounters) {
     counters.emplace(name, 0);
   }
-  for (const auto& [name, value] : counters) {
-    output.add_row({get_variable_label(output, name), std::to_string(value)});
+  const ClientTls& tls = output.context.get_identity().tls;
+  std::map<std::string_view, std::string> values{{"Ssl_cipher", tls.cipher},
+                                                 {"Ssl_cipher_list", tls.cipher_list},
+                                                 {"Ssl_version", tls.version}};
+  for (const auto& [name, count] : counters) {
+    values.emplace(name, std::to_string(count));
+  }
+  for (const auto& [name, value] : values) {
+    output.add_row({get_variable_label(output, name), value});
   }
 }
 
