@@ -182,6 +182,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A table's expressions followed the writer's session](generated_column_uses_writers_character_set.md)
 - [`GROUP BY TRUE` made one group](group_by_true_is_constant.md)
 - [A `GROUP_CONCAT` separator became '?' for a `latin1` client](group_concat_separator_follows_reader_charset.md)
+- [An upsert with `IGNORE` reported success and changed no row](ignored_upsert_loses_update_after_key_release.md)
 - [A clone with the advertised address of a running server took its name](image_with_same_advertised_address_stops_server.md)
 - [An in-place restore issued `AUTO_INCREMENT` values again](in_place_restore_lowers_auto_increment.md)
 - [A `BIT` column compared with bytes matched the rows that hold 0](indexed_bit_column_matches_other_row.md)

@@ -7,6 +7,7 @@ from harness.sql import get_error_number, query_rows
 from harness.tenant import Tenant
 
 LOCK_TIMEOUT = 1205
+DEADLOCK = 1213
 LOCK_POST = "SELECT id FROM posts WHERE id = 1 FOR UPDATE NOWAIT"
 
 
@@ -89,6 +90,23 @@ def test_row_that_ignore_skips_releases_its_primary_key(tenant: Tenant) -> None:
         errors = [get_error_number(other, f"SELECT * FROM posts WHERE {condition} FOR UPDATE")
                   for condition in ("id = 5", "id = 4", "id = 6", "code = 1")]
         assert errors == [None] + [LOCK_TIMEOUT] * 3
+
+
+@pytest.mark.parametrize("competing_row", ["(10, 8, 4, 4)", "(4, 10, 4, 4)"])
+def test_ignored_upsert_keeps_the_absent_keys_that_it_assigns(
+    tenant: Tenant, competing_row: str
+) -> None:
+    tenant.execute("ALTER TABLE posts ADD slug INT DEFAULT 5 UNIQUE")
+    statement = ("INSERT IGNORE INTO posts VALUES (10, 10, 19, 5) ON DUPLICATE KEY UPDATE "
+                 "id = VALUES(id), code = VALUES(code), topic = VALUES(topic)")
+    holder = open_session(tenant, "BEGIN", LOCK_POST)
+    upsert = start_blocked_statement(tenant, open_session(tenant), statement)
+    assert get_error_number(holder, f"INSERT INTO posts VALUES {competing_row}") in (None, DEADLOCK)
+    holder.commit()
+    if upsert.exception() is not None:
+        assert upsert.exception().args[0] == DEADLOCK
+        tenant.execute("DELETE FROM posts WHERE slug = 4", statement)
+    assert tenant.execute("SELECT * FROM posts") == [(10, 10, 19, 5)]
 
 
 def test_insert_undone_after_a_move_releases_its_keys(tenant: Tenant) -> None:

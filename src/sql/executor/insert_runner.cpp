@@ -10,6 +10,7 @@
 #include "sql/executor/query_runner.h"
 #include "sql/executor/write_runner.h"
 #include "sql/scoped_value.h"
+#include "sql/storage_error.h"
 #include "sql/types/comparison.h"
 
 namespace tenantdb::sql {
@@ -29,8 +30,7 @@ class InsertRunner {
       auto_increment_.emplace(editor_, *column, plan.row_count, execution);
       is_counter_omitted_ = std::ranges::count(plan.columns, *column) == 0;
     }
-    if (execution.plan().is_ignore && plan.on_duplicate_key.empty())
-      editor_.writer().share_duplicate_locks();
+    if (skips_duplicates()) editor_.writer().share_duplicate_locks();
     if (!plan.on_duplicate_key.empty()) {
       editor_.writer().check_long_keys_first();
       editor_.validate_updated_virtual_columns();
@@ -68,6 +68,10 @@ class InsertRunner {
   }
 
  private:
+  bool skips_duplicates() const {
+    return execution_.plan().is_ignore && plan_.on_duplicate_key.empty();
+  }
+
   // Whether the query reads only rows that a unique key or an index's end identifies. MariaDB
   // reads those while it optimizes the statement.
   bool is_constant_lookup(const Query& query) {
@@ -288,10 +292,21 @@ class InsertRunner {
     emit_returning(plan_.returning, execution_, consume_);
   }
 
+  // A skipped row releases its absent keys. An upsert keeps them: their absence has decided which
+  // row it updates, and that update may assign them.
+  RowEditor::InsertOutcome insert_row() {
+    if (!skips_duplicates()) return editor_.insert_row();
+    txn::Transaction& transaction = editor_.writer().transaction();
+    transaction.begin_optional_insert();
+    const RowEditor::InsertOutcome outcome = editor_.insert_row();
+    get_or_throw(transaction.end_optional_insert(outcome.is_inserted));
+    return outcome;
+  }
+
   // Returns whether the row was inserted.
   bool insert_or_resolve_conflict() {
     while (true) {
-      const RowEditor::InsertOutcome outcome = editor_.insert_row();
+      const RowEditor::InsertOutcome outcome = insert_row();
       if (!outcome.conflict) return outcome.is_inserted;
       if (!plan_.is_replace && plan_.on_duplicate_key.empty()) {
         editor_.report(editor_.writer().make_duplicate_error(*outcome.conflict, editor_.row()));

@@ -220,10 +220,7 @@ RowEditor::InsertOutcome RowEditor::insert_row() {
     });
     return !outcome.conflict;
   };
-  const bool is_ignore = execution_.plan().is_ignore;
-  if (is_ignore) writer_.transaction().begin_optional_insert();
   outcome.is_inserted = write_with_foreign_keys(write, {}, row_);
-  if (is_ignore) get_or_throw(writer_.transaction().end_optional_insert(outcome.is_inserted));
   return outcome;
 }
 
