@@ -24,7 +24,8 @@ add_module(mysql PUBLIC tenantdb_sql tenantdb_cluster)
 add_module(server PUBLIC tenantdb_mysql tenantdb_archive PkgConfig::tomlplusplus prometheus-cpp::core)
 set_source_files_properties(src/server/version.cpp PROPERTIES
   COMPILE_DEFINITIONS TENANTDB_VERSION="${PROJECT_VERSION}")
-add_module(cli PUBLIC tenantdb_server CLI11::CLI11)
+add_module(importer PUBLIC tenantdb_sql Boost::json PkgConfig::mariadb ZLIB::ZLIB)
+add_module(cli PUBLIC tenantdb_server tenantdb_importer CLI11::CLI11)
 
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cpp)
   add_executable(tenantdb src/main.cpp)

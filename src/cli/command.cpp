@@ -101,6 +101,11 @@ Parameter& Parameter::set_required() {
   return *this;
 }
 
+Parameter& Parameter::accept_several_values() {
+  option_.allow_extra_args();
+  return *this;
+}
+
 Parameter& Parameter::set_range(std::uint64_t minimum, std::uint64_t maximum) {
   option_.check(CLI::Range(minimum, maximum).description(fmt::format("{}..{}", minimum, maximum)));
   return *this;

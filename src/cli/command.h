@@ -26,6 +26,8 @@ class Parameter {
   explicit Parameter(CLI::Option& option) : option_(option) {}
 
   Parameter& set_required();
+  // The option takes all values up to the next option.
+  Parameter& accept_several_values();
   Parameter& set_range(std::uint64_t minimum, std::uint64_t maximum);
   Parameter& set_environment_variable(const std::string& name);
   Parameter& exclude_option(const std::string& name);

@@ -37,16 +37,17 @@ class MariaDb:
             f"CREATE USER IF NOT EXISTS {self.user}@'%' IDENTIFIED BY '{self.password}';\n"
             f"GRANT ALL ON *.* TO {self.user}@'%' WITH GRANT OPTION;\n"
         )
-        with open(directory / "log", "w") as log_file:
-            self._process = subprocess.Popen(
-                [
-                    self.server_path, *options, "--bind-address=127.0.0.1",
-                    f"--port={self.port}", "--socket=mariadb.sock", f"--init-file={init_file}",
-                    "--skip-name-resolve", "--character-set-server=utf8mb4",
-                    "--collation-server=utf8mb4_general_ci", *server_options,
-                ],
-                stdout=log_file, stderr=log_file,
-            )
+        self._command = [
+            self.server_path, *options, "--bind-address=127.0.0.1", f"--port={self.port}",
+            "--socket=mariadb.sock", f"--init-file={init_file}", "--skip-name-resolve",
+            "--character-set-server=utf8mb4", "--collation-server=utf8mb4_general_ci",
+            *server_options,
+        ]
+        self.start()
+
+    def start(self) -> None:
+        with open(self.directory / "log", "a") as log_file:
+            self._process = subprocess.Popen(self._command, stdout=log_file, stderr=log_file)
         self.pid = self._process.pid
         try:
             wait_until(self.connect, "MariaDB accepts logins", ignored=(pymysql.Error,)).close()
@@ -69,7 +70,10 @@ class MariaDb:
     def connect(self, database: Optional[str] = None, **options: Any) -> Connection:
         return open_connection(self.port, self.user, self.password, database, **options)
 
-    def close(self) -> None:
+    def kill(self) -> None:
         self._process.kill()
         self._process.wait()
+
+    def close(self) -> None:
+        self.kill()
         self._ports.release()

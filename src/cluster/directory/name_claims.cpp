@@ -24,25 +24,6 @@ Result<DirectoryEntry> find_free_login(DirectoryWriter& directory, AccountId acc
 }
 
 // The longest prefix that names an account decides, so account "a_b" may create "a_b_c" beside "a".
-Result<void> check_login_prefix(DirectoryWriter& directory, const std::string& account_name,
-                                const std::string& login) {
-  for (std::string prefix = login; prefix.find('_') != std::string::npos;) {
-    prefix.erase(prefix.rfind('_'));
-    if (prefix == account_name) {
-      break;
-    }
-    if (validate_name("account", prefix).ok()) {
-      TDB_ASSIGN(const auto account, find_account(directory, prefix));
-      if (account) {
-        return make_error(ErrorCode::kAlreadyExists,
-                          "the login starts with another account's name: login={} account={}",
-                          login, prefix);
-      }
-    }
-  }
-  return {};
-}
-
 // Returns the revision of the writes.
 Result<Revision> commit_or_abort(DirectoryWriter& directory,
                                  const DirectoryTransaction& transaction) {
@@ -115,13 +96,36 @@ Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord re
   return record;
 }
 
+Result<void> check_login_prefix(const std::string& account_name, const std::string& login,
+                                absl::FunctionRef<Result<bool>(const std::string&)> has_account) {
+  for (std::string prefix = login; prefix.find('_') != std::string::npos;) {
+    prefix.erase(prefix.rfind('_'));
+    if (prefix == account_name) {
+      break;
+    }
+    if (validate_name("account", prefix).ok()) {
+      TDB_ASSIGN(const bool is_taken, has_account(prefix));
+      if (is_taken) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "the login starts with another account's name: login={} account={}",
+                          login, prefix);
+      }
+    }
+  }
+  return {};
+}
+
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
                          const std::string& login, LoginOrigin origin) {
   TDB_ASSIGN(const DirectoryEntry entry, find_free_login(directory, holder.account_id, login));
   const Result<LoginRecord> current = decode_login(entry);
   const bool is_unchanged = current.ok() && current->account_id == holder.account_id;
   if (!is_unchanged && origin == LoginOrigin::kCreated) {
-    TDB_TRY(check_login_prefix(directory, holder.account_name, login));
+    const auto has_account = [&](const std::string& name) -> Result<bool> {
+      TDB_ASSIGN(const auto account, find_account(directory, name));
+      return account.has_value();
+    };
+    TDB_TRY(check_login_prefix(holder.account_name, login, has_account));
   }
   // Written even if it is unchanged, which voids a release whose outcome is unknown.
   TDB_TRY(commit_or_abort(

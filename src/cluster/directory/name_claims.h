@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <string>
 
@@ -25,6 +27,9 @@ Result<void> check_account_name(DirectoryWriter& directory, const std::string& n
 // which is a later one if an earlier attempt applied. After kAlreadyExists no attempt can apply.
 Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord record);
 
+// kAlreadyExists if `login` starts with the name of another account and an underscore.
+Result<void> check_login_prefix(const std::string& account_name, const std::string& login,
+                                absl::FunctionRef<Result<bool>(const std::string&)> has_account);
 // kAlreadyExists if another account holds `login`.
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
                          const std::string& login, LoginOrigin origin = LoginOrigin::kCreated);

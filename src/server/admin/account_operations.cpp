@@ -95,7 +95,10 @@ OperationResult show_account(const ServerParts& server, Request& request) {
   TDB_ASSIGN(json::array databases, describe_databases(contents, snapshot));
   const txn::AccountStatistics statistics = copy.account->get_statistics();
   TDB_ASSIGN(const bool is_suspended, sql::is_account_suspended(snapshot));
-  return json::object{{"state", is_suspended ? "suspended" : "active"},
+  TDB_ASSIGN(const bool is_importing, is_being_imported(snapshot));
+  return json::object{{"state", is_suspended   ? "suspended"
+                                : is_importing ? "importing"
+                                               : "active"},
                       {"sequence", to_number(contents.head.sequence)},
                       {"data_bytes", statistics.data_bytes},
                       {"disk_bytes", statistics.engine_bytes + statistics.log_bytes},

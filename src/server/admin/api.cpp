@@ -22,6 +22,7 @@ constexpr Operation kOperations[] = {
     {"account/create", create_account, true},
     {"account/discard", discard_copies, true},
     {"account/drop", drop_account, true},
+    {"account/import", exchange_import_record, true},
     {"account/kill", kill_sessions, true},
     {"account/limits", update_account_limits, true},
     {"account/password", set_password, true},

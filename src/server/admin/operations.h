@@ -15,6 +15,8 @@ OperationResult drop_account(const ServerParts& server, Request& request);
 OperationResult show_account(const ServerParts& server, Request& request);
 OperationResult update_account_limits(const ServerParts& server, Request& request);
 OperationResult recover_account(const ServerParts& server, Request& request);
+OperationResult exchange_import_record(const ServerParts& server, Request& request);
+Result<bool> is_being_imported(const engine::Snapshot& snapshot);
 
 OperationResult suspend_account(const ServerParts& server, Request& request);
 OperationResult resume_account(const ServerParts& server, Request& request);

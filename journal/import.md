@@ -1,0 +1,115 @@
+# Importing from MariaDB
+
+The documented import was a dump. Tried under load, it missed 810 of 814 concurrent writes. The target is a pause
+of at most 1 s, no lost write and compared contents, on a source whose other 2,500 databases keep writing.
+
+## Where it runs
+
+The importer is a client in the command's process, and writes through SQL as the main login. A job inside the
+server would outlive the command, but would put libmariadb and the source's password into every server, and need
+its own hand-over at a move. As a client it gets moves, failovers, limits and change logs for nothing. The server's
+only part is a record with a revision, whose commit decides the switch. The binlog position is a row in the account,
+so that it commits with the rows that it describes.
+
+## One position for several connections
+
+| Option | Verdict |
+|---|---|
+| `FLUSH TABLES WITH READ LOCK` | Stops the neighbours |
+| `LOCK TABLES … READ` on the account | Makes multi-table transactions deadlock victims before the switch |
+| A position for each connection | The binlog omits cascades, so tables with foreign keys need one position |
+| Start all snapshots at once, and repeat until their positions are equal | Chosen. It takes no lock. Every 20 attempts, one connection fewer suffices, so it ends on any server. |
+
+MyISAM has no snapshot, but no cascades either. Each range of 8 MiB is read under a lock at a position of its own,
+and the tail applies a row only to a range that was read before it.
+
+## The fence
+
+| Option | Stops `root` | Survives the command and a restart | Time |
+|---|---|---|---|
+| `read_only` | No, and stops the neighbours | No | |
+| `LOCK TABLES … WRITE` | Yes | No | Milliseconds |
+| `ACCOUNT LOCK` and `KILL` | No | Yes | Milliseconds |
+| `RENAME TABLE` | Yes | Yes | One DDL statement's syncs for each table; the old copy becomes unreadable |
+| Triggers that signal an error | Yes | Yes | 25 ms for each table |
+
+No option suffices, so the switch uses three in turn. The table lock comes first because giving up is harmless:
+everything slow happens under it, and `wait_timeout = 1` turns it into a lease. The locked logins make the
+decision durable. The triggers then stop an administrator's tools, which would otherwise write to a dead copy.
+
+The first version waited for the triggers: 1.2 s for 48 tables, and 60 s for 480 on a busy disk. A script that
+redirects the application after the command ends would have added that to the outage. The seal is now one compound
+statement, which MariaDB completes under the table lock after its client has gone. Triggers that are installed
+earlier and test a flag would close the last window, a restart of the source during the seal. They were rejected
+because they need an exclusive lock on each table while the account serves, and stay behind after a failure.
+
+The account's own triggers were first created under the lock, because the binlog already has their rows. 200 of them
+made the pause 1.5 s at a load average of 100. They are now created earlier, and the import's sessions do not run them.
+
+## One repair for everything
+
+DDL, statement-format writes, partial row images, XA, `ROLLBACK TO` in the binlog, a purged binlog, a missing row and a
+failed comparison all discard the table's copy, and the next round copies it again. Replaying DDL would save that
+copy, but needs each intermediate definition to decode rows. The tests of the tail therefore assert that no table
+was copied twice; otherwise the repair would hide every decoding bug.
+
+## What went wrong
+
+- libmariadb 3.3 misreads the file name and the offset of each rotation but the first. With the wrong offset, the tail
+  believed that it had passed its target, and stopped early. The comparison noticed; the check for late writes did not.
+  Rotations are now decoded here, and an event must end exactly at the target.
+- The library rejects compressed row events without checksums, so that combination is a blocker.
+- `SHOW CREATE TABLE` writes `?` for an emoji in an `ENUM` member or a default. The comparison used ordinals, and would
+  have passed. The values are now queried, and the comparison has the names too.
+- `SHOW MASTER STATUS` can be ahead of a later snapshot, for as long as a commit waits for a semi-synchronous replica.
+  A tail that started there would skip that commit. Found by reading, not reproduced.
+- `CREATE TRIGGER` needs `SUPER` while the binlog is on. A test with exactly the documented privileges found that.
+
+## Speed
+
+The source delivers the `employees` sample, 3.9 million rows in 160 MB, in 0.25 s over eight connections. The
+destination's `INSERT` path is the limit. These are single runs on a 32-core machine at a load average of 30.
+
+| Connections | Statement size | Copy of `employees` |
+|---|---|---|
+| 2 | 512 KiB | 15.0 s |
+| 4 | 512 KiB | 11.6 s |
+| 8 | 512 KiB | 10.1 to 12.9 s |
+| 8 | 128, 48 and 16 KiB | 13.6, 22.1 and 20.5 s |
+
+With eight connections, 21% of the server's samples spin on the account's lock table and 13% yield from it. Another
+19% look for a duplicate of each key. The guess that smaller statements would relieve the lock table was wrong.
+A loader that skips row locks and those reads would remove about half of the work. It was not built: the copy pauses
+nobody, and the before images in the change log depend on those reads.
+
+The tail applied an update of 400,000 rows in about 4.4 s, over one connection. `--check` of 2,500 databases with one
+table each took 3 s.
+
+On an idle 32-core machine at `f12c49d`, three runs each, with 1,000 transactions/s on the account and on a neighbour:
+
+| Row size | Seconds to the switch | Seconds of a dump | Client's longest gap, ms |
+|---|---|---|---|
+| 1,000 bytes | 5.45, 5.56, 5.38 | 11.91, 12.10, 12.50 | 83, 92, 87 |
+| 100 bytes | 15.15, 16.03, 15.29 | 33.74, 38.32, 37.41 | 91, 87, 88 |
+
+Earlier runs on overloaded machines took up to 36 s, with the source down to a third of its rate, and pauses of up to 0.7 s.
+
+## Public schemas
+
+Sakila, `employees`, Northwind, Chinook, phpIPAM, ZoneMinder, Cacti and Zen Cart were loaded into MariaDB and imported.
+Three of them need stored programs. The trial changed one thing: naming a system database produced a blocker for each
+of its tables, and now produces one.
+
+## The port to 0.4.0
+
+Everything above was built and measured on `ddf8d20`, which was never released. The port changed these things:
+
+- Stored programs and spatial types do not exist on this line, so they are blockers. A program is refused explicitly, and not
+  by the trial: once `CREATE TRIGGER` parses, the trial would accept it, and the tail would run triggers whose rows the binlog
+  already has. `ddf8d20` has the session variable that suppresses them, and the hand-over of events.
+- The source's login needs `SUPER`, and its password went over unverified or no TLS. The default is now `verify_identity`.
+  Without verification, libmariadb 3.3 treats `MYSQL_OPT_SSL_ENFORCE` as a preference. So `--ssl-mode required` first reads the
+  server's capabilities with a login that has no credentials, and then checks each connection's cipher.
+- `--check` missed logins that start with another account's name.
+- The test of DDL at the start of the tail never ran its DDL: an idle account's binlog is first read after its logins are locked,
+  and the callback failed in a thread. It now writes a row first, and asserts that the DDL's view arrives.

@@ -1,0 +1,121 @@
+#include "importer/binlog/statement_effect.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <initializer_list>
+
+#include "sql/parser/lexer.h"
+
+namespace tenantdb::importer {
+namespace {
+
+using Kind = StatementEffect::Kind;
+using sql::Token;
+using sql::TokenType;
+
+// Has at least two elements, and ends with a token that matches nothing.
+std::vector<Token> read_tokens(const StatementEvent& statement) {
+  std::vector<Token> tokens;
+  sql::Lexer lexer(statement.text, statement.dialect);
+  do {
+    tokens.push_back(lexer.read_token());
+  } while (tokens.back().type != TokenType::kEnd && tokens.back().type != TokenType::kInvalid);
+  tokens.emplace_back();
+  return tokens;
+}
+
+bool matches_any(const Token& token, std::initializer_list<std::string_view> keywords) {
+  return std::ranges::any_of(keywords, [&](auto keyword) { return token.matches(keyword); });
+}
+
+// Identifiers are in the client's character set, so any two that are not ASCII may be equal.
+bool may_contain(const std::set<std::string>& identifiers, const std::string& name) {
+  const auto is_ascii = [](const std::string& text) {
+    return std::ranges::all_of(text, absl::ascii_isascii);
+  };
+  return is_ascii(name) ? identifiers.contains(name) : !std::ranges::all_of(identifiers, is_ascii);
+}
+
+// The effect if the statement concerns the account.
+Kind classify_tokens(const std::vector<Token>& tokens) {
+  const Token& verb = tokens[0];
+  if (matches_any(verb, {"BEGIN", "COMMIT", "SAVEPOINT", "RELEASE", "GRANT", "REVOKE", "FLUSH",
+                         "ANALYZE", "OPTIMIZE"}) ||
+      (verb.matches("SET") && matches_any(tokens[1], {"PASSWORD", "DEFAULT"}))) {
+    return Kind::kNone;
+  }
+  if (verb.matches("ROLLBACK")) {
+    return Kind::kRollback;
+  }
+  if (verb.matches("XA")) {
+    return tokens[1].matches("END")      ? Kind::kXaEnd
+           : tokens[1].matches("COMMIT") ? Kind::kXaCommit
+                                         : Kind::kNone;
+  }
+  if (matches_any(verb, {"TRUNCATE", "REPAIR"})) {
+    return Kind::kNamedTables;
+  }
+  if (!matches_any(verb, {"CREATE", "ALTER", "DROP", "RENAME"})) {
+    return Kind::kAnyTable;
+  }
+  for (const Token& token : tokens) {
+    if (matches_any(token, {"TEMPORARY", "USER", "ROLE", "SERVER"})) {
+      return Kind::kNone;
+    }
+    if (matches_any(token, {"TABLE", "TABLES", "INDEX", "SEQUENCE"})) {
+      return Kind::kNamedTables;
+    }
+    if (matches_any(token,
+                    {"DEFINER", "VIEW", "TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "PACKAGE"})) {
+      return Kind::kObjects;
+    }
+    if (matches_any(token, {"DATABASE", "SCHEMA"})) {
+      return verb.matches("DROP") || tokens[1].matches("OR") ? Kind::kAnyTable : Kind::kObjects;
+    }
+  }
+  return Kind::kAnyTable;
+}
+
+}  // namespace
+
+bool StatementEffect::may_change(const ObjectName& table) const {
+  return kind == Kind::kAnyTable ||
+         (kind == Kind::kNamedTables && may_contain(identifiers, table.name));
+}
+
+StatementEffect classify_statement(const StatementEvent& statement,
+                                   std::span<const std::string> databases) {
+  const std::vector<Token> tokens = read_tokens(statement);
+  StatementEffect effect{classify_tokens(tokens),
+                         absl::AsciiStrToUpper(std::string(tokens[0].text))};
+  if (effect.kind == Kind::kXaEnd || effect.kind == Kind::kXaCommit) {
+    effect.xa_id.assign(tokens[1].text.end(), statement.text.end());
+  }
+  if (effect.kind < Kind::kObjects) {
+    return effect;
+  }
+  // A statement about a database is logged with that database as its default.
+  std::set<std::string> qualifiers{std::string(statement.default_database)};
+  sql::Arena arena;
+  bool is_after_target = false;
+  for (std::size_t index = 0; index + 1 < tokens.size(); ++index) {
+    const Token& token = tokens[index];
+    // CREATE changes only the table that it names first.
+    is_after_target |= tokens[0].matches("CREATE") && matches_any(token, {"(", "LIKE"});
+    if (token.type == TokenType::kInvalid) {
+      effect.kind = Kind::kAnyTable;
+    } else if (token.type >= TokenType::kWord && token.type <= TokenType::kQuotedIdentifier) {
+      const std::string_view name = sql::decode_token(token, statement.dialect, arena);
+      if (tokens[index + 1].matches(".")) {
+        qualifiers.emplace(name);
+      } else if (!is_after_target) {
+        effect.identifiers.emplace(name);
+      }
+    }
+  }
+  const auto is_named = [&](const std::string& name) { return may_contain(qualifiers, name); };
+  return std::ranges::any_of(databases, is_named) ? effect : StatementEffect();
+}
+
+}  // namespace tenantdb::importer

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <span>
+#include <string>
+
+#include "importer/binlog/stream.h"
+#include "importer/source/schema.h"
+
+namespace tenantdb::importer {
+
+// What a statement in the binlog may have done to an account. It errs towards a larger effect.
+struct StatementEffect {
+  enum class Kind : std::uint8_t {
+    kNone,
+    kRollback,  // It may undo row events of its group.
+    kXaEnd,     // A later group decides whether this group's row events count.
+    kXaCommit,
+    kObjects,      // It changes a view, a stored program or a database's options.
+    kNamedTables,  // It changes the definitions or the rows of the tables that it names.
+    kAnyTable,     // It drops a database, or is a write in statement format.
+  };
+
+  Kind kind = Kind::kNone;
+  std::string verb;
+  std::string xa_id;
+  std::set<std::string> identifiers;
+
+  bool may_change(const ObjectName& table) const;
+};
+
+StatementEffect classify_statement(const StatementEvent& statement,
+                                   std::span<const std::string> databases);
+
+}  // namespace tenantdb::importer

@@ -1,0 +1,245 @@
+#include "importer/binlog_applier.h"
+
+#include <algorithm>
+
+#include "importer/binlog/row_statements.h"
+#include "importer/binlog/statement_effect.h"
+#include "importer/row_text.h"
+
+namespace tenantdb::importer {
+namespace {
+
+constexpr std::size_t kBatchBytes = 256 << 10;
+
+// The empty ENUM value and a generated column's expression can warn although the row is exact.
+bool may_warn(const Table& table) {
+  return std::ranges::any_of(table.columns, [](const Column& column) {
+    return column.is_generated || column.format == ValueFormat::kOrdinal;
+  });
+}
+
+}  // namespace
+
+Result<void> BinlogApplier::advance_to(const BinlogPosition& target) {
+  while (context_.state.get_applied_position() < target) {
+    Result<void> result = apply_events(target);
+    const bool is_unreadable = result.has_error(ErrorCode::kCorruption);
+    if (rejected_tables_.empty() && !is_unreadable) {
+      return result;
+    }
+    context_.progress.report_retry(result.error().message);
+    TDB_TRY(roll_back());
+    TDB_TRY(context_.state.remove_tables(destination_, schema_, [&](const Table& table) {
+      return is_unreadable || rejected_tables_.contains(&table);
+    }));
+    rejected_tables_.clear();
+    if (!context_.state.has_tables()) {
+      is_schema_outdated_ = true;  // The events that are skipped may include DDL.
+      return context_.state.commit_position(destination_, target);
+    }
+  }
+  return {};
+}
+
+Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
+  if (!stream_) {
+    TDB_ASSIGN(stream_,
+               BinlogStream::open(context_.source_endpoint, context_.state.get_applied_position()));
+  }
+  while (stream_->get_position() < target) {
+    const std::uint64_t start_offset = stream_->get_position().offset;
+    TDB_ASSIGN(const BinlogEvent event, stream_->read_event(target));
+    if (std::holds_alternative<GroupStartEvent>(event)) {
+      decoders_.clear();
+      written_tables_.clear();
+      if (sent_bytes_ > 0) {
+        TDB_TRY(commit_batch({stream_->get_position().file, start_offset}));
+      }
+    } else if (const auto* statement = std::get_if<StatementEvent>(&event)) {
+      TDB_TRY(apply_statement(*statement));
+    } else if (const auto* map = std::get_if<TableMapEvent>(&event)) {
+      map_table(*map);
+    } else if (const auto* rows = std::get_if<RowsEvent>(&event)) {
+      TDB_TRY(apply_rows(*rows));
+    }
+  }
+  return commit_batch(stream_->get_position());
+}
+
+Result<void> BinlogApplier::apply_statement(const StatementEvent& statement) {
+  using Kind = StatementEffect::Kind;
+  const StatementEffect effect = classify_statement(statement, context_.databases);
+  if (effect.kind == Kind::kXaEnd && decoders_.empty()) {
+    unrelated_xa_ids_.insert(effect.xa_id);
+  }
+  if (effect.kind == Kind::kRollback || effect.kind == Kind::kXaEnd) {
+    return reject_tables(written_tables_, "the binlog has rows that may not have been committed");
+  }
+  if (effect.kind == Kind::kNone || unrelated_xa_ids_.erase(effect.xa_id) > 0) {
+    return {};
+  }
+  const BinlogPosition& position = stream_->get_position();
+  const std::string reason = fmt::format(
+      "the source logged the statement {} before position={}{}", effect.verb, position.to_string(),
+      effect.kind == Kind::kAnyTable ? "; its session may predate binlog_format=ROW" : "");
+  std::set<const Table*> tables;
+  for (const auto& [name, table] : schema_.tables) {
+    if (CopiedTable* copy = context_.state.find_table(name)) {
+      // The rows of an XA transaction may precede the copy, whose snapshot did not show them.
+      copy->is_compared &= effect.kind != Kind::kXaCommit;
+      if (position > copy->schema_position && effect.may_change(name)) {
+        tables.insert(&table);
+      }
+    }
+  }
+  if (position > schema_position_ && !std::exchange(is_schema_outdated_, true) && tables.empty()) {
+    context_.progress.report_retry(reason);
+  }
+  return reject_tables(std::move(tables), reason);
+}
+
+void BinlogApplier::map_table(const TableMapEvent& map) {
+  decoders_.erase(map.table_id);
+  const auto entry = schema_.tables.find({std::string(map.database), std::string(map.table)});
+  if (entry != schema_.tables.end()) {
+    decoders_.emplace(map.table_id, RowDecoder(entry->second, map));
+  }
+}
+
+bool BinlogApplier::needs_event(const Table& table, const RowImage& row) const {
+  const auto& positions = context_.state.find_table(table.name)->range_positions;
+  auto range = positions.begin();
+  if (!table.has_snapshots && table.range_column) {
+    range =
+        std::prev(positions.upper_bound(parse_range_key(row[*table.range_column].value_or(""))));
+  }
+  return stream_->get_position() > range->second;
+}
+
+Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
+  const auto entry = decoders_.find(rows.table_id);
+  if (entry == decoders_.end()) {
+    return {};
+  }
+  const RowDecoder& decoder = entry->second;
+  const Table& table = decoder.get_table();
+  const CopiedTable* const copy = context_.state.find_table(table.name);
+  if (copy == nullptr || stream_->get_position() <= copy->schema_position) {
+    return {};
+  }
+  if (std::exchange(checks_foreign_keys_, rows.checks_foreign_keys) != rows.checks_foreign_keys) {
+    begin_statement({}) += fmt::format("SET foreign_key_checks = {:d}", checks_foreign_keys_);
+  }
+  const bool has_before = rows.operation != RowOperation::kInsert;
+  const bool has_after = rows.operation != RowOperation::kDelete;
+  RowImage before;
+  RowImage after;
+  for (ByteReader reader(rows.images); !reader.empty();) {
+    Result<void> decoded;
+    if (has_before) {
+      decoded = decoder.read_image(reader, rows.first_columns, before);
+    }
+    if (has_after && decoded) {
+      decoded =
+          decoder.read_image(reader, has_before ? rows.second_columns : rows.first_columns, after);
+    }
+    if (!decoded) {
+      return reject_tables({&table}, decoded.error().message);
+    }
+    // An update can move a row between two ranges, of which only one was read before it.
+    const bool removes_row = has_before && needs_event(table, before);
+    const bool adds_row = has_after && needs_event(table, after);
+    if (removes_row && adds_row) {
+      append_update(begin_statement({&table, 1}), table, before, after);
+    } else if (removes_row) {
+      append_delete(begin_statement({&table, 1}), table, before);
+    } else if (adds_row) {
+      add_insert(table, after);
+    } else {
+      continue;
+    }
+    written_tables_.insert(&table);
+  }
+  return batch_.size() >= kBatchBytes ? send_batch() : Result<void>();
+}
+
+void BinlogApplier::add_insert(const Table& table, const RowImage& row) {
+  if (!batch_.empty() && expected_outcomes_.back().is_insert &&
+      expected_outcomes_.back().table == &table) {
+    ++expected_outcomes_.back().row_count;
+    batch_ += ',';
+  } else {
+    begin_statement({&table, 1, true}) += format_insert_prefix(table);
+  }
+  append_insert_values(batch_, table, row);
+}
+
+std::string& BinlogApplier::begin_statement(const ExpectedOutcome& expected) {
+  if (batch_.empty() && sent_bytes_ == 0) {
+    batch_ = "BEGIN";
+    expected_outcomes_.emplace_back();
+  }
+  expected_outcomes_.push_back(expected);
+  return batch_ += batch_.empty() ? "" : ";";
+}
+
+Result<void> BinlogApplier::send_batch() {
+  if (batch_.empty()) {
+    return {};
+  }
+  Result<void> result = destination_.execute(batch_);
+  const std::vector<WriteOutcome>& outcomes = destination_.get_outcomes();
+  for (std::size_t index = 0; index < outcomes.size(); ++index) {
+    const ExpectedOutcome& expected = expected_outcomes_.at(index);
+    if (expected.table != nullptr &&
+        (outcomes[index].matched_row_count != expected.row_count ||
+         (outcomes[index].warning_count > 0 && !may_warn(*expected.table)))) {
+      return reject_tables(
+          {expected.table},
+          fmt::format("a change of {} rows matched {} rows, with {} warnings", expected.row_count,
+                      outcomes[index].matched_row_count, outcomes[index].warning_count));
+    }
+  }
+  if (result.has_error(ErrorCode::kFailedPrecondition)) {
+    if (const Table* table = expected_outcomes_.at(outcomes.size()).table) {
+      return reject_tables({table}, result.error().message);
+    }
+  }
+  context_.progress.add_work(batch_.size());
+  sent_bytes_ += batch_.size();
+  batch_.clear();
+  expected_outcomes_.clear();
+  return result;
+}
+
+Result<void> BinlogApplier::commit_batch(const BinlogPosition& position) {
+  if (std::exchange(checks_foreign_keys_, false)) {
+    begin_statement({}) += "SET foreign_key_checks = 0";
+  }
+  TDB_TRY(send_batch());
+  sent_bytes_ = 0;
+  return context_.state.commit_position(destination_, position);
+}
+
+Result<void> BinlogApplier::reject_tables(std::set<const Table*> tables, std::string_view reason) {
+  if (tables.empty()) {
+    return {};
+  }
+  rejected_tables_ = std::move(tables);
+  return make_error(ErrorCode::kAborted, "{}: {}",
+                    rejected_tables_.size() == 1
+                        ? "table " + (*rejected_tables_.begin())->quoted_name
+                        : fmt::format("{} tables", rejected_tables_.size()),
+                    reason);
+}
+
+Result<void> BinlogApplier::roll_back() {
+  stream_.reset();
+  batch_.clear();
+  expected_outcomes_.clear();
+  sent_bytes_ = 0;
+  checks_foreign_keys_ = false;
+  return destination_.execute("ROLLBACK; SET foreign_key_checks = 0");
+}
+
+}  // namespace tenantdb::importer

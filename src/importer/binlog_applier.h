@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "importer/binlog/row_decoder.h"
+#include "importer/binlog/stream.h"
+#include "importer/context.h"
+
+namespace tenantdb::importer {
+
+// Applies the source's binlog to the copied tables. Whatever it cannot repeat exactly, such as DDL,
+// a write in statement format or a row that is missing, removes the affected tables from the state,
+// so that they are copied again.
+class BinlogApplier {
+ public:
+  // `schema_position` precedes the reading of `schema`.
+  BinlogApplier(ImportContext& context, const Schema& schema, BinlogPosition schema_position)
+      : context_(context),
+        destination_(context.destination.front()),
+        schema_(schema),
+        schema_position_(std::move(schema_position)) {}
+
+  // Applies and commits all events up to `target`, which must lie between two transactions.
+  Result<void> advance_to(const BinlogPosition& target);
+  // Whether an applied event may have changed any definition since `schema_position`.
+  bool is_schema_outdated() const { return is_schema_outdated_; }
+
+ private:
+  struct ExpectedOutcome {
+    const Table* table = nullptr;  // Null for a statement that writes no rows.
+    std::uint64_t row_count = 0;
+    bool is_insert = false;
+  };
+
+  Result<void> apply_events(const BinlogPosition& target);
+  Result<void> apply_statement(const StatementEvent& statement);
+  void map_table(const TableMapEvent& map);
+  Result<void> apply_rows(const RowsEvent& rows);
+  // Whether the range of `row` was read before the current event.
+  bool needs_event(const Table& table, const RowImage& row) const;
+  void add_insert(const Table& table, const RowImage& row);
+  // Returns the batch, to which the caller appends the statement.
+  std::string& begin_statement(const ExpectedOutcome& expected);
+  Result<void> send_batch();
+  Result<void> commit_batch(const BinlogPosition& position);
+  // Returns the error that makes advance_to() start again without `tables`, unless that is empty.
+  Result<void> reject_tables(std::set<const Table*> tables, std::string_view reason);
+  Result<void> roll_back();
+
+  ImportContext& context_;
+  Connection& destination_;
+  const Schema& schema_;
+  const BinlogPosition schema_position_;
+  bool is_schema_outdated_ = false;
+  std::optional<BinlogStream> stream_;
+  std::set<const Table*> rejected_tables_;
+  // The prepared XA transactions that have not written to the account.
+  std::set<std::string> unrelated_xa_ids_;
+
+  // These describe the current group of events.
+  std::map<std::uint64_t, RowDecoder> decoders_;
+  std::set<const Table*> written_tables_;
+
+  // These describe the destination's open transaction.
+  std::string batch_;
+  std::vector<ExpectedOutcome> expected_outcomes_;
+  std::size_t sent_bytes_ = 0;
+  bool checks_foreign_keys_ = false;
+};
+
+}  // namespace tenantdb::importer

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "importer/connection.h"
+#include "importer/source/schema.h"
+
+// Values travel as text that loses nothing: strings as their stored bytes, floating-point numbers
+// with the digits of a DOUBLE, ENUM, SET and BIT values as numbers, and TIMESTAMP values in UTC.
+namespace tenantdb::importer {
+
+// The mode admits every value that MariaDB can have stored.
+inline constexpr std::string_view kDestinationSettings =
+    "SET NAMES utf8mb4, character_set_results = binary, time_zone = '+00:00', "
+    "sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES,NO_BACKSLASH_ESCAPES', "
+    "foreign_key_checks = 0, wait_timeout = 604800";
+
+// Selects all columns but the virtual ones, whose values can depend on the reader. The names of
+// ENUM and SET values follow, so that a comparison covers them too.
+std::string format_select(const Table& table);
+// Ends with VALUES, and names all columns but the generated ones.
+std::string format_insert_prefix(const Table& table);
+
+// Both write literals for a session with kDestinationSettings.
+void append_literal(std::string& output, const Column& column, Field value);
+std::string quote_text(std::string_view text);
+
+}  // namespace tenantdb::importer

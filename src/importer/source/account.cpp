@@ -1,0 +1,43 @@
+#include "importer/source/account.h"
+
+#include <algorithm>
+
+namespace tenantdb::importer {
+
+std::uint64_t SourceAccount::estimate_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [name, table] : schema.tables) {
+    byte_count += table.estimated_bytes;
+  }
+  return byte_count;
+}
+
+Result<SourceAccount> read_account(Connection& source, const GrantTables& grants,
+                                   const AccountScope& scope, std::uint64_t max_locked_bytes) {
+  SourceAccount account;
+  for (const std::string& name : scope.databases) {
+    if (std::ranges::count(grants.get_databases(), name) == 0) {
+      account.findings.add_blocker("the source has no customer database `{}`", name);
+    } else if (name == kStateDatabase) {
+      account.findings.add_blocker("the import needs the database name `{}` itself", name);
+    }
+  }
+  if (!account.findings.blockers.empty()) {
+    return account;
+  }
+  account.logins = grants.select_logins(scope, account.findings);
+  TDB_ASSIGN(account.schema, read_schema(source, scope.databases, account.findings));
+  TDB_ASSIGN(account.objects,
+             read_stored_objects(source, scope.databases, account.logins.names, account.findings));
+  for (const auto& [name, table] : account.schema.tables) {
+    if (!table.has_snapshots && !table.range_column && table.estimated_bytes > max_locked_bytes) {
+      account.findings.add_blocker(
+          "table {} is not InnoDB and has no integer primary key, so its writers would wait while "
+          "{} bytes are read; convert it to InnoDB, or raise --max-locked-size",
+          table.quoted_name, table.estimated_bytes);
+    }
+  }
+  return account;
+}
+
+}  // namespace tenantdb::importer

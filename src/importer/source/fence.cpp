@@ -1,0 +1,191 @@
+#include "importer/source/fence.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "importer/binlog/statement_effect.h"
+#include "importer/source/account.h"
+#include "sql/parser/printer.h"
+
+namespace tenantdb::importer {
+namespace {
+
+constexpr Duration kLockTimeout = 400ms;
+constexpr Duration kRenewalInterval = 50ms;
+
+// The connection of a TableLock holds this named lock.
+std::string format_lock_name(std::span<const std::string> databases) {
+  return fmt::format("'tenantdb_tables_{:016x}'", compute_hash64(databases.front()));
+}
+
+Result<void> wait_for_sealing(Connection& source, std::span<const std::string> databases) {
+  while (true) {
+    TDB_ASSIGN(const Row row,
+               source.query_row(fmt::format("SELECT GET_LOCK({0}, 10), RELEASE_LOCK({0})",
+                                            format_lock_name(databases))));
+    if (row[0] == "1") {
+      return {};
+    }
+  }
+}
+
+// One statement, so that the source completes it without its client. Applications know error 1290
+// from read-only servers.
+std::string format_sealing(std::span<const std::string> databases) {
+  std::vector<std::string> names;
+  std::ranges::transform(databases, std::back_inserter(names), sql::quote_string);
+  return fmt::format(R"(
+      BEGIN NOT ATOMIC
+        FOR entry IN (
+          SELECT REPLACE(table_schema, '`', '``') AS db, REPLACE(table_name, '`', '``') AS name, verb
+          FROM information_schema.tables,
+               (SELECT 'insert' AS verb UNION SELECT 'update' UNION SELECT 'delete') verbs
+          WHERE BINARY table_schema IN ({}) AND table_type = 'BASE TABLE')
+        DO EXECUTE IMMEDIATE CONCAT(
+          'CREATE TRIGGER IF NOT EXISTS `', entry.db, '`.{}', entry.verb, '_', MD5(entry.name),
+          ' BEFORE ', entry.verb, ' ON `', entry.db, '`.`', entry.name, '` FOR EACH ROW ',
+          "SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1290, ",
+          "MESSAGE_TEXT = 'This database has moved to tenantdb'");
+        END FOR;
+      END)",
+                     fmt::join(names, ","), kFenceTriggerPrefix);
+}
+
+// Rows of id, login and age in seconds, the oldest first. An idle session counts as new unless it
+// has a transaction.
+Result<std::vector<Row>> list_sessions(Connection& source, SessionSelection selection) {
+  if (selection == SessionSelection::kAll) {
+    return source.query_rows("SELECT id, user FROM information_schema.processlist");
+  }
+  // trx_started is in the time zone of the server's machine.
+  return source.query_rows(R"(
+      SET STATEMENT time_zone = 'SYSTEM' FOR
+      SELECT id, user, GREATEST(IF(command IN ('Query', 'Execute', 'Connect'), time, 0),
+                                IFNULL(TIMESTAMPDIFF(SECOND, trx_started, NOW()), 0)) AS age
+      FROM information_schema.processlist
+      LEFT JOIN information_schema.innodb_trx ON trx_mysql_thread_id = id
+      HAVING age > 1 ORDER BY age DESC)");
+}
+
+}  // namespace
+
+Result<void> TableLock::connect(const Endpoint& source) {
+  TDB_ASSIGN(connection_, Connection::open(source, kSourceSettings));
+  return {};
+}
+
+Result<void> TableLock::acquire(const Schema& schema) {
+  std::vector<std::string> locks;
+  for (const auto& [name, table] : schema.tables) {
+    locks.push_back(table.quoted_name + " WRITE");
+  }
+  if (locks.empty()) {
+    return {};
+  }
+  // Without autocommit, InnoDB takes its own locks too, which wait for prepared XA transactions.
+  return connection_.execute(
+      fmt::format("SET autocommit = 0, wait_timeout = 1, max_statement_time = {}; "
+                  "LOCK TABLES {}; SET max_statement_time = 0; DO GET_LOCK({}, 1)",
+                  to_seconds(kLockTimeout), fmt::join(locks, ","), format_lock_name(databases_)));
+}
+
+Result<void> TableLock::renew_if_due() {
+  const std::unique_lock lock(renewal_mutex_, std::try_to_lock);
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (!lock.owns_lock() || now < renewal_time_ + kRenewalInterval) {
+    return {};
+  }
+  renewal_time_ = now;
+  return renew();
+}
+
+Result<void> TableLock::renew() {
+  return connection_.execute("DO 0");
+}
+
+Result<void> TableLock::start_sealing() {
+  return connection_.send_statement(format_sealing(databases_));
+}
+
+Result<void> set_logins_locked(Connection& source, std::span<const std::string> logins,
+                               bool is_locked) {
+  if (logins.empty()) {
+    return {};
+  }
+  return source.execute(fmt::format("ALTER USER IF EXISTS {} ACCOUNT {}", fmt::join(logins, ", "),
+                                    is_locked ? "LOCK" : "UNLOCK"));
+}
+
+Result<void> close_sessions(Connection& source, const std::set<std::string>& login_names,
+                            SessionSelection selection) {
+  TDB_ASSIGN(const auto sessions, list_sessions(source, selection));
+  std::string statements;
+  for (const Row& session : sessions) {
+    if (login_names.contains(session[1])) {
+      statements += fmt::format("KILL CONNECTION {};", session[0]);
+    }
+  }
+  // Error 1094 tells that the session has ended by itself.
+  return source.execute(fmt::format(
+      "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 BEGIN END; {} END", statements));
+}
+
+Result<std::string> describe_long_running_sessions(Connection& source) {
+  constexpr std::size_t kMaxSessionCount = 5;
+  TDB_ASSIGN(const auto sessions, list_sessions(source, SessionSelection::kLongRunning));
+  std::vector<std::string> descriptions;
+  for (const Row& session :
+       std::span(sessions).first(std::min(sessions.size(), kMaxSessionCount))) {
+    descriptions.push_back(
+        fmt::format("id={} login={} age={}s", session[0], session[1], session[2]));
+  }
+  return fmt::format("[{}]", fmt::join(descriptions, ", "));
+}
+
+Result<void> seal_databases(Connection& source, std::span<const std::string> databases) {
+  for (const std::string& database : databases) {
+    TDB_TRY(source.execute(format_sealing({&database, 1})));
+  }
+  return {};
+}
+
+Result<bool> are_databases_sealed(Connection& source, std::span<const std::string> databases) {
+  TDB_TRY(wait_for_sealing(source, databases));
+  TDB_ASSIGN(const auto tables, list_tables(source, databases));
+  TDB_ASSIGN(const auto objects, list_stored_objects(source, databases));
+  return std::ranges::count_if(objects, &StoredObject::is_fence_trigger) >= 3 * std::ssize(tables);
+}
+
+Result<void> unseal_databases(Connection& source, std::span<const std::string> databases) {
+  TDB_TRY(wait_for_sealing(source, databases));
+  TDB_ASSIGN(const auto objects, list_stored_objects(source, databases));
+  for (const StoredObject& object : objects) {
+    if (object.is_fence_trigger()) {
+      TDB_TRY(source.execute("DROP TRIGGER IF EXISTS " + object.name.to_quoted()));
+    }
+  }
+  return {};
+}
+
+Result<std::set<std::string>> find_late_writes(const Endpoint& endpoint, Connection& source,
+                                               std::span<const std::string> databases,
+                                               const BinlogPosition& start) {
+  TDB_ASSIGN(const BinlogPosition end, read_end_position(source));
+  TDB_ASSIGN(BinlogStream stream, BinlogStream::open(endpoint, start));
+  std::set<std::string> targets;
+  while (stream.get_position() < end) {
+    TDB_ASSIGN(const BinlogEvent event, stream.read_event(end));
+    if (const auto* map = std::get_if<TableMapEvent>(&event);
+        map != nullptr && std::ranges::count(databases, map->database) > 0) {
+      targets.insert(ObjectName{std::string(map->database), std::string(map->table)}.to_quoted());
+    } else if (const auto* statement = std::get_if<StatementEvent>(&event)) {
+      if (const StatementEffect effect = classify_statement(*statement, databases);
+          effect.kind >= StatementEffect::Kind::kNamedTables) {
+        targets.insert("the statement " + effect.verb);
+      }
+    }
+  }
+  return targets;
+}
+
+}  // namespace tenantdb::importer

@@ -1,0 +1,292 @@
+#include "importer/source/logins.h"
+
+#include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/pending/disjoint_sets.hpp>
+
+#include "sql/access/patterns.h"
+#include "sql/parser/printer.h"
+
+namespace tenantdb::importer {
+namespace {
+
+namespace json = boost::json;
+using sql::quote_identifier;
+
+struct PrivilegeColumn {
+  std::string_view column;
+  std::string_view privilege;
+};
+
+constexpr PrivilegeColumn kPrivilegeColumns[] = {
+    {"Select_priv", "SELECT"},
+    {"Insert_priv", "INSERT"},
+    {"Update_priv", "UPDATE"},
+    {"Delete_priv", "DELETE"},
+    {"Create_priv", "CREATE"},
+    {"Drop_priv", "DROP"},
+    {"Grant_priv", "GRANT OPTION"},
+    {"References_priv", "REFERENCES"},
+    {"Index_priv", "INDEX"},
+    {"Alter_priv", "ALTER"},
+    {"Create_tmp_table_priv", "CREATE TEMPORARY TABLES"},
+    {"Lock_tables_priv", "LOCK TABLES"},
+    {"Create_view_priv", "CREATE VIEW"},
+    {"Show_view_priv", "SHOW VIEW"},
+    {"Create_routine_priv", "CREATE ROUTINE"},
+    {"Alter_routine_priv", "ALTER ROUTINE"},
+    {"Execute_priv", "EXECUTE"},
+    {"Event_priv", "EVENT"},
+    {"Trigger_priv", "TRIGGER"},
+};
+
+constexpr std::string_view kResourceLimits[] = {"max_questions", "max_updates", "max_connections",
+                                                "max_user_connections", "max_statement_time"};
+
+// The value of ssl_type for REQUIRE SSL. Higher ones need a client certificate.
+constexpr double kRequiresTls = 1;
+
+// The JSON object that describes a login in mysql.global_priv.
+class LoginAttributes {
+ public:
+  explicit LoginAttributes(const std::string& text) : members_(json::parse(text).as_object()) {}
+
+  double get_number(std::string_view key, double absent_value = 0) const {
+    const json::value* value = members_.if_contains(key);
+    return value != nullptr && value->is_number() ? value->to_number<double>() : absent_value;
+  }
+
+  std::string get_text(std::string_view key) const {
+    const json::value* value = members_.if_contains(key);
+    return value != nullptr && value->is_string() ? std::string(value->get_string()) : "";
+  }
+
+  bool is_locked() const {
+    const json::value* value = members_.if_contains("account_locked");
+    return value != nullptr && *value == true;
+  }
+
+  std::string get_password_hash() const { return get_text("authentication_string"); }
+  bool requires_tls() const { return get_number("ssl_type") >= kRequiresTls; }
+  bool is_password_expired() const { return get_number("password_last_changed", 1) == 0; }
+
+ private:
+  json::object members_;
+};
+
+void check_attributes(const std::string& login, const LoginAttributes& attributes,
+                      Findings& findings) {
+  if (const std::string plugin = attributes.get_text("plugin");
+      !plugin.empty() && plugin != "mysql_native_password") {
+    findings.add_blocker(
+        "login {} uses the plugin {}; give it a mysql_native_password, or name it in --skip-logins",
+        login, plugin);
+  }
+  if (attributes.get_number("ssl_type") > kRequiresTls) {
+    findings.add_blocker("login {} requires a client certificate, which is not supported", login);
+  }
+  if (attributes.get_number("access") != 0) {
+    findings.add_warning("the global privileges of login {} are not imported", login);
+  }
+  if (std::ranges::any_of(kResourceLimits,
+                          [&](auto key) { return attributes.get_number(key) != 0; })) {
+    findings.add_warning("the resource limits of login {} are not imported; use `account limits`",
+                         login);
+  }
+}
+
+std::string format_create_user(const std::string& login, const LoginAttributes& attributes) {
+  std::string text =
+      fmt::format("CREATE OR REPLACE USER {} IDENTIFIED BY PASSWORD {}{} ACCOUNT LOCK", login,
+                  sql::quote_string(attributes.get_password_hash()),
+                  attributes.requires_tls() ? " REQUIRE SSL" : "");
+  if (const double day_count = attributes.get_number("password_lifetime"); day_count > 0) {
+    text += fmt::format(" PASSWORD EXPIRE INTERVAL {} DAY", day_count);
+  }
+  return attributes.is_password_expired() ? text + " PASSWORD EXPIRE" : text;
+}
+
+std::string format_privileges(std::string_view flags) {
+  std::string text = "USAGE";
+  for (std::size_t index = 0; index < flags.size(); ++index) {
+    if (flags[index] == 'Y') {
+      text.append(", ").append(kPrivilegeColumns[index].privilege);
+    }
+  }
+  return text;
+}
+
+void set_main_login(const std::string& login, const LoginAttributes& attributes,
+                    AccountLogins& logins, Findings& findings) {
+  const std::string hash = attributes.get_password_hash();
+  if (hash.empty() || attributes.is_locked() || attributes.is_password_expired() ||
+      logins.main_password_hash.value_or(hash) != hash) {
+    findings.add_blocker(
+        "login {} cannot become the main login: it is locked, or its password is empty, expired or "
+        "differs between hosts; choose another account name",
+        login);
+  }
+  findings.add_warning("login {} becomes the main login, with every privilege and from any host",
+                       login);
+  logins.main_password_hash = hash;
+  logins.main_requires_tls |= attributes.requires_tls();
+}
+
+bool is_system_database(std::string_view name) {
+  return name == "mysql" || name == "sys" || name == "information_schema" ||
+         name == "performance_schema";
+}
+
+}  // namespace
+
+bool GrantTables::User::can_use(const std::string& database) const {
+  return std::ranges::any_of(
+      grants, [&](const Grant& grant) { return sql::matches_pattern(database, grant.pattern); });
+}
+
+Result<GrantTables> GrantTables::read(Connection& source) {
+  GrantTables tables;
+  TDB_ASSIGN(const auto databases, source.query_rows("SHOW DATABASES"));
+  for (const Row& row : databases) {
+    if (!is_system_database(row[0])) {
+      tables.databases_.push_back(row[0]);
+    }
+  }
+  // The low four bits of `access` are SELECT, INSERT, UPDATE and DELETE.
+  TDB_ASSIGN(const auto logins,
+             source.query_rows("SELECT User, Host, Priv, "
+                               "CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & 15 > 0 "
+                               "FROM mysql.global_priv WHERE User <> '' AND Host <> ''"));
+  for (const Row& row : logins) {
+    User& user = tables.users_[row[0]];
+    user.attributes_by_host[row[1]] = row[2];
+    user.is_administrator |= row[3] == "1";
+  }
+  std::string flags = "''";
+  for (const PrivilegeColumn& entry : kPrivilegeColumns) {
+    flags.append(", ").append(entry.column);
+  }
+  // A role is a user without a host. The databases of table and routine grants are not patterns.
+  TDB_ASSIGN(const auto grants, source.query_rows(fmt::format(
+                                    R"(WITH RECURSIVE direct AS (
+           SELECT User, Host, Db, CONCAT({}) AS flags FROM mysql.db
+           UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '' FROM mysql.tables_priv
+           UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '' FROM mysql.procs_priv),
+         roles AS (
+           SELECT User, Host, Role FROM mysql.roles_mapping
+           UNION SELECT roles.User, roles.Host, nested.Role FROM roles
+             JOIN mysql.roles_mapping nested ON nested.User = roles.Role AND nested.Host = '')
+         SELECT * FROM direct WHERE Host <> ''
+         UNION ALL SELECT roles.User, roles.Host, Db, '' FROM roles
+           JOIN direct ON direct.User = roles.Role AND direct.Host = '')",
+                                    flags)));
+  for (const Row& row : grants) {
+    if (const auto user = tables.users_.find(row[0]); user != tables.users_.end()) {
+      user->second.grants.push_back({row[1], row[2], row[3]});
+    }
+  }
+  return tables;
+}
+
+void GrantTables::add_user(const std::string& name, const User& user, bool is_main,
+                           AccountLogins& logins, Findings& findings) {
+  if (!is_main && std::ranges::count(user.grants, "", &Grant::flags) > 0) {
+    findings.add_blocker(
+        "login {} has a role, or privileges on tables, columns or routines; grant them on "
+        "databases, or name it in --skip-logins",
+        quote_identifier(name));
+  }
+  for (const Grant& grant : user.grants) {
+    if (!is_main && !user.attributes_by_host.contains(grant.host)) {
+      findings.add_blocker(
+          "the grant on {} names {}@{}, which is no login; grant it to that user's logins, and "
+          "delete its row from mysql.db",
+          quote_identifier(grant.pattern), quote_identifier(name), quote_identifier(grant.host));
+    }
+  }
+  for (const auto& [host, text] : user.attributes_by_host) {
+    const LoginAttributes attributes(text);
+    const std::string login = quote_identifier(name) + '@' + quote_identifier(host);
+    check_attributes(login, attributes, findings);
+    if (!user.is_administrator) {
+      logins.names.insert(name);
+      if (!attributes.is_locked()) {
+        logins.unlocked_logins.push_back(login);
+      }
+    }
+    if (is_main) {
+      set_main_login(login, attributes, logins, findings);
+      continue;
+    }
+    std::string definition = format_create_user(login, attributes);
+    for (const Grant& grant : user.grants) {
+      if (grant.host == host) {
+        definition += fmt::format("; GRANT {} ON {}.* TO {}", format_privileges(grant.flags),
+                                  quote_identifier(grant.pattern), login);
+      }
+    }
+    logins.other_logins.push_back({login, attributes.is_locked(), std::move(definition)});
+  }
+}
+
+AccountLogins GrantTables::select_logins(const AccountScope& scope, Findings& findings) const {
+  AccountLogins logins;
+  for (const auto& entry : users_) {
+    const auto& [name, user] = entry;
+    const auto can_use = [&entry](const auto& database) { return entry.second.can_use(database); };
+    const bool is_main = name == scope.name;
+    if (std::ranges::count(scope.skipped_logins, name) > 0 ||
+        !(std::ranges::any_of(scope.databases, can_use) || (is_main && user.is_administrator))) {
+      continue;
+    }
+    if (user.is_administrator && !is_main) {
+      findings.add_warning("login {} has privileges on all databases, and is not imported",
+                           quote_identifier(name));
+      continue;
+    }
+    const auto other = std::ranges::find_if(databases_, [&](const std::string& database) {
+      return can_use(database) && std::ranges::count(scope.databases, database) == 0;
+    });
+    if (other != databases_.end() && !user.is_administrator) {
+      findings.add_blocker(
+          "login {} also has privileges on database {}; add that to --databases, or name the login "
+          "in --skip-logins",
+          quote_identifier(name), quote_identifier(*other));
+    }
+    add_user(name, user, is_main, logins, findings);
+  }
+  return logins;
+}
+
+std::vector<AccountScope> GrantTables::list_accounts(
+    const std::vector<std::string>& skipped_logins) const {
+  boost::disjoint_sets_with_storage<> groups(databases_.size());
+  std::map<std::string, std::size_t> first_database_by_user;
+  for (const auto& [name, user] : users_) {
+    if (user.is_administrator || std::ranges::count(skipped_logins, name) > 0) {
+      continue;
+    }
+    for (std::size_t index = 0; index < databases_.size(); ++index) {
+      if (user.can_use(databases_[index])) {
+        groups.union_set(first_database_by_user.emplace(name, index).first->second, index);
+      }
+    }
+  }
+  std::map<std::size_t, AccountScope> accounts_by_group;
+  for (const auto& [name, index] : first_database_by_user) {
+    accounts_by_group.emplace(groups.find_set(index), AccountScope{name, {}, skipped_logins});
+  }
+  for (std::size_t index = 0; index < databases_.size(); ++index) {
+    const AccountScope unused_database{databases_[index], {}, skipped_logins};
+    accounts_by_group.emplace(groups.find_set(index), unused_database)
+        .first->second.databases.push_back(databases_[index]);
+  }
+  std::vector<AccountScope> accounts;
+  for (auto& entry : accounts_by_group) {
+    accounts.push_back(std::move(entry.second));
+  }
+  std::ranges::sort(accounts, {}, &AccountScope::name);
+  return accounts;
+}
+
+}  // namespace tenantdb::importer

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "importer/connection.h"
+#include "importer/findings.h"
+
+namespace tenantdb::importer {
+
+// The part of a shared server that becomes one account.
+struct AccountScope {
+  std::string name;
+  std::vector<std::string> databases;
+  std::vector<std::string> skipped_logins;
+};
+
+struct Login {
+  std::string quoted_name;  // `name`@`host`
+  bool is_locked = false;
+  // The statements that create it at the destination, locked and with its grants.
+  std::string definition;
+
+  bool operator==(const Login&) const = default;
+};
+
+struct AccountLogins {
+  // The names that only this account uses, and those of their logins that are not locked.
+  std::set<std::string> names;
+  std::vector<std::string> unlocked_logins;
+  // Of a login that has the account's name, and so becomes the main login.
+  std::optional<std::string> main_password_hash;
+  bool main_requires_tls = false;
+  std::vector<Login> other_logins;
+
+  bool operator==(const AccountLogins&) const = default;
+};
+
+// A server's databases, and the logins that can use each.
+class GrantTables {
+ public:
+  static Result<GrantTables> read(Connection& source);
+
+  // The system databases are left out.
+  const std::vector<std::string>& get_databases() const { return databases_; }
+  AccountLogins select_logins(const AccountScope& scope, Findings& findings) const;
+  // Divides the server's databases into the smallest groups that share no login. A group is named
+  // after its first login, or else after its first database.
+  std::vector<AccountScope> list_accounts(const std::vector<std::string>& skipped_logins) const;
+
+ private:
+  struct Grant {
+    std::string host;
+    std::string pattern;
+    // One letter, Y or N, for each database privilege. Empty for a grant that cannot be imported.
+    std::string flags;
+  };
+
+  struct User {
+    std::map<std::string, std::string> attributes_by_host;  // JSON
+    std::vector<Grant> grants;
+    bool is_administrator = false;  // It can read or write every database.
+
+    bool can_use(const std::string& database) const;
+  };
+
+  static void add_user(const std::string& name, const User& user, bool is_main,
+                       AccountLogins& logins, Findings& findings);
+
+  std::vector<std::string> databases_;
+  std::map<std::string, User> users_;
+};
+
+}  // namespace tenantdb::importer

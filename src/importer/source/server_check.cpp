@@ -1,0 +1,105 @@
+#include "importer/source/server_check.h"
+
+#include <mysql.h>
+
+#include <algorithm>
+#include <map>
+
+namespace tenantdb::importer {
+namespace {
+
+constexpr unsigned long kMinimumVersion = 100602;
+
+constexpr std::string_view kRequiredPrivileges[] = {
+    "SELECT",         "SHOW VIEW",        "TRIGGER",     "EVENT",
+    "LOCK TABLES",    "PROCESS",          "CREATE USER", "REPLICATION SLAVE",
+    "BINLOG MONITOR", "CONNECTION ADMIN", "SET USER",    "SUPER"};
+
+struct RequiredSetting {
+  const char* name;
+  std::string_view value;
+  std::string_view remedy;
+};
+
+constexpr RequiredSetting kRequiredSettings[] = {
+    {"log_bin", "ON", "restart it with --log-bin"},
+    {"binlog_format", "ROW", "run SET GLOBAL binlog_format = ROW"},
+    {"binlog_row_image", "FULL", "run SET GLOBAL binlog_row_image = FULL"},
+    {"lower_case_table_names", "0", "table names are case-sensitive in tenantdb"},
+    {"wsrep_on", "OFF", "the other nodes of a Galera cluster cannot be fenced"},
+    {"Slaves_running", "0", "import from the primary, because a replica cannot be fenced"},
+};
+
+Result<void> check_privileges(Connection& source) {
+  // Unlike information_schema, this statement includes the privileges of the default role.
+  TDB_ASSIGN(const auto grants, source.query_rows("SHOW GRANTS"));
+  std::string held;
+  for (const Row& row : grants) {
+    if (const std::size_t end = row[0].find(" ON *.* TO "); end != std::string::npos) {
+      held += ',' + row[0].substr(0, end).substr(std::string_view("GRANT").size()) + ',';
+    }
+  }
+  const auto is_held = [&held](std::string_view name) {
+    return held.find(fmt::format(", {},", name)) != std::string::npos;
+  };
+  std::vector<std::string_view> missing;
+  std::ranges::remove_copy_if(kRequiredPrivileges, std::back_inserter(missing), is_held);
+  if (missing.empty() || is_held("ALL PRIVILEGES")) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied, "the source login needs GRANT {} ON *.*",
+                    fmt::join(missing, ", "));
+}
+
+}  // namespace
+
+Result<Findings> check_server(Connection& source) {
+  if (mariadb_connection(source.get_handle()) == 0 ||
+      mysql_get_server_version(source.get_handle()) < kMinimumVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the source must be MariaDB 10.6 or later: version={}",
+                      mysql_get_server_info(source.get_handle()));
+  }
+  TDB_TRY(check_privileges(source));
+  TDB_ASSIGN(const auto rows,
+             source.query_rows("SHOW GLOBAL VARIABLES; SHOW GLOBAL STATUS LIKE 'Slaves_running'"));
+  std::map<std::string, std::string> settings;
+  for (const Row& row : rows) {
+    settings[row[0]] = row[1];
+  }
+  Findings findings;
+  for (const RequiredSetting& required : kRequiredSettings) {
+    if (const auto entry = settings.find(required.name);
+        entry != settings.end() && entry->second != required.value) {
+      findings.add_blocker("the source has {}={}; {}", required.name, entry->second,
+                           required.remedy);
+    }
+  }
+  if (settings["log_bin_compress"] == "ON" && settings["binlog_checksum"] == "NONE") {
+    findings.add_blocker(
+        "libmariadb cannot read compressed events without checksums; run SET GLOBAL "
+        "binlog_checksum = CRC32");
+  }
+  TDB_ASSIGN(const auto status, source.query_rows("SHOW MASTER STATUS"));
+  if (!status.empty() && !(status[0].at(2).empty() && status[0].at(3).empty())) {
+    findings.add_blocker(
+        "the source filters its binlog; restart it without binlog_do_db and binlog_ignore_db");
+  }
+  const std::string& zone =
+      settings[settings["time_zone"] == "SYSTEM" ? "system_time_zone" : "time_zone"];
+  if (zone != "UTC" && zone != "+00:00") {
+    findings.add_warning(
+        "the source's default time zone is {} and tenantdb's is UTC, which changes NOW(), "
+        "TIMESTAMP "
+        "values and event schedules unless the application sets time_zone",
+        zone);
+  }
+  if (settings["sql_mode"].find("STRICT_") == std::string::npos) {
+    findings.add_warning(
+        "the source's default sql_mode is not strict and tenantdb's is, which refuses invalid "
+        "values unless the application sets sql_mode");
+  }
+  return findings;
+}
+
+}  // namespace tenantdb::importer

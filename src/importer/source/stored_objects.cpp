@@ -1,0 +1,129 @@
+#include "importer/source/stored_objects.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "sql/parser/lexer.h"
+#include "sql/parser/printer.h"
+
+namespace tenantdb::importer {
+namespace {
+
+using sql::quote_string;
+
+// The catalogs compare database names without regard to letter case, hence BINARY.
+constexpr std::string_view kObjectQueries =
+    "SELECT routine_type, routine_schema, routine_name FROM information_schema.routines "
+    "WHERE routine_schema = {0} AND BINARY routine_schema = {0};"
+    "SELECT 'VIEW', table_schema, table_name FROM information_schema.tables "
+    "WHERE table_schema = {0} AND table_type = 'VIEW';"
+    "SELECT 'TRIGGER', trigger_schema, trigger_name FROM information_schema.triggers "
+    "WHERE event_object_schema = {0} ORDER BY action_order;"
+    "SELECT 'EVENT', event_schema, event_name FROM information_schema.events "
+    "WHERE event_schema = {0} AND BINARY event_schema = {0}";
+
+constexpr sql::Dialect kHeaderDialect{};
+
+// Returns a lexer that continues after the first `keyword`, or at the end.
+sql::Lexer skip_past(std::string_view text, std::string_view keyword) {
+  sql::Lexer lexer(text, kHeaderDialect);
+  sql::Token token;
+  do {
+    token = lexer.read_token();
+  } while (token.type > sql::TokenType::kInvalid && !token.matches(keyword));
+  return lexer;
+}
+
+void replace_part(std::string& text, std::string_view part, std::string_view replacement) {
+  text.replace(part.data() - text.data(), part.size(), replacement);
+}
+
+void assign_definer(StoredObject& object, const std::set<std::string>& imported_logins,
+                    Findings& findings) {
+  sql::Lexer lexer = skip_past(object.definition, "DEFINER");
+  if (!lexer.read_token().matches("=")) {
+    return;
+  }
+  const sql::Token user = lexer.read_token();
+  const sql::Token next = lexer.read_token();
+  const bool has_host = next.type == sql::TokenType::kUserVariable;  // A role has none.
+  const std::string_view definer(user.text.begin(), (has_host ? next : user).text.end());
+  sql::Arena arena;
+  const std::string name(sql::decode_token(user, kHeaderDialect, arena));
+  if (imported_logins.contains(name)) {
+    return;
+  }
+  const std::string warning =
+      fmt::format("the main login replaces the definer {}, which is not imported", definer);
+  replace_part(object.definition, definer, "CURRENT_USER");
+  if (std::ranges::count(findings.warnings, warning) == 0) {
+    findings.warnings.push_back(warning);
+  }
+}
+
+// A view that names a missing table or column cannot be created, at the source either.
+Result<bool> is_valid_view(Connection& source, const ObjectName& name) {
+  TDB_ASSIGN(const auto columns,
+             source.query_rows(fmt::format("SELECT 1 FROM information_schema.columns "
+                                           "WHERE table_schema = {} AND table_name = {}",
+                                           quote_string(name.database), quote_string(name.name))));
+  return !columns.empty();
+}
+
+Result<void> read_view_definition(Connection& source, StoredObject& view) {
+  TDB_ASSIGN(const Row row, source.query_row("SHOW CREATE VIEW " + view.name.to_quoted()));
+  view.definition = row.at(1);
+  view.settings =
+      fmt::format("SET sql_mode = '', character_set_client = {}, collation_connection = {}",
+                  quote_string(row.at(2)), quote_string(row.at(3)));
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
+                                                      std::span<const std::string> databases) {
+  TDB_ASSIGN(const auto rows, query_each_database(connection, kObjectQueries, databases));
+  std::vector<StoredObject> objects;
+  for (const Row& row : rows) {
+    objects.push_back({row[0], {row[1], row[2]}});
+  }
+  return objects;
+}
+
+Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
+                                                      std::span<const std::string> databases,
+                                                      const std::set<std::string>& imported_logins,
+                                                      Findings& findings) {
+  TDB_ASSIGN(std::vector<StoredObject> listed, list_stored_objects(source, databases));
+  std::vector<StoredObject> objects;
+  std::set<std::string> fenced_databases;
+  for (StoredObject& object : listed) {
+    if (object.is_fence_trigger()) {
+      fenced_databases.insert(object.name.database);
+      continue;
+    }
+    if (object.kind != "VIEW") {
+      findings.add_blocker("{} {} is a stored program, which tenantdb does not support",
+                           absl::AsciiStrToLower(object.kind), object.name.to_quoted());
+      continue;
+    }
+    TDB_ASSIGN(const bool is_valid, is_valid_view(source, object.name));
+    if (!is_valid) {
+      findings.add_warning("view {} is invalid at the source, and is not imported",
+                           object.name.to_quoted());
+      continue;
+    }
+    TDB_TRY(read_view_definition(source, object));
+    assign_definer(object, imported_logins, findings);
+    objects.push_back(std::move(object));
+  }
+  for (const std::string& database : fenced_databases) {
+    findings.add_blocker("database {} has already been imported; `import --cancel` unfences it",
+                         sql::quote_identifier(database));
+  }
+  return objects;
+}
+
+}  // namespace tenantdb::importer

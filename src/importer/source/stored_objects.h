@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "importer/source/schema.h"
+
+namespace tenantdb::importer {
+
+// Starts the names of the triggers that refuse writes at the source after a switch.
+inline constexpr std::string_view kFenceTriggerPrefix = "tenantdb_fence_";
+
+// A view, a routine, a trigger or an event.
+struct StoredObject {
+  std::string kind;  // As in DROP statements.
+  ObjectName name;
+  std::string settings;  // The SET statement for the session that creates it.
+  std::string definition;
+
+  bool is_fence_trigger() const {
+    return kind == "TRIGGER" && name.name.starts_with(kFenceTriggerPrefix);
+  }
+};
+
+// Returns only kinds and names, with triggers in firing order. It works on either side.
+Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
+                                                      std::span<const std::string> databases);
+
+// Returns the views; a stored program is a blocker. Fails with kNotFound if concurrent DDL removes
+// an object.
+Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
+                                                      std::span<const std::string> databases,
+                                                      const std::set<std::string>& imported_logins,
+                                                      Findings& findings);
+
+}  // namespace tenantdb::importer

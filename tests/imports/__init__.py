@@ -1,0 +1,1 @@
+"""`tenantdb import`, against real MariaDB servers."""

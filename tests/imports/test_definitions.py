@@ -1,0 +1,157 @@
+"""Logins, views and stored programs arrive, and --check names whatever cannot."""
+
+from contextlib import closing
+
+import pymysql
+import pytest
+
+from harness import MariaDb, query_rows
+from harness.hosted_account import HostedAccount, read_import_result, start_import_command
+from harness.sql import get_error_number, open_connection
+from imports.contents import assert_same_contents, override_globals
+
+DOCUMENTED_PRIVILEGES = (
+    "SELECT, SHOW VIEW, TRIGGER, EVENT, LOCK TABLES, PROCESS, CREATE USER, REPLICATION SLAVE, "
+    "BINLOG MONITOR, CONNECTION ADMIN, SET USER, SUPER")
+
+
+def test_logins_grants_and_definers(customer, cluster):
+    name, (first, second) = customer.name, customer.databases
+    port = cluster.servers[0].sql_port
+    customer.execute_as_administrator(
+        f"GRANT ALL ON {first}.* TO {name}@localhost IDENTIFIED BY 'main'",
+        f"GRANT SELECT ON {second}.* TO {name}_reader@'127.0.0.%' IDENTIFIED BY 'old' "
+        "WITH MAX_USER_CONNECTIONS 5",
+        f"CREATE USER {name}_locked, {name}_dropped ACCOUNT LOCK",
+        f"GRANT SELECT ON {first}.* TO {name}_locked, {name}_dropped",
+        "CREATE TABLE t SELECT 'é' AS s", "CREATE VIEW z AS SELECT s FROM t WHERE s = 'é'",
+        f"CREATE DEFINER = {customer.login} VIEW {second}.report AS SELECT * FROM z",
+        "CREATE VIEW a AS SELECT * FROM z", "CREATE TABLE gone (n INT)",
+        "CREATE VIEW broken AS SELECT * FROM gone", "DROP TABLE gone")
+    assert customer.run_import(cluster, "--no-switch")["state"] == "prepared"
+    assert cluster.run_json("account", "show", name)["state"] == "importing"
+    with pytest.raises(pymysql.Error, match="4151"):
+        customer.connect(port)
+    with pytest.raises(pymysql.Error, match="1045"):
+        open_connection(port, name, "main")
+
+    customer.execute_as_administrator(
+        f"ALTER USER {name}_reader@'127.0.0.%' IDENTIFIED BY 'new'", f"DROP USER {name}_dropped")
+    warnings = "\n".join(customer.run_import(cluster)["warnings"])
+    for text in ["becomes the main login", "resource limits", "`broken` is invalid", "`oracle`@"]:
+        assert text in warnings
+    with open_connection(port, f"{name}_reader", "new", second) as connection:
+        assert query_rows(connection, "SELECT * FROM report") == [("é",)]
+        assert get_error_number(connection, f"SELECT * FROM {first}.t") == 1142
+        assert get_error_number(connection, "CREATE TABLE u (n INT)") == 1142
+    with open_connection(port, name, "main") as connection:
+        assert get_error_number(connection, f"SHOW GRANTS FOR {name}_dropped") == 1141
+    with pytest.raises(pymysql.Error, match="4151"):
+        open_connection(port, f"{name}_locked", "")
+    customer.execute_as_administrator("DROP VIEW broken")
+    assert_same_contents(customer, cluster)
+
+
+def test_password_changed_just_before_the_switch(customer, cluster, proxy):
+    customer.execute("CREATE TABLE t (n INT)")
+    proxy.intercept_statement("` WRITE", lambda: customer.execute("SET PASSWORD = PASSWORD('new')"))
+    customer.run_import(cluster, port=proxy.port)
+    open_connection(cluster.servers[0].sql_port, customer.login, "new").close()
+
+
+def test_existing_account_must_be_empty(customer, cluster):
+    account = cluster.create_account(customer.name)
+    account.execute("CREATE DATABASE precious")
+    assert "new or empty account" in read_import_result(customer.start_import(cluster), 1)
+    account.execute("DROP DATABASE precious")
+    customer.run_import(cluster)
+    assert set(account.execute("SHOW DATABASES")) > set(zip(customer.databases))
+
+
+def test_documented_privileges_suffice(customer, cluster, source):
+    user = f"importer_{customer.name}"
+    arguments = ["--cluster", cluster.directory, customer.name, "--databases", *customer.databases]
+    customer.execute("CREATE TABLE t SELECT 1", "CREATE TABLE u ENGINE=MEMORY SELECT 1")
+    customer.execute_as_administrator(f"CREATE USER {user} IDENTIFIED BY '{source.password}'")
+    message = read_import_result(start_import_command(source, *arguments, user=user), 1)
+    assert f"GRANT {DOCUMENTED_PRIVILEGES} ON *.*" in message
+    customer.execute_as_administrator(f"GRANT {DOCUMENTED_PRIVILEGES} ON *.* TO {user}")
+    with customer.connect(), override_globals(source, log_bin_trust_function_creators=0):
+        for _ in range(2):  # The repetition checks the seal.
+            read_import_result(start_import_command(source, *arguments, user=user))
+    assert_same_contents(customer, cluster)
+
+
+@pytest.mark.parametrize("setting", [{"binlog_format": "MIXED"}, {"binlog_row_image": "NOBLOB"}])
+def test_blocked_import_creates_no_account(customer, cluster, source, setting):
+    with override_globals(source, **setting):
+        message = read_import_result(customer.start_import(cluster), 1)
+    assert f"SET GLOBAL {next(iter(setting))}" in message
+    assert cluster.run("account", "show", customer.name, check=False).returncode == 1
+
+
+def test_missing_and_system_databases_are_refused(customer, cluster):
+    customer.databases += ["absent", "mysql"]
+    assert read_import_result(customer.start_import(cluster), 1).count("no customer database") == 2
+
+
+def test_shared_login_blocks_until_it_is_skipped(customer, cluster, source):
+    neighbour = HostedAccount(source)
+    customer.execute_as_administrator(
+        "CREATE TABLE t (n INT)", f"GRANT ALL ON {customer.databases[0]}.* TO {neighbour.login}")
+    assert neighbour.databases[0] in read_import_result(customer.start_import(cluster), 1)
+    with neighbour.connect() as connection:
+        customer.run_import(cluster, "--skip-logins", neighbour.login)
+        assert get_error_number(connection, "CREATE TABLE t SELECT 1") is None
+        assert get_error_number(connection, f"INSERT {customer.databases[0]}.t VALUES (1)") == 1290
+
+
+def test_check_of_a_whole_server(cluster, tmp_path):
+    statements_by_blocker = {
+        "": ["CREATE TABLE t (n INT)", "CREATE VIEW v AS SELECT * FROM t"],
+        "partition": ["CREATE TABLE t (n INT) PARTITION BY HASH (n)"],
+        "engine CSV": ["CREATE TABLE t (n INT NOT NULL) ENGINE=CSV"],
+        "trigger": ["CREATE TABLE t (n INT)",
+                    "CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW SET NEW.n = 1"],
+        "procedure": ["CREATE PROCEDURE p() DO 1"],
+        "event": ["CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1"],
+        "SEQUENCE": ["CREATE SEQUENCE s"],
+        "--max-locked-size": ["CREATE TABLE t ENGINE=MyISAM SELECT * FROM seq_1_to_9999"],
+        "privileges on tables": ["CREATE TABLE t (n INT)", "GRANT SELECT ON t TO {0}_web"],
+        "has a role": ["CREATE ROLE r", "GRANT SELECT ON {0}_0.* TO r", "GRANT r TO {0}_web"],
+        "plugin unix_socket": ["ALTER USER {0}_web IDENTIFIED VIA unix_socket"],
+        "host names": ["RENAME USER {0}_web TO {0}_web@'web.example.test'"],
+        "which is no login": ["UPDATE mysql.db SET host = 'localhost' WHERE user = '{0}_web'"],
+        "another account's name": ["GRANT ALL ON {0}_0.* TO {1}_web IDENTIFIED BY 'x'"],
+        "unique in the cluster": ["GRANT ALL ON {0}_0.* TO {1} IDENTIFIED BY 'x'"],
+    }
+    with closing(MariaDb(tmp_path)) as server:
+        customers = {blocker: HostedAccount(server, 2) for blocker in statements_by_blocker}
+        holder = cluster.create_account("z" + customers[""].name)
+        for blocker, customer in customers.items():
+            texts = ["GRANT ALL ON {0}_0.* TO {0} IDENTIFIED BY 'x'",
+                     *statements_by_blocker[blocker]]
+            customer.execute_as_administrator(
+                *(text.format(customer.name, holder.name) for text in texts))
+        report = read_import_result(
+            start_import_command(server, "--check", "--max-locked-size=64KiB", "--cluster",
+                                 cluster.directory), 1)
+    assert "log_bin=OFF" in report["blockers"][0]
+    accounts = {tuple(account["databases"]): account for account in report["accounts"]}
+    assert len(accounts) == len(customers)
+    for blocker, customer in customers.items():
+        found = accounts[tuple(customer.databases)]["blockers"]
+        matches = [blocker.lower() in text.lower() for text in found]
+        assert matches == [True] * bool(blocker), blocker
+
+
+def test_literals_that_show_create_table_damages(customer, cluster):
+    customer.execute(
+        "CREATE TABLE t (mood ENUM('?', '🍮', '🍺') NOT NULL DEFAULT '🍺', tags SET('a', 'b', '🍮'), "
+        "icon CHAR(9) NOT NULL DEFAULT '''🍮?' COMMENT '?', note TEXT DEFAULT '🍮?', "
+        "flag ENUM(X'FF') CHARSET binary DEFAULT X'FF') COLLATE utf8mb4_bin",
+        "INSERT t (tags) VALUES ('b,🍮')")
+    expected = customer.execute("SELECT * FROM t")
+    customer.run_import(cluster)
+    assert customer.execute("INSERT t (tags) VALUES ('b,🍮')", "SELECT * FROM t",
+                            port=cluster.servers[0].sql_port) == expected * 2
