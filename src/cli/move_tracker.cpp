@@ -66,35 +66,6 @@ Result<json::object> run_until_switch(const ClusterClient& cluster, const std::s
   }
 }
 
-// Adds to `move` the destination's fetch of change logs that an earlier release left behind. The
-// account has moved whatever happens to the fetch, which the destination repeats by itself.
-void follow_history(const ClusterClient& cluster, json::object& move,
-                    const MoveObserver& observer) {
-  const TimePoint start_time = cluster.get_runtime().now();
-  const std::uint64_t table_bytes = get_number(move, "bytes_copied");
-  Result<AdminClient> client = cluster.make_client(get_text(move, "destination"));
-  while (true) {
-    const Result<json::object> history =
-        client ? client->call({"move/wait_for_history", {{"account", move.at("account")}}})
-               : client.error();
-    move["is_history_complete"] = history && get_flag(*history, "is_complete");
-    move["detail"] = history ? get_text(*history, "detail") : history.error().message;
-    if (history && get_number(*history, "bytes_fetched") > 0) {
-      move["bytes_copied"] = table_bytes + get_number(*history, "bytes_fetched");
-      move["bytes_total"] =
-          get_number(move, "bytes_copied") + get_number(*history, "bytes_missing");
-      move["duration_ms"] = move.at("switch_ms").to_number<double>() +
-                            to_milliseconds(cluster.get_runtime().now() - start_time);
-    }
-    if (get_flag(move, "is_history_complete") || !get_text(move, "detail").empty()) {
-      return;
-    }
-    json::object report = move;
-    report["state"] = "copying_history";
-    observer(report);
-  }
-}
-
 }  // namespace
 
 Result<json::object> run_move(const ClusterClient& cluster, const std::string& account_name,
@@ -103,7 +74,7 @@ Result<json::object> run_move(const ClusterClient& cluster, const std::string& a
   if (move.at("state") == "completed") {
     move["switch_ms"] = move.at("duration_ms").to_number<double>();
     move["bytes_before_switch"] = get_number(move, "bytes_copied");
-    follow_history(cluster, move, observer);
+    move["is_history_complete"] = true;
   }
   return move;
 }

@@ -134,7 +134,6 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
                   .registration = registration,
                   .addresses = routes.get_addresses(),
                   .transfers = transfers,
-                  .history_fetcher = history_fetcher,
                   .disks = disks,
                   .tasks = tasks,
                   .identity = this->identity,
@@ -541,10 +540,6 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
 
 Result<MoveStatus> Node::wait_for_move(const std::string& account_name, TimePoint deadline) {
   return implementation_->moves.wait_for_move(account_name, deadline);
-}
-
-Result<HistoryStatus> Node::wait_for_history(txn::Account& copy, TimePoint deadline) {
-  return implementation_->history_fetcher.wait_for_history(copy, deadline);
 }
 
 Result<MoveStatus> Node::cancel_move(const std::string& account_name, TimePoint deadline) {

@@ -89,9 +89,6 @@ class Node {
   // or at `deadline`. Works after the ownership has changed. Fails with kNotFound if this process
   // knows of no such move.
   Result<MoveStatus> wait_for_move(const std::string& account_name, TimePoint deadline);
-  // On a move's destination. Returns at `deadline`, or earlier if the change logs are complete or
-  // cannot be fetched now.
-  Result<HistoryStatus> wait_for_history(txn::Account& copy, TimePoint deadline);
   // Returns the final status, which is kCompleted if the hand-over came first.
   Result<MoveStatus> cancel_move(const std::string& account_name, TimePoint deadline);
   // The moves from this server that have not ended, in account name order.

@@ -50,14 +50,6 @@ struct MoveStatus {
   Duration write_pause{};  // The longest time for which the account was fenced.
 };
 
-// Of the change logs that a move's destination fetches after the switch.
-struct HistoryStatus {
-  bool is_complete = false;
-  std::uint64_t fetched_bytes = 0;
-  std::uint64_t missing_bytes = 0;
-  std::string detail;  // Why the last attempt failed. It is repeated.
-};
-
 enum class CopyRole : std::uint8_t {
   kOwner,
   kStandby,

@@ -60,7 +60,6 @@ struct Context : Server::Dependencies {
   BufferBudget cursor_disk_budget{std::size_t{4} << 30};
   std::atomic<std::uint64_t> last_backend_number = 0;  // See SessionHeader.
   std::atomic<std::size_t> extra_fiber_count = 0;      // See LoopAffinity.
-  std::atomic<bool> offers_session_tracking = true;
   std::atomic<bool> is_stopping = false;
 };
 

@@ -101,7 +101,6 @@ class Server::Implementation {
     return statistics;
   }
 
-  void offer_session_tracking(bool is_offered) { context_.offers_session_tracking = is_offered; }
   ResourceGovernor& get_governor() { return context_.governor; }
   SessionRegistry& get_session_registry() { return context_.registry; }
 
@@ -161,10 +160,6 @@ Result<std::vector<std::string>> Server::start() {
 
 void Server::stop() {
   implementation_->stop();
-}
-
-void Server::offer_session_tracking(bool is_offered) {
-  implementation_->offer_session_tracking(is_offered);
 }
 
 ResourceGovernor& Server::get_governor() const {

@@ -52,9 +52,6 @@ class Server {
   // stopping the router and the RPC node; forwarded sessions are served until then.
   void stop();
 
-  // For later connections. Every owner that they reach must support what is offered. Thread-safe.
-  void offer_session_tracking(bool is_offered);
-
   ServerStatistics get_statistics() const;
   ResourceGovernor& get_governor() const;
   SessionRegistry& get_session_registry();

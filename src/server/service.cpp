@@ -51,8 +51,7 @@ cluster::ServerIdentity make_identity(const Configuration& configuration) {
           .pid = getpid(),
           .machine_id = machine_id.ok() ? *machine_id : "",
           .peer_listen_address = configuration.rpc_endpoint.listen,
-          .hardware_addresses = list_hardware_addresses(configuration.rpc_endpoint),
-          .supports_session_tracking = true};
+          .hardware_addresses = list_hardware_addresses(configuration.rpc_endpoint)};
 }
 
 // A stack takes two mappings, and the process aborts if it cannot map one.
@@ -134,7 +133,6 @@ Result<void> Service::start() {
     TDB_TRY(node_->start(kNoDeadline));
     space_collector_.emplace(runtime_, *store_);
   }
-  capability_monitor_.emplace(runtime_, access_->get_directory(), *mysql_server_);
   TDB_TRY(mysql_server_->start());
   state_ = State::kReady;
   return {};

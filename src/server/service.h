@@ -7,7 +7,6 @@
 #include "base/system_runtime.h"
 #include "mysql/server.h"
 #include "server/admin/operations.h"
-#include "server/capability_monitor.h"
 #include "server/certificate_expiry.h"
 #include "server/configuration.h"
 #include "server/crash_reporter.h"
@@ -61,7 +60,6 @@ class Service {
   std::unique_ptr<cluster::Node> node_;              // Null in a gateway.
   std::unique_ptr<cluster::Router> gateway_router_;  // Null in a server.
   std::unique_ptr<mysql::Server> mysql_server_;
-  std::optional<CapabilityMonitor> capability_monitor_;
   std::optional<CrashReporter> crash_reporter_;           // Empty in a gateway.
   std::optional<ServerParts> parts_;                      // Empty in a gateway.
   std::optional<PendingSpaceCollector> space_collector_;  // Empty in a gateway.

@@ -276,7 +276,7 @@ def test_etcd_refuses_gateways_and_monitors_even_without_access_control(
         assert query_rows(connection, "SELECT @value") == [(7,)]
 
 
-def test_gateway_certificate_of_an_earlier_release_only_reads_etcd(cluster: Cluster) -> None:
+def test_gateway_certificate_of_an_earlier_release_cannot_use_etcd(cluster: Cluster) -> None:
     certificates = cluster.directory / "certificates"
     # Such a certificate does not restrict its key usage, so etcd accepts the connection.
     subprocess.run([
@@ -284,8 +284,7 @@ def test_gateway_certificate_of_an_earlier_release_only_reads_etcd(cluster: Clus
         "-CA", certificates / "authority.pem", "-CAkey", certificates / "authority.key",
         "-keyout", certificates / "legacy.key", "-out", certificates / "legacy.pem",
     ], check=True, capture_output=True)
-    run_etcd_client(cluster, "legacy", "etcdctl", "get", "key").check_returncode()
-    for command in (["put", "key", "value"], ["del", "key"]):
+    for command in (["get", "key"], ["put", "key", "value"], ["del", "key"]):
         assert "permission denied" in run_etcd_client(cluster, "legacy", "etcdctl", *command).stderr
 
 

@@ -153,8 +153,7 @@ Result<json::object> activate_logins(const ClusterClient& cluster, const std::st
 Result<json::object> complete_restore(const ClusterClient& cluster, const std::string& account_name,
                                       const std::optional<cluster::AccountRecord>& source,
                                       std::uint64_t request_id, Result<json::object> creation) {
-  // During a rolling upgrade, the server may be one that activates them itself.
-  if (creation ? creation->contains("logins") : !cluster.get_account(account_name)) {
+  if (!creation && !cluster.get_account(account_name)) {
     return creation;
   }
   const bool is_source_quarantined = creation && creation->contains("has_old_passwords");

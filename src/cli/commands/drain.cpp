@@ -103,12 +103,11 @@ Result<void> run_drain(Context& context, const ServerOptions& options) {
 
 Result<void> run_remove(Context& context, const ServerOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  // A process of an earlier release answers under any name.
   const Result<json::object> status = cluster->call_server(options.name, {"server/status"});
   if (status.has_error(ErrorCode::kNotFound)) {
     return status.error();
   }
-  if (status && status->at("kind") == "server" && get_text(*status, "name") == options.name) {
+  if (status) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "server={} is running: drain it and stop it first", options.name);
   }

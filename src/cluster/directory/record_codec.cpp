@@ -198,7 +198,7 @@ std::string encode_record(const ServerRecord& record) {
   message.set_peer_listen_address(record.identity.peer_listen_address);
   message.mutable_hardware_addresses()->Assign(record.identity.hardware_addresses.begin(),
                                                record.identity.hardware_addresses.end());
-  message.set_supports_session_tracking(record.identity.supports_session_tracking);
+  message.set_supports_session_tracking(true);
   message.set_total_disk_bytes(record.load.total_disk_bytes);
   message.set_available_disk_bytes(record.load.available_disk_bytes);
   message.set_owner_count(record.load.owner_count);
@@ -244,8 +244,7 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                    .machine_id = message.machine_id(),
                    .peer_listen_address = message.peer_listen_address(),
                    .hardware_addresses = {message.hardware_addresses().begin(),
-                                          message.hardware_addresses().end()},
-                   .supports_session_tracking = message.supports_session_tracking()},
+                                          message.hardware_addresses().end()}},
       .load = {.total_disk_bytes = message.total_disk_bytes(),
                .available_disk_bytes = message.available_disk_bytes(),
                .owner_count = message.owner_count(),

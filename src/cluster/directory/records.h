@@ -109,11 +109,10 @@ struct ServerIdentity {
   std::string admin_address;
   std::string data_directory;
   std::int64_t pid = 0;
-  // These are empty in the record of an earlier release.
+  // These are empty in a record that release 0.2.0 or earlier has stored.
   std::string machine_id;
   std::string peer_listen_address;
   std::vector<std::string> hardware_addresses;  // Of the network interfaces.
-  bool supports_session_tracking = false;
 };
 
 struct ServerLoad {

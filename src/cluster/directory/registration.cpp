@@ -40,8 +40,7 @@ bool is_same_machine(const ServerIdentity& previous, const ServerIdentity& curre
 
 // Whether two processes cannot run at once, since both need one file lock or one listening socket.
 bool are_mutually_exclusive(const ServerIdentity& previous, const ServerIdentity& current) {
-  const bool is_from_earlier_release = previous.peer_listen_address.empty();
-  return (is_from_earlier_release || is_same_machine(previous, current)) &&
+  return is_same_machine(previous, current) &&
          (previous.data_directory == current.data_directory ||
           previous.peer_listen_address == current.peer_listen_address);
 }

@@ -56,8 +56,6 @@ Result<void> enable_access_control(Client& client, TimePoint deadline) {
   add_user(requests, kRoot, kRoot, std::nullopt);
   add_user(requests, get_role_name(net::PeerRole::kOperator), kRoot, std::nullopt);
   add_user(requests, get_role_name(net::PeerRole::kServer), "readwrite", Permission::READWRITE);
-  // Only the gateway certificates of earlier releases can connect.
-  add_user(requests, get_role_name(net::PeerRole::kGateway), "read", Permission::READ);
   requests.push_back({kEnableMethod});
   for (Request& request : requests) {
     request.priority = Priority::kUrgent;

@@ -19,8 +19,6 @@
 
 namespace tenantdb::cluster {
 
-class HistoryFetcher;
-
 // Unique within one link.
 enum class FeedId : std::uint64_t {};
 // Random.
@@ -36,7 +34,6 @@ struct ReplicationContext {
   Registration& registration;
   AddressBook& addresses;
   TransferScheduler& transfers;
-  HistoryFetcher& history_fetcher;
   DiskMonitor& disks;
   TaskGroup& tasks;
   const ServerIdentity& identity;

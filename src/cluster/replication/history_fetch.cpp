@@ -38,12 +38,6 @@ void HistoryFetch::run() {
   for (bool is_first = true; context_.store.find_copy(copy_->get_key()) != nullptr;
        is_first = false) {
     const Result<bool> is_complete = run_pass(is_first);
-    {
-      const std::lock_guard guard(mutex_);
-      status_.is_complete = is_complete.ok() && *is_complete;
-      status_.detail = is_complete.ok() ? "" : is_complete.error().message;
-    }
-    pass_ended_.set();
     if (!is_complete.ok() && is_first) {
       log_warning("{}", is_complete.error().message);
     }
@@ -54,17 +48,6 @@ void HistoryFetch::run() {
     TDB_PROBE("cluster.history_fetch_retried");
     retry_interval = std::min(2 * retry_interval, kMaxRetryInterval);
   }
-  copy_.reset();
-}
-
-HistoryStatus HistoryFetch::wait_for_status(TimePoint deadline) {
-  pass_ended_.wait_until(deadline);
-  return get_status();
-}
-
-HistoryStatus HistoryFetch::get_status() const {
-  const std::lock_guard guard(mutex_);
-  return status_;
 }
 
 Result<bool> HistoryFetch::run_pass(bool is_first) {
@@ -76,10 +59,6 @@ Result<bool> HistoryFetch::run_pass(bool is_first) {
   TDB_ASSIGN(pass.backfill, copy_->open_backfill());
   changelog::MissingFiles& missing_files = pass.backfill->get_missing_files();
   const std::uint64_t byte_count = missing_files.get_byte_count();
-  {
-    const std::lock_guard guard(mutex_);
-    status_.missing_bytes = byte_count;
-  }
   TDB_ASSIGN(pass.reservation,
              context_.store.reserve_disk(byte_count, missing_files.list_files().size()));
   if (!is_first) {
@@ -132,12 +111,8 @@ void HistoryFetch::fetch_files(Pass& pass) {
     if (!file) {
       return;
     }
-    const Result<void> result = fetch_file(pass, *file);
-    const std::lock_guard guard(mutex_);
-    if (result.ok()) {
-      status_.fetched_bytes += file->range.size;
-      status_.missing_bytes = missing_files.get_byte_count();
-    } else {
+    if (const Result<void> result = fetch_file(pass, *file); !result.ok()) {
+      const std::lock_guard guard(mutex_);
       missing_files.fail_file(file->name, result.error());
       pass.result = result;
     }

@@ -3,12 +3,11 @@
 #include <map>
 
 #include "cluster/replication/context.h"
-#include "cluster/status.h"
 #include "txn/history_backfill.h"
 
 namespace tenantdb::cluster {
 
-// Fetches the change log files that one copy lacks, because a server of an earlier release sent
+// Fetches the change log files that one copy lacks, because a move of release 0.2.0 had sent
 // only its tables. It is independent of the copy's role, so it goes on through cutovers and
 // failovers. Thread-safe.
 class HistoryFetch {
@@ -23,9 +22,6 @@ class HistoryFetch {
 
   // Returns when the history is complete, the copy has been deleted or `stopped` is set.
   void run();
-  HistoryStatus get_status() const;
-  // Returns early once a pass over the files has ended.
-  HistoryStatus wait_for_status(TimePoint deadline);
 
  private:
   struct Pass {
@@ -47,13 +43,10 @@ class HistoryFetch {
                                  const CopyLocation& source, bool tolerates_damage);
 
   ReplicationContext& context_;
-  std::shared_ptr<txn::Account> copy_;  // Until run() returns.
+  const std::shared_ptr<txn::Account> copy_;
   Semaphore& stream_permits_;
   Event& stopped_;
-  Event pass_ended_;
-
-  mutable Mutex mutex_;  // Guards the members below.
-  HistoryStatus status_;
+  Mutex mutex_;
 };
 
 }  // namespace tenantdb::cluster

@@ -7,8 +7,6 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr std::size_t kMaxStreamCount = 16;
-// How long the status of an ended fetch stays available.
-constexpr Duration kStatusLifetime = 60s;
 
 }  // namespace
 
@@ -31,39 +29,25 @@ void HistoryFetcher::start() {
 }
 
 void HistoryFetcher::start_fetch(const std::shared_ptr<txn::Account>& copy) {
-  const txn::CopyKey key = copy->get_key();
-  const auto fetch = std::make_shared<HistoryFetch>(context_, copy, stream_permits_, stopped_);
-  if (const std::lock_guard guard(mutex_); !fetches_.emplace(key, fetch).second) {
-    return;
+  {
+    const std::lock_guard guard(mutex_);
+    incomplete_copies_.insert(copy->get_key());
   }
   context_.tasks.spawn(
       "fetch history",
-      [this, key, fetch] {
-        fetch->run();
-        stopped_.wait_until(context_.runtime.now() + kStatusLifetime);
+      [this, copy] {
+        HistoryFetch(context_, copy, stream_permits_, stopped_).run();
         const std::lock_guard guard(mutex_);
-        fetches_.erase(key);
+        if (!stopped_.is_set()) {
+          incomplete_copies_.erase(copy->get_key());
+        }
       },
       Placement::kBulkLoop);
 }
 
-Result<HistoryStatus> HistoryFetcher::wait_for_history(txn::Account& copy, TimePoint deadline) {
-  if (const std::shared_ptr<HistoryFetch> fetch = find_fetch(copy.get_key())) {
-    return fetch->wait_for_status(deadline);
-  }
-  TDB_ASSIGN(const std::string sources, copy.read_history_sources());
-  return HistoryStatus{.is_complete = sources.empty()};
-}
-
 bool HistoryFetcher::is_fetching(txn::CopyKey key) {
-  const std::shared_ptr<HistoryFetch> fetch = find_fetch(key);
-  return fetch && !fetch->get_status().is_complete;
-}
-
-std::shared_ptr<HistoryFetch> HistoryFetcher::find_fetch(txn::CopyKey key) {
   const std::lock_guard guard(mutex_);
-  const auto entry = fetches_.find(key);
-  return entry == fetches_.end() ? nullptr : entry->second;
+  return incomplete_copies_.contains(key);
 }
 
 }  // namespace tenantdb::cluster

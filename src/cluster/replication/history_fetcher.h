@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <memory>
+#include <set>
 
 #include "base/sync.h"
 #include "cluster/replication/history_fetch.h"
@@ -18,21 +18,16 @@ class HistoryFetcher {
   // Resumes the fetches of the previous process. Suspends.
   void start();
   void stop() { stopped_.set(); }
-  // Does nothing if the copy has a fetch.
-  void start_fetch(const std::shared_ptr<txn::Account>& copy);
-
-  // Returns at `deadline`, or earlier if the history is complete or cannot be fetched now.
-  Result<HistoryStatus> wait_for_history(txn::Account& copy, TimePoint deadline);
   bool is_fetching(txn::CopyKey key);
 
  private:
-  std::shared_ptr<HistoryFetch> find_fetch(txn::CopyKey key);
+  void start_fetch(const std::shared_ptr<txn::Account>& copy);
 
   ReplicationContext& context_;
   Semaphore stream_permits_;
   Event stopped_;
   Mutex mutex_;
-  std::map<txn::CopyKey, std::shared_ptr<HistoryFetch>> fetches_ TDB_GUARDED_BY(mutex_);
+  std::set<txn::CopyKey> incomplete_copies_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cluster/peer_protocol.h"
-#include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/snapshot_transfer.h"
 
 namespace tenantdb::cluster {
@@ -342,12 +341,7 @@ Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request
     }
     case wire::CatchUpRequest::kInstallSnapshot: {
       TDB_ASSIGN(const auto account, get_account());
-      TDB_TRY(account->install_snapshot(request.tolerates_log_damage(), request.history_sources()));
-      if (!request.history_sources().empty()) {
-        release_reservation();  // The fetch reserves the same space.
-        context_.history_fetcher.start_fetch(account);
-      }
-      return {};
+      return account->install_snapshot(request.tolerates_log_damage());
     }
     case wire::CatchUpRequest::kRepeatReads: {
       TDB_ASSIGN(const auto account, get_account());

@@ -50,8 +50,8 @@ Result<std::string_view> Authenticator::read_next_packet(TimePoint deadline) {
 
 Result<std::string_view> Authenticator::exchange_greeting(TimePoint deadline) {
   const bool offers_tls = context_.options.tls_context != nullptr;
-  write_greeting(channel_.get_writer(), {sql::kServerVersion, get_connection_id(), get_challenge(),
-                                         offers_tls, offers_session_tracking_});
+  write_greeting(channel_.get_writer(),
+                 {sql::kServerVersion, get_connection_id(), get_challenge(), offers_tls});
   TDB_ASSIGN(const std::string_view payload, read_next_packet(deadline));
   if (!offers_tls || !is_tls_request(payload)) {
     return payload;
@@ -72,9 +72,6 @@ std::unique_ptr<RoutedSession> Authenticator::authenticate(Result<LoginPacket> l
         "Protocol compression is not supported; connect without the client's compression option");
   }
   login_ = std::move(*login);
-  if (!offers_session_tracking_) {
-    login_.capabilities &= ~kClientSessionTrack;
-  }
   // The owner enforces REQUIRE SSL by this flag, so it must not be the client's claim.
   login_.capabilities &= ~kClientSsl;
   if (channel_.uses_tls()) {

@@ -42,7 +42,6 @@ class Authenticator {
   ClientChannel& channel_;
   const std::uint64_t session_id_;
   const std::array<char, kChallengeBytes> challenge_ = generate_challenge();
-  const bool offers_session_tracking_ = context_.offers_session_tracking;
   LoginPacket login_;
 };
 

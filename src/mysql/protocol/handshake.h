@@ -17,7 +17,6 @@ struct Greeting {
   std::uint32_t connection_id = 0;
   std::string_view challenge;  // From generate_challenge().
   bool offers_tls = false;
-  bool offers_session_tracking = true;
 };
 
 // A handshake response or a COM_CHANGE_USER.

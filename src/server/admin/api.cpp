@@ -49,7 +49,6 @@ constexpr Operation kOperations[] = {
     {"move/list", list_moves},
     {"move/start", start_move, true},
     {"move/wait", wait_for_move},
-    {"move/wait_for_history", wait_for_history},
     {"server/drain", set_draining, true},
     {"server/peers", list_peers},
     {"snapshot/create", export_snapshot, true},

@@ -26,7 +26,6 @@ OperationResult set_password(const ServerParts& server, Request& request);
 
 OperationResult start_move(const ServerParts& server, Request& request);
 OperationResult wait_for_move(const ServerParts& server, Request& request);
-OperationResult wait_for_history(const ServerParts& server, Request& request);
 OperationResult cancel_move(const ServerParts& server, Request& request);
 OperationResult list_moves(const ServerParts& server, Request& request);
 OperationResult move_standby(const ServerParts& server, Request& request);

@@ -50,17 +50,6 @@ OperationResult wait_for_move(const ServerParts& server, Request& request) {
                                                  server.runtime.now() + kMoveWaitTimeout));
 }
 
-OperationResult wait_for_history(const ServerParts& server, Request& request) {
-  TDB_ASSIGN(const LocalCopy copy,
-             get_local_copy(server, get_text(request.get_parameters(), "account")));
-  TDB_ASSIGN(const cluster::HistoryStatus status,
-             server.node.wait_for_history(*copy.account, server.runtime.now() + kMoveWaitTimeout));
-  return json::object{{"is_complete", status.is_complete},
-                      {"bytes_fetched", status.fetched_bytes},
-                      {"bytes_missing", status.missing_bytes},
-                      {"detail", status.detail}};
-}
-
 OperationResult cancel_move(const ServerParts& server, Request& request) {
   return describe_move(server.node.cancel_move(get_text(request.get_parameters(), "account"),
                                                server.runtime.now() + kOperationTimeout));
