@@ -8,7 +8,6 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
 - [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
 - [Some alterations evaluate other checks and STORED columns than MariaDB](alteration_evaluates_other_expressions.md)
-- [`CREATE TABLE … SELECT` from two swapped tables can get error 1213](create_select_deadlocks_with_swap.md)
 - [A time from `DOUBLE` seconds can be a microsecond later than MariaDB's](double_seconds_differ_by_a_microsecond.md)
 - [`BETWEEN` and `IN` round a `FLOAT(M,D)`](fixed_float_is_rounded_in_between.md)
 - [MariaDB skips further ids after some explicit ones](generated_ids_have_other_gaps.md)
@@ -36,7 +35,6 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [Strict mode accepts two kinds of statements that MariaDB refuses](strict_mode_accepts_rare_statements.md)
 - [Unread `log show` commands on large rows exceed a small `limits.server_memory`](unread_log_shows_exceed_server_memory.md)
 - [Rows that f901cce stored can violate checks and generated columns whose functions were corrected](upgrade_changes_results_of_stored_expressions.md)
-- [Waiting writes overtake a swap that starts again](writes_overtake_restarted_swap.md)
 
 ## Fixed: lost data
 
@@ -351,6 +349,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A view with `RAND()` was listed as updatable](volatile_view_is_listed_as_updatable.md)
 - [A window's key read a column instead of the alias](window_key_prefers_column_to_alias.md)
 - [A large transaction stopped seeing some of its own writes](write_set_compaction_hides_own_writes.md)
+- [Waiting writes overtook a swap that started again](writes_overtake_restarted_swap.md)
 - [The week of a zero `TIMESTAMP` differed in two modes](zero_timestamp_has_other_week.md)
 
 ## Fixed: crashes
@@ -463,6 +462,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [One account's statements took twice its memory limit](concurrent_in_lists_exceed_account_memory.md)
 - [A crash while the WAL moved left a copy of it](crash_during_wal_move_leaks_copy.md)
 - [A crash during `ALTER TABLE` left the copied rows](crashed_alter_keeps_copied_rows.md)
+- [`CREATE TABLE … SELECT` from two swapped tables could get error 1213](create_select_deadlocks_with_swap.md)
 - [CREATE TABLE ... SELECT added a JSON check](create_table_select_adds_json_check.md)
 - [A move to a server that had been cut off stalled writes for 4.5 s](cutover_stalls_on_stale_session_connection.md)
 - [A damaged owner kept failing reads although its intact standby had returned](damaged_owner_ignores_returned_intact_standby.md)

@@ -1,12 +1,12 @@
-# Waiting writes overtake a swap that starts again
+# Waiting writes overtook a swap that started again
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
-- Reproducer: the tests
+- Reproducer: `failover_lets_writes_overtake_swap.py`
 - Found by: reading the code
-- Symptom: Writes wait behind a `RENAME` swap or a `TRUNCATE`. They can run first, and reach the retired table, if the owner fails, if the DDL needs over 1 s to restart after a move, or if a swap closes a cycle with a transaction that has earlier locks. The DDL had not replied yet, so the order is a serial one, but not that of arrival.
-- Cause: The order of a lock's queue is only in the owner's memory, and a deadlock's victim releases its locks before it starts again.
-- Fix: [Reservations](move_lets_writes_overtake_waiting_rename.md) and [another choice of victim](swap_that_closes_a_cycle_lets_writes_overtake.md) fixed the other cases, and fail for these. After a failover only the DDL's gateway knows of it, so keeping the order would make every write wait for every gateway, dead ones too. Making the older transaction the victim was not built.
-- Test: `tests/integration/test_replay_locks.py::test_write_stays_behind_a_waiting_swap_through_a_failover`, `tests/integration/test_lock_release.py::test_swap_keeps_its_locks_when_it_deadlocks_an_older_transaction`, both expected to fail
-- Cost: None.
-- Stored data: Retired tables of such swaps may hold rows that belong in the new table.
+- Symptom: Writes waited behind a `RENAME` swap or a `TRUNCATE`. They could run first, and reach the retired table, if the owner failed, if the DDL needed over 1 s to restart after a move, or if a swap closed a cycle with a transaction that had earlier locks.
+- Cause: The order of a lock's queue was only in the owner's memory, and a deadlock's victim releases its locks before it starts again.
+- Fix: [The owner commits the positions of such statements](../table-replacement-order.md), and the next owner reserves them. One whose reservation has expired fails. A deadlock's victim is another member of the cycle.
+- Test: `tests/integration/test_table_replacement.py`, `tests/simulator/tests/table_replacement_test.cpp`, `tests/integration/test_lock_release.py::test_swap_keeps_its_locks_when_it_deadlocks_an_older_transaction`
+- Cost: If the DDL's gateway dies with the owner, its tables wait for 1 s. If it is silent for that long, the DDL gets error 1205. A transaction that deadlocks with a swap gets error 1213, as on MariaDB.
+- Stored data: Retired tables of earlier swaps may hold rows that belong in the new table.

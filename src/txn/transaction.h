@@ -342,6 +342,11 @@ class Transaction {
 
   virtual Result<void> lock_space(Space space, SpaceLockMode mode,
                                   LockWait wait = LockWait::kWait) = 0;
+  // Declares this single statement a table replacement, such as RENAME or TRUNCATE, which the
+  // statements behind it must not overtake. It is the last choice for a deadlock's victim, and
+  // keeps its queue positions through a change of owner. If it has lost one, this call or commit()
+  // fails with kLockTimeout. Requires: TransactionOptions::session_id.
+  virtual Result<void> begin_replacement() = 0;
   // Keeps its key locks in `space` from escalating until the account is short of memory.
   virtual void defer_escalation(Space space) = 0;
   // After it has replayed the transaction `lost_id`: whether this owner knows that no other session

@@ -72,6 +72,7 @@ class LocalTransactionManager final : public TransactionManager,
   }
 
   void extend_resume_timeout(std::span<const SessionId> session_ids) override {
+    shared_.locks.extend_reservations(session_ids);
     parked_.extend_deadlines(session_ids,
                              runtime_.now() + shared_.write_sets.limits.resume_timeout);
   }
@@ -152,6 +153,7 @@ class LocalTransactionManager final : public TransactionManager,
     if (!shared_.gate.is_fenced()) {
       return make_not_owner_error();
     }
+    TDB_TRY(shared_.replacement_record.ensure_loaded());
     // The destination also gets the commits that are not visible here yet.
     return get_exporter().export_transactions(
         shared_.catalog_versions.get_version(shared_.engine.get_staged_sequence()), force);

@@ -110,12 +110,13 @@ class TransactionManager {
   // Leaves one of this manager's transactions to resume(), as if a move had carried it here. One
   // whose statement has not ended is rolled back.
   virtual void park_transaction(std::unique_ptr<Transaction> transaction) = 0;
-  // Restarts the timeout of the carried transactions that these sessions have yet to resume.
+  // Restarts the timeout of the carried transactions that these sessions have yet to resume, and of
+  // their lock reservations.
   virtual void extend_resume_timeout(std::span<const SessionId> session_ids) = 0;
   // Rolls back the carried transactions that the session has not resumed.
   virtual void roll_back_unresumed(SessionId session_id) = 0;
-  // A move keeps the positions of interrupted statements in the queues of table locks. Call this
-  // once the session has no such statement left to run.
+  // A new owner keeps the positions of interrupted statements in the queues of table locks. Call
+  // this once the session has no such statement left to run.
   virtual void cancel_lock_reservations(SessionId session_id) = 0;
 
   // The newest commit that a new snapshot would see. It is final. 0 after close(), when the engine

@@ -147,7 +147,6 @@ def test_33rd_opening_savepoint_releases_row_locks(tenant: Tenant) -> None:
         assert get_error_number(open_session(tenant), LOCK_POST) is None
 
 
-@expect_tenantdb_failure("writes_overtake_restarted_swap")
 def test_swap_keeps_its_locks_when_it_deadlocks_an_older_transaction(tenant: Tenant) -> None:
     tenant.execute("CREATE TABLE revised LIKE posts")
     reader = open_session(tenant, "BEGIN", "SELECT * FROM posts")
@@ -157,14 +156,13 @@ def test_swap_keeps_its_locks_when_it_deadlocks_an_older_transaction(tenant: Ten
     read = start_blocked_statement(tenant, other, "SELECT * FROM posts")
     insert = start_blocked_statement(tenant, tenant.connect(), "INSERT posts VALUES (2, 2, 2)")
     reader.commit()
-    read.exception()  # Error 1213 on MariaDB.
+    assert read.exception().args[0] == DEADLOCK
     other.commit()
     swap.result()
     insert.result()
     assert tenant.execute("SELECT id FROM posts") == [(2,)]
 
 
-@expect_tenantdb_failure("create_select_deadlocks_with_swap")
 def test_create_select_does_not_deadlock_with_a_swap(tenant: Tenant) -> None:
     tenant.execute("CREATE TABLE revised LIKE posts", "CREATE TABLE topics (id INT)")
     holder = open_session(tenant, "LOCK TABLES topics WRITE")

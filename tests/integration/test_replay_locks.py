@@ -1,6 +1,6 @@
 """A replay takes the original's locks, and continues only if nobody has had them meanwhile."""
 
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -282,27 +282,6 @@ def test_replay_gets_the_same_clock_readings_and_relevances(shop):
     )]
     fail_over_behind_gateway(shop, "INSERT INTO posts VALUES ('other')")
     assert [get_error_number(connection, "COMMIT") for connection in connections] == [None] * 3
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/writes_overtake_restarted_swap.md")
-def test_write_stays_behind_a_waiting_swap_through_a_failover(shop):
-    shop.execute("CREATE TABLE shop.fresh LIKE shop.orders")
-    reader = open_session(shop, "BEGIN", "SELECT * FROM orders")
-    renamer, writer = open_session(shop), open_session(shop, member="g1")
-    with ThreadPoolExecutor() as executor:
-        swap = executor.submit(query_rows, renamer, "RENAME TABLE orders TO old, fresh TO orders")
-        wait_for_statement(shop, "RENAME")
-        insert = executor.submit(query_rows, writer, "INSERT INTO orders VALUES ()")
-        wait([insert], timeout=0.3)
-        shop.cluster.gateways[0].pause()
-        kill_owner(shop)
-        wait([insert], timeout=10)
-        shop.cluster.gateways[0].resume()
-        reader.rollback()
-        swap.result()
-        insert.result()
-    assert query_rows(writer, "SELECT COUNT(*) FROM orders") == [(1,)]
 
 
 def test_killed_commit_ends_its_transaction(shop):

@@ -58,6 +58,7 @@ Result<HandoverReply> apply_handover_report(txn::Account& account, SessionRegist
   }
   for (const SessionId session_id : report.ended_sessions) {
     transactions->roll_back_unresumed(session_id);
+    transactions->cancel_lock_reservations(session_id);
     registry.remove_pending_session(report.account_id, to_number(session_id));
     barrier.finish_replay(session_id);
   }

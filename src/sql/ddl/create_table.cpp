@@ -27,7 +27,7 @@ class TableCreation {
         name_(context.resolve_table(statement.name)),
         change_(context, statement) {}
 
-  ExecutionResult run() {
+  ExecutionResult run(bool& is_repeatable) {
     validate_name(name_.name, "table", ErrorNumber::kWrongTableName);
     if (!statement_.like_table.name.empty() &&
         context_.resolve_table(statement_.like_table) == name_) {
@@ -51,6 +51,7 @@ class TableCreation {
       get_or_throw(change_.get_transaction(table).raise_counter(
           table.get_row_space(), *statement_.options.auto_increment - 1));
     }
+    is_repeatable &= statement_.query == nullptr;
     ExecutionResult result = statement_.query ? insert_rows(table) : ExecutionResult();
     if (existing != nullptr) {
       replace_table(*existing, table);
@@ -186,8 +187,8 @@ class TableCreation {
 }  // namespace
 
 ExecutionResult create_table(SessionContext& context, const ast::CreateTable& statement,
-                             std::span<const Value> parameters) {
-  return TableCreation(context, statement, parameters).run();
+                             std::span<const Value> parameters, bool& is_repeatable) {
+  return TableCreation(context, statement, parameters).run(is_repeatable);
 }
 
 }  // namespace tenantdb::sql

@@ -31,6 +31,16 @@ void lock_names(txn::Transaction& transaction, const std::set<QualifiedName>& na
   }
 }
 
+// Whether the rows of writes that overtook the statement would leave their table. With a query, its
+// repetition could block them for as long as the query takes.
+bool is_table_replacement(const ast::Statement& statement) {
+  if (const auto* create = statement.try_as<ast::CreateTable>()) {
+    return create->or_replace && create->query == nullptr;
+  }
+  return statement.kind == ast::StatementKind::kRenameTable ||
+         statement.kind == ast::StatementKind::kTruncateTable;
+}
+
 }  // namespace
 
 TablePtr find_locked_table(txn::Transaction& transaction, const QualifiedName& name) {
@@ -84,12 +94,16 @@ SchemaChange::SchemaChange(SessionContext& context, const ast::Statement& statem
       is_brief_(statement.kind == ast::StatementKind::kRenameTable ||
                 statement.kind == ast::StatementKind::kDropTable ||
                 statement.kind == ast::StatementKind::kTruncateTable),
+      is_replacement_(is_table_replacement(statement)),
       temporary_tables_(context.get_settings().temporary_tables),
       table_locks_(context.get_settings().table_locks) {}
 
 txn::Transaction& SchemaChange::get_transaction() {
   if (transaction_ == nullptr) {
     transaction_ = &context_.begin_schema_change();
+    if (is_replacement_) {
+      get_or_throw(transaction_->begin_replacement());
+    }
   }
   return *transaction_;
 }

@@ -84,6 +84,7 @@ class SchemaChange {
   std::string_view statement_text_;
   // Whether the statement reads no rows, and so excludes readers only briefly.
   const bool is_brief_;
+  const bool is_replacement_;  // See txn::Transaction::begin_replacement().
   txn::Transaction* transaction_ = nullptr;
   std::map<DatabaseId, CommitAnnotation> annotations_;
   std::vector<TablePtr> temporary_tables_;

@@ -18,8 +18,9 @@ void alter_database(SessionContext& context, const ast::AlterDatabase& statement
 std::uint64_t drop_database(SessionContext& context, const ast::DropDatabase& statement);
 
 // create_table.cpp
+// Clears `is_repeatable` before it runs a query, whose effects a rollback may not undo.
 ExecutionResult create_table(SessionContext& context, const ast::CreateTable& statement,
-                             std::span<const Value> parameters);
+                             std::span<const Value> parameters, bool& is_repeatable);
 
 // alter_table.cpp
 ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& statement);

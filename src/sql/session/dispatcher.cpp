@@ -65,9 +65,10 @@ bool is_table_command(const ast::Statement& statement) {
 }
 
 // A schema change is a transaction of its own, so a deadlock's victim can start again. The locks of
-// LOCK TABLES and changes to temporary tables would outlast the rollback.
+// LOCK TABLES and changes to temporary tables would outlast the rollback. `change_schema` may clear
+// `is_repeatable`.
 void retry_after_deadlock(SessionContext& context, absl::FunctionRef<void()> change_schema,
-                          bool is_repeatable, bool is_preferred_victim = false) {
+                          bool& is_repeatable, bool is_preferred_victim = false) {
   constexpr int kMaxAttemptCount = 100;
   constexpr double kDelayStepSeconds = 0.001;
   is_repeatable &=
@@ -210,6 +211,7 @@ const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement
 
 void Dispatcher::run_command(const ast::Statement& statement, std::span<const Value> parameters,
                              ResultSink& sink) {
+  bool is_repeatable = true;
   switch (statement.kind) {
     case Kind::kBegin:
       return begin_transaction(context_, statement.as<ast::Begin>());
@@ -245,8 +247,11 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
     case Kind::kCreateTable:
       return retry_after_deadlock(
           context_,
-          [&] { result_ = create_table(context_, statement.as<ast::CreateTable>(), parameters); },
-          statement.as<ast::CreateTable>().query == nullptr);
+          [&] {
+            result_ =
+                create_table(context_, statement.as<ast::CreateTable>(), parameters, is_repeatable);
+          },
+          is_repeatable);
     case Kind::kPrepare:
       return prepare_named(statement.as<ast::Prepare>());
     case Kind::kDeallocate: {
@@ -258,7 +263,7 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
     default:
       // A restart lets waiting writes go first, which in a swap would reach the retired table.
       return retry_after_deadlock(
-          context_, [&] { run_schema_change(statement); }, /*is_repeatable=*/true,
+          context_, [&] { run_schema_change(statement); }, is_repeatable,
           /*is_preferred_victim=*/statement.kind == Kind::kRenameTable &&
               statement.as<ast::RenameTable>().pairs.size() == 1);
   }

@@ -321,7 +321,7 @@ class LocalSession final : public Session {
     TDB_ASSIGN(const auto losses,
                context_.get_transactions().import_state(message, may_be_outdated));
     RecoveryState& recovery = get_recovery();
-    if (!recovery.interrupted_statement) {
+    if (!recovery.interrupted_statement && !may_be_outdated) {
       context_.get_transactions().cancel_lock_reservations();
     }
     had_interrupted_locks_ |= recovery.has_interrupted_locks;

@@ -288,7 +288,9 @@ void SessionContext::record_session_effects() {
 }
 
 void SessionContext::end_statement() {
-  transactions_.cancel_lock_reservations();
+  if (!inputs_.get_transaction_inputs().is_repeated) {
+    transactions_.cancel_lock_reservations();
+  }
   cutover_deferral_.reset();
   if (transactions_.is_in_transaction() && !transactions_.is_statement_abandoned()) {
     record_session_effects();

@@ -109,7 +109,9 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
   optional_insert_ = {};
   is_statement_confirmed_ = false;
   TDB_TRY(shared_.pipeline.check_ownership());
-  return shared_.gate.pass();
+  TDB_TRY(shared_.gate.pass());
+  shared_.locks.note_progress(options_.session_id);
+  return shared_.replacement_record.ensure_loaded();
 }
 
 Result<void> LocalTransaction::confirm_reads() {
@@ -713,6 +715,12 @@ Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockW
     has_locked_data_ |= !space.is_catalog();
   }
   return shared_.gate.pass();
+}
+
+Result<void> LocalTransaction::begin_replacement() {
+  is_replacement_ = true;
+  shared_.locks.begin_replacement(options_.session_id);
+  return shared_.locks.check_replacement(options_.session_id);
 }
 
 Result<void> LocalTransaction::lock_statement_space(LockOwner& owner, Space space,

@@ -113,6 +113,7 @@ class LocalTransaction final : public Transaction {
   Result<void> raise_counter(Space space, std::uint64_t minimum) override;
 
   Result<void> lock_space(Space space, SpaceLockMode mode, LockWait wait) override;
+  Result<void> begin_replacement() override;
   void defer_escalation(Space space) override { locks_.deferred_escalations.insert(space); }
   bool proves_locks_unused(TransactionId lost_id, Sequence known_sequence) override;
   Result<void> unlock_spaces() override;
@@ -240,6 +241,7 @@ class LocalTransaction final : public Transaction {
   const TransactionId id_;
   const TransactionOptions options_;
   bool is_registered_ = false;  // In SharedState::carried.
+  bool is_replacement_ = false;
   StatementOptions statement_;
   Sequence dependency_{};
   Sequence commit_sequence_{};

@@ -80,6 +80,9 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, Option
   if (!is_needed) {
     return rollback();
   }
+  if (is_replacement_) {
+    TDB_TRY(shared_.locks.check_replacement(options_.session_id));
+  }
   TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark(), limits.max_commits_per_second));
   count_request_writes(writes_.get_mark());
   TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits, outcome));
@@ -238,6 +241,10 @@ void LocalTransaction::release_resources(Sequence pending_commit) {
   stop_being_carried();
   shared_.locks.unlock_all(locks_, pending_commit);
   shared_.locks.unlock_all(statement_locks_);
+  if (std::exchange(is_replacement_, false)) {
+    shared_.locks.end_replacement(options_.session_id);
+    shared_.replacement_record.schedule_update();
+  }
   read_view_.reset();
   completed_writes_ = {};
   writes_.roll_back_to(0);

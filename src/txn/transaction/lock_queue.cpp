@@ -155,8 +155,7 @@ void LockQueue::grant_waiters() {
 
 // A waiter ahead waits only in this queue, so every cycle through it also passes a holder. Skipping
 // the waiters keeps the search linear when a thousand transactions wait for one row.
-void LockQueue::append_blockers(const LockRequest& request,
-                                std::vector<TransactionId>& groups) const {
+std::vector<TransactionId> LockQueue::list_blockers(const LockRequest& request) const {
   ModeSet conflicts = get_conflicts(request.mode);
   if (!request.is_upgrade && request.mode != SpaceLockMode::kExclusive) {
     for (auto ahead = std::find(waiters_.rbegin(), waiters_.rend(), &request) + 1;
@@ -166,11 +165,13 @@ void LockQueue::append_blockers(const LockRequest& request,
       }
     }
   }
+  std::vector<TransactionId> groups;
   for (const Holder& holder : holders_) {
     if ((holder.modes & conflicts) != 0 && holder.group != request.owner.group) {
       groups.push_back(holder.group);
     }
   }
+  return groups;
 }
 
 void GapSet::add_range(KeyRange range) {

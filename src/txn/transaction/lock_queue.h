@@ -83,8 +83,8 @@ class LockQueue {
   void add_waiter(LockRequest& request);
   // Requires: it has not been granted.
   void remove_waiter(LockRequest& request);
-  // Appends the holders that `request` waits for, directly or through requests ahead of it.
-  void append_blockers(const LockRequest& request, std::vector<TransactionId>& groups) const;
+  // The holders that `request` waits for, directly or through requests ahead of it.
+  std::vector<TransactionId> list_blockers(const LockRequest& request) const;
 
  private:
   bool conflicts_with_all_holders(SpaceLockMode mode) const;

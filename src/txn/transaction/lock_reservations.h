@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/runtime.h"
@@ -10,7 +13,7 @@
 
 namespace tenantdb::txn {
 
-// The position in a space's queue of a statement that a move has interrupted.
+// The position in a space's queue of a statement that a change of owner has interrupted.
 struct LockReservation {
   Space space;
   SessionId session_id{};
@@ -18,34 +21,66 @@ struct LockReservation {
   TimePoint deadline;
 };
 
-// Delays requests for space locks until the conflicting statements that preceded them on a move's
-// source have queued again. These waits are not in the waits-for graph, so each reservation has a
-// deadline. The LockTable's spin lock guards all but is_empty().
+// What the next owner must know about table replacements; see Transaction::begin_replacement().
+struct ReplacementState {
+  std::vector<LockReservation> reservations;  // Of those that have waited for a lock.
+  std::vector<SessionId> expired_sessions;    // Of those that have lost a reservation.
+};
+
+// Delays requests for space locks until the conflicting statements that preceded them on the
+// previous owner have queued again. These waits are not in the waits-for graph, so each reservation
+// has a deadline. The LockTable's spin lock guards all but is_empty().
 class LockReservations {
  public:
+  // It bounds how long a statement whose gateway is dead delays others.
+  static constexpr Duration kTimeout = std::chrono::seconds(1);
+
   explicit LockReservations(Runtime& runtime) : runtime_(runtime) {}
 
   bool is_empty() const { return is_empty_; }
   // Those of one space are in the order of its queue.
-  const std::vector<LockReservation>& get_entries() const { return entries_; }
+  const std::vector<LockReservation>& list_entries();
   void replace_entries(std::vector<LockReservation> entries);
+  // Restarts the timeout of the sessions' unexpired reservations.
+  void extend_deadlines(std::span<const SessionId> session_ids);
 
   // `is_holder` tells that the session holds a lock on `space`, for which the others may wait.
-  void wait_for_predecessors(std::unique_lock<SpinLock>& guard, SessionId session_id, Space space,
-                             SpaceLockMode mode, bool is_holder);
+  Result<void> wait_for_predecessors(std::unique_lock<SpinLock>& guard, SessionId session_id,
+                                     Space space, SpaceLockMode mode, bool is_holder,
+                                     const StatementOptions& statement);
   // Removes the reservation that a request for `mode` replaces.
   void remove_request(SessionId session_id, Space space, SpaceLockMode mode);
   void remove_session(SessionId session_id);
 
+  // Table replacements, running or interrupted.
+
+  bool has_replacement(SessionId session_id) const { return replacements_.contains(session_id); }
+  void add_replacement(SessionId session_id);
+  // Makes it part of the ReplacementState.
+  void note_replacement_wait(SessionId session_id) { replacements_[session_id].has_waited = true; }
+  void remove_replacement(SessionId session_id) { replacements_.erase(session_id); }
+  // Returns whether a reservation of the session's replacement has expired, and forgets that.
+  bool take_expiry(SessionId session_id);
+  // `positions` are those of all statements.
+  ReplacementState export_replacements(std::vector<LockReservation> positions) const;
+  void import_replacements(ReplacementState state);
+
  private:
-  // Also removes the expired ones.
+  struct Replacement {
+    bool has_waited = false;
+  };
+
+  void remove_expired_entries();
   template <typename Predicate>
   void remove_entries(Predicate should_remove);
 
   Runtime& runtime_;
   std::vector<LockReservation> entries_;
   std::atomic<bool> is_empty_ = true;
+  std::optional<TimePoint> import_time_;  // Of `entries_`.
   ConditionVariable changed_;
+  absl::flat_hash_map<SessionId, Replacement> replacements_;
+  std::vector<SessionId> expired_sessions_;  // The oldest is first.
 };
 
 }  // namespace tenantdb::txn

@@ -1,7 +1,6 @@
 #include "txn/transaction/lock_table.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
@@ -19,8 +18,6 @@ using HeldSpace = LockOwner::HeldSpace;
 constexpr std::size_t kForcedEscalationFactor = 8;
 constexpr std::size_t kKeysPerRelease = 512;
 constexpr std::size_t kMaxSpareSpaces = 8;
-// It bounds how long a statement whose gateway is dead delays others.
-constexpr Duration kReservationTimeout = std::chrono::seconds(1);
 // An upper estimate: a map node, a HeldKey and 128 bytes of key.
 constexpr std::size_t kBytesPerWeight = 256;
 
@@ -128,18 +125,6 @@ std::size_t export_key(const LockOwner& owner, const LockOwner::HeldKey& held,
   return get_weight(held.entry->first.size());
 }
 
-// The other groups whose gap locks cover `key`.
-std::vector<TransactionId> find_gap_holders(const SpaceLocks& locks, std::string_view key,
-                                            TransactionId group) {
-  std::vector<TransactionId> groups;
-  for (const GapSet& set : locks.gaps) {
-    if (set.owner->group != group && set.contains(key)) {
-      groups.push_back(set.owner->group);
-    }
-  }
-  return groups;
-}
-
 // A key in `range` that another group has inserted and not yet committed.
 std::optional<std::string> find_inserted_key(const SpaceLocks& locks, KeyRange range,
                                              TransactionId group) {
@@ -189,10 +174,29 @@ bool is_finishing_schema_change(const LockRequest& request) {
          });
 }
 
-// A schema change that has excluded writers is omitted, unless it waits for another table: it would
-// first copy its table again. So is a plain read, which finishes on the source.
+// What a deadlock's victim loses, in ascending order.
+enum class VictimCost : std::uint8_t {
+  kRestart,        // It starts again, unnoticed by its client.
+  kTransaction,    // Its client gets an error.
+  kTableCopy,      // See is_finishing_schema_change().
+  kQueuePosition,  // The writes behind a table replacement would reach the retired table.
+};
+
+VictimCost get_victim_cost(const LockRequest& request, const LockReservations& reservations) {
+  if (request.is_preferred_victim) {
+    return VictimCost::kRestart;
+  }
+  if (reservations.has_replacement(request.owner.session_id)) {
+    return VictimCost::kQueuePosition;
+  }
+  return is_finishing_schema_change(request) ? VictimCost::kTableCopy : VictimCost::kTransaction;
+}
+
+// A schema change that has excluded writers is omitted, unless it waits for another table or is a
+// table replacement: it would first copy its table again. So is a plain read, which finishes on the
+// source.
 void append_reservations(const SpaceLocks& locks, TimePoint deadline,
-                         const absl::btree_map<TransactionId, LockRequest*>& waiting_groups,
+                         const WaitGraph& waiting_groups, const LockReservations& reservations,
                          std::vector<LockReservation>& output) {
   const std::size_t initial_count = output.size();
   bool has_exclusive = false;
@@ -208,12 +212,15 @@ void append_reservations(const SpaceLocks& locks, TimePoint deadline,
                                  !is_finishing_schema_change(*wait->second);
     if (holder.owner->is_restartable && modes > to_mode_set(SpaceLockMode::kMetadata) &&
         ((modes & to_mode_set(SpaceLockMode::kUpdate)) == 0 ||
+         reservations.has_replacement(holder.owner->session_id) ||
          (waits_elsewhere && (holder.modes & kEscalatedFlag) == 0))) {
       append_reservation(*holder.owner, static_cast<SpaceLockMode>(std::bit_width(modes) - 1));
     }
   }
   for (const LockRequest* waiter : locks.queue.get_waiters()) {
-    if (waiter->owner.session_id != SessionId{} && !is_finishing_schema_change(*waiter)) {
+    if (waiter->owner.session_id != SessionId{} &&
+        (!is_finishing_schema_change(*waiter) ||
+         reservations.has_replacement(waiter->owner.session_id))) {
       append_reservation(waiter->owner, waiter->mode);
     }
   }
@@ -224,12 +231,24 @@ void append_reservations(const SpaceLocks& locks, TimePoint deadline,
 
 }  // namespace
 
+std::vector<TransactionId> SpaceLocks::find_gap_holders(std::string_view key,
+                                                        TransactionId group) const {
+  std::vector<TransactionId> groups;
+  for (const GapSet& set : gaps) {
+    if (set.owner->group != group && set.contains(key)) {
+      groups.push_back(set.owner->group);
+    }
+  }
+  return groups;
+}
+
 LockTable::LockTable(Runtime& runtime, std::size_t escalation_count, std::size_t escalation_bytes,
-                     MemoryBudget& memory_budget)
+                     MemoryBudget& memory_budget, std::function<void()> on_replacement_wait)
     : runtime_(runtime),
       escalation_count_(escalation_count),
       escalation_bytes_(escalation_bytes),
       memory_budget_(memory_budget),
+      on_replacement_wait_(std::move(on_replacement_wait)),
       history_(runtime),
       reservations_(runtime) {}
 
@@ -242,12 +261,14 @@ Result<void> LockTable::lock_space(LockOwner& owner, Space space, SpaceLockMode 
   if (const HeldSpace* held = find_held_space(owner, space); held && covers(held->modes, mode)) {
     return {};
   }
-  if (!reservations_.is_empty()) [[unlikely]] {
+  // A replayed statement had its lock before any of the waiters.
+  if (!reservations_.is_empty() && !options.statement.is_repeated()) [[unlikely]] {
     Guard guard(lock_);
     const auto locks = spaces_.find(space);
     const bool is_holder = owner.holds_lock(space) ||
                            (locks != spaces_.end() && locks->second->queue.is_held_by(owner.group));
-    reservations_.wait_for_predecessors(guard, owner.session_id, space, mode, is_holder);
+    TDB_TRY(reservations_.wait_for_predecessors(guard, owner.session_id, space, mode, is_holder,
+                                                options.statement));
     reservations_.remove_request(owner.session_id, space, SpaceLockMode::kMetadata);
   }
   if (mode == SpaceLockMode::kMetadata && metadata_locks_.try_acquire(owner, space)) {
@@ -318,7 +339,7 @@ Result<LockOutcome> LockTable::prepare_insert(LockOwner& owner, const LockWaitOp
   LockOwner::HeldKey& held = owner.keys.back();
   held.is_for_insert = true;
   SpaceLocks& locks = *held.locks;
-  if (find_gap_holders(locks, held.entry->first, owner.group).empty()) [[likely]] {
+  if (locks.find_gap_holders(held.entry->first, owner.group).empty()) [[likely]] {
     return LockOutcome::kLocked;
   }
   const std::string key = held.entry->first;
@@ -335,7 +356,7 @@ Result<LockOutcome> LockTable::prepare_insert(LockOwner& owner, const LockWaitOp
 
 Result<void> LockTable::wait_for_gaps(Guard& guard, LockOwner& owner, SpaceLocks& locks,
                                       std::string_view key, const LockWaitOptions& options) {
-  while (!find_gap_holders(locks, key, owner.group).empty()) {
+  while (!locks.find_gap_holders(key, owner.group).empty()) {
     LockRequest request{.owner = owner, .insert_space = &locks, .insert_key = key};
     locks.insert_waiters.push_back(&request);
     const Result<void> status = wait_for_grant(guard, request, options);
@@ -415,8 +436,13 @@ Result<HeldSpace*> LockTable::acquire_space(Guard& guard, LockOwner& owner, Spac
   if (held != nullptr && covers(held->modes, mode)) {
     return held;
   }
-  reservations_.remove_request(owner.session_id, space, mode);
   SpaceLocks& locks = held != nullptr ? *held->locks : get_space_locks(space);
+  if (!reservations_.is_empty()) [[unlikely]] {
+    reservations_.remove_request(owner.session_id, space, mode);
+    if (locks.queue.conflicts_with_holders(owner.group, mode)) {
+      reservations_.remove_session(owner.session_id);  // It is back at its interrupted wait.
+    }
+  }
   if (mode == SpaceLockMode::kExclusive) {
     begin_exclusive(locks);
   }
@@ -549,9 +575,16 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
     return report_deadlock();
   }
   ++wait_count_;
-  reservations_.remove_session(request.owner.session_id);  // Its blocker may be waiting for them.
   waiting_groups_[request.owner.group] = &request;
   const absl::Cleanup unregister = [&] { waiting_groups_.erase(request.owner.group); };
+  if (reservations_.has_replacement(request.owner.session_id)) [[unlikely]] {
+    reservations_.note_replacement_wait(request.owner.session_id);
+    guard.unlock();
+    on_replacement_wait_();
+    guard.lock();
+  } else {
+    reservations_.remove_session(request.owner.session_id);  // Its blocker may be waiting for them.
+  }
   TimePoint now = runtime_.now();
   LockWaitState unused_state;
   LockWaitState& state = options.statement.lock_wait ? *options.statement.lock_wait : unused_state;
@@ -584,44 +617,21 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
 }
 
 bool LockTable::resolve_deadlocks(const LockRequest& request) {
-  while (LockRequest* const waiter = find_cycle(request)) {
-    if (!is_finishing_schema_change(request) && !waiter->is_preferred_victim) {
+  const auto get_cost = [this](const LockRequest* candidate) {
+    return get_victim_cost(*candidate, reservations_);
+  };
+  while (true) {
+    const std::vector<LockRequest*> cycle = find_cycle(waiting_groups_, request);
+    if (cycle.empty()) {
+      return true;
+    }
+    LockRequest* const victim = *std::ranges::min_element(cycle, {}, get_cost);
+    if (get_cost(victim) != VictimCost::kRestart && get_cost(&request) <= get_cost(victim)) {
       return false;
     }
-    waiter->is_deadlock_victim = true;
-    waiter->wakeup.notify_one();
+    victim->is_deadlock_victim = true;
+    victim->wakeup.notify_one();
   }
-  return true;
-}
-
-// Only a new wait can close a cycle, so a search from each new request finds them all.
-LockRequest* LockTable::find_cycle(const LockRequest& request) const {
-  std::vector<TransactionId> pending;
-  const auto append_blockers = [&](const LockRequest& waiter) {
-    if (waiter.queue != nullptr) {
-      waiter.queue->append_blockers(waiter, pending);
-    } else {
-      std::ranges::copy(
-          find_gap_holders(*waiter.insert_space, waiter.insert_key, waiter.owner.group),
-          std::back_inserter(pending));
-    }
-  };
-  absl::flat_hash_set<TransactionId> visited;
-  for (append_blockers(request); !pending.empty();) {
-    const TransactionId group = pending.back();
-    pending.pop_back();
-    const auto waiter = waiting_groups_.find(group);
-    if (waiter == waiting_groups_.end() || waiter->second->is_granted ||
-        waiter->second->is_deadlock_victim || !visited.insert(group).second) {
-      continue;
-    }
-    const std::size_t earlier_count = pending.size();
-    append_blockers(*waiter->second);
-    if (std::ranges::count(std::span(pending).subspan(earlier_count), request.owner.group) > 0) {
-      return waiter->second;
-    }
-  }
-  return nullptr;
 }
 
 void LockTable::release_key(const LockOwner& owner, const LockOwner::HeldKey& held) {
@@ -649,7 +659,7 @@ void LockTable::release_space(LockOwner& owner, const HeldSpace& held) {
   }
   if (std::erase_if(locks.gaps, [&](const GapSet& set) { return set.owner == &owner; }) > 0) {
     for (LockRequest* request : locks.insert_waiters) {
-      if (find_gap_holders(locks, request->insert_key, request->owner.group).empty()) {
+      if (locks.find_gap_holders(request->insert_key, request->owner.group).empty()) {
         request->is_granted = true;
         request->wakeup.notify_one();
       }
@@ -897,16 +907,20 @@ bool LockTable::import_locks(LockOwner& owner, const carried::Locks& input) {
   return true;
 }
 
-std::vector<LockReservation> LockTable::export_reservations() {
-  const TimePoint deadline = runtime_.now() + kReservationTimeout;
-  const Guard guard(lock_);
-  std::vector<LockReservation> reservations;
+std::vector<LockReservation> LockTable::list_queue_positions() {
+  const TimePoint deadline = runtime_.now() + LockReservations::kTimeout;
+  std::vector<LockReservation> positions;
   for (const auto& [space, locks] : spaces_) {
-    append_reservations(*locks, deadline, waiting_groups_, reservations);
+    append_reservations(*locks, deadline, waiting_groups_, reservations_, positions);
   }
-  std::ranges::copy(reservations_.get_entries(), std::back_inserter(reservations));
-  std::ranges::stable_sort(reservations, {}, &LockReservation::space);
-  return reservations;
+  std::ranges::copy(reservations_.list_entries(), std::back_inserter(positions));
+  std::ranges::stable_sort(positions, {}, &LockReservation::space);
+  return positions;
+}
+
+std::vector<LockReservation> LockTable::export_reservations() {
+  const Guard guard(lock_);
+  return list_queue_positions();
 }
 
 void LockTable::import_reservations(std::vector<LockReservation> reservations) {
@@ -914,11 +928,57 @@ void LockTable::import_reservations(std::vector<LockReservation> reservations) {
   reservations_.replace_entries(std::move(reservations));
 }
 
+void LockTable::extend_reservations(std::span<const SessionId> session_ids) {
+  if (!reservations_.is_empty()) [[unlikely]] {
+    const Guard guard(lock_);
+    reservations_.extend_deadlines(session_ids);
+  }
+}
+
 void LockTable::cancel_reservations(SessionId session_id) {
   if (!reservations_.is_empty()) [[unlikely]] {
     const Guard guard(lock_);
     reservations_.remove_session(session_id);
+    reservations_.remove_replacement(session_id);
   }
+}
+
+void LockTable::begin_replacement(SessionId session_id) {
+  const Guard guard(lock_);
+  reservations_.add_replacement(session_id);
+}
+
+void LockTable::note_progress(SessionId session_id) {
+  if (!reservations_.is_empty()) [[unlikely]] {
+    const Guard guard(lock_);
+    if (reservations_.has_replacement(session_id)) {
+      reservations_.extend_deadlines({&session_id, 1});
+    }
+  }
+}
+
+Result<void> LockTable::check_replacement(SessionId session_id) {
+  const Guard guard(lock_);
+  if (reservations_.take_expiry(session_id)) {
+    return Error{ErrorCode::kLockTimeout,
+                 "the statement's lock reservation expired after the account changed servers"};
+  }
+  return {};
+}
+
+void LockTable::end_replacement(SessionId session_id) {
+  const Guard guard(lock_);
+  reservations_.remove_replacement(session_id);
+}
+
+ReplacementState LockTable::export_replacements() {
+  const Guard guard(lock_);
+  return reservations_.export_replacements(list_queue_positions());
+}
+
+void LockTable::import_replacements(ReplacementState state) {
+  const Guard guard(lock_);
+  reservations_.import_replacements(std::move(state));
 }
 
 void LockTable::close() {

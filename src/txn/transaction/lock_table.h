@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
@@ -8,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -27,6 +27,7 @@
 #include "txn/transaction/lock_reservations.h"
 #include "txn/transaction/memory_budget.h"
 #include "txn/transaction/metadata_locks.h"
+#include "txn/transaction/wait_graph.h"
 
 namespace tenantdb::txn {
 
@@ -38,6 +39,9 @@ class Locks;
 // gap lock ensures with an intention lock.
 struct SpaceLocks {
   using KeyMap = std::map<std::string, LockQueue, std::less<>>;
+
+  // The groups other than `group` whose gap locks cover `key`.
+  std::vector<TransactionId> find_gap_holders(std::string_view key, TransactionId group) const;
 
   Space space;
   LockQueue queue;
@@ -136,8 +140,9 @@ struct LockExport {
 // of waits, one request fails with kDeadlock. Thread-safe.
 class LockTable {
  public:
+  // `on_replacement_wait` is called when a table replacement has joined a queue.
   LockTable(Runtime& runtime, std::size_t escalation_count, std::size_t escalation_bytes,
-            MemoryBudget& memory_budget);
+            MemoryBudget& memory_budget, std::function<void()> on_replacement_wait);
   ~LockTable();
 
   Result<void> lock_space(LockOwner& owner, Space space, SpaceLockMode mode,
@@ -183,7 +188,19 @@ class LockTable {
   // The statements that a move would restart, in each space whose queue has an exclusive one.
   std::vector<LockReservation> export_reservations();
   void import_reservations(std::vector<LockReservation> reservations);
+  void extend_reservations(std::span<const SessionId> session_ids);
   void cancel_reservations(SessionId session_id);
+
+  // Table replacements; see Transaction::begin_replacement().
+  void begin_replacement(SessionId session_id);
+  // Call it before each statement or batch. It extends a replacement's remaining reservations.
+  void note_progress(SessionId session_id);
+  // Fails with kLockTimeout if other statements may have overtaken it.
+  Result<void> check_replacement(SessionId session_id);
+  void end_replacement(SessionId session_id);
+  ReplacementState export_replacements();
+  void import_replacements(ReplacementState state);
+
   // Makes current and later waits fail with kNotOwner.
   void close();
 
@@ -217,8 +234,7 @@ class LockTable {
                              std::string_view key, const LockWaitOptions& options);
   // Returns false if `request` closes a cycle of waits and is the victim.
   bool resolve_deadlocks(const LockRequest& request);
-  // Returns the request that waits for the group of `request` in a cycle, or null.
-  LockRequest* find_cycle(const LockRequest& request) const;
+  std::vector<LockReservation> list_queue_positions();
   // Whether another group's escalated key locks conflict with the intention lock `mode`.
   bool conflicts_with_escalation(const LockOwner& owner, Space space, SpaceLockMode mode) const;
   Result<void> escalate_locks(Guard& guard, LockOwner& owner, LockOwner::HeldSpace& held,
@@ -234,6 +250,7 @@ class LockTable {
   const std::size_t escalation_count_;
   const std::size_t escalation_bytes_;
   MemoryBudget& memory_budget_;
+  const std::function<void()> on_replacement_wait_;
   std::atomic<std::uint64_t> wait_count_ = 0;
   std::atomic<std::uint64_t> deadlock_count_ = 0;
 

@@ -15,6 +15,7 @@
 #include "txn/transaction/gate.h"
 #include "txn/transaction/lock_table.h"
 #include "txn/transaction/receipts.h"
+#include "txn/transaction/replacement_record.h"
 #include "txn/transaction/watcher_list.h"
 #include "txn/transaction/write_set.h"
 
@@ -41,7 +42,8 @@ struct SharedState {
         receipts(dependencies.pipeline),
         export_throttle(dependencies.runtime),
         locks(dependencies.runtime, dependencies.limits.lock_escalation_count,
-              dependencies.limits.lock_escalation_bytes, memory_budget),
+              dependencies.limits.lock_escalation_bytes, memory_budget,
+              [this] { replacement_record.schedule_update(); }),
         counters(this),
         last_transaction_number(dependencies.runtime.generate_random()) {
     reset_sequences();
@@ -81,6 +83,7 @@ struct SharedState {
   Sequence initial_abort_counter{};  // Of kAbortCounterSpace, at `lock_history_start`.
   ExportThrottle export_throttle;
   Gate gate;
+  ReplacementRecord replacement_record{*this};
   alignas(64) std::atomic<std::uint64_t> open_count = 0;
   alignas(64) LockTable locks;
   alignas(64) Counters counters;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/probe.h"
+#include "simulator/tests/local_transactions.h"
 #include "simulator/tests/scripted_cluster.h"
 
 namespace tenantdb::simulator {
@@ -28,14 +29,6 @@ std::string make_value(std::size_t index) {
   return std::string(kValueBytes, static_cast<char>(index));
 }
 
-std::shared_ptr<txn::TransactionManager> get_manager(Server& server, AccountId id) {
-  return server.node->get_router()
-      .get_local_account(id, server.process.now() + 5s)
-      .value()
-      ->get_transactions()
-      .value();
-}
-
 // Opens a spilled transaction on s0, moves its account to s1, and commits it on the owner. It calls
 // `inject_fault` once a part of the transaction has been sent.
 MoveStatus move_open_transaction(ScriptedCluster& cluster,
@@ -48,7 +41,7 @@ MoveStatus move_open_transaction(ScriptedCluster& cluster,
   TaskGroup session(cluster.root);
   session.spawn("session", [&] {
     cluster.get_machine("s0").call("session", [&](Server& server) {
-      const auto transaction = get_manager(server, account_id)->begin();
+      const auto transaction = get_transaction_manager(server, account_id)->begin();
       id = transaction->get_id();
       transaction->begin_statement({}).value();
       for (std::size_t index = 0; index < kKeyCount; ++index) {
@@ -79,7 +72,7 @@ MoveStatus move_open_transaction(ScriptedCluster& cluster,
 
   EXPECT_TRUE(cluster.get_machine(cluster.get_record("shop").owner.server)
                   .call("session", [&](Server& server) {
-                    const auto manager = get_manager(server, account_id);
+                    const auto manager = get_transaction_manager(server, account_id);
                     if (!committed.ok()) {
                       manager->resume({}, id).value()->commit().value();
                     }

@@ -1,0 +1,70 @@
+"""Writes that wait behind a RENAME swap or a TRUNCATE stay behind it when the owner changes."""
+
+from concurrent.futures import wait
+
+import pytest
+
+from harness import query_rows
+from harness.lock_waits import start_blocked_statement
+from harness.shop import create_shop, kill_owner, open_session, wait_for_standby
+
+LOCK_TIMEOUT = 1205
+SWAP = "RENAME TABLE orders TO retired, revised TO orders"
+INSERT = "INSERT INTO orders VALUES ()"
+INSERT_COUNT = 3
+
+
+@pytest.fixture
+def shop(make_cluster):
+    account = create_shop(make_cluster(server_count=2, gateway_count=2))
+    account.execute("CREATE TABLE shop.revised LIKE shop.orders")
+    return account
+
+
+def queue_statements(shop, connection, statement):
+    """Queues `statement` behind a reader, and inserts behind it. The others use gateway g1."""
+    reader = open_session(shop, "BEGIN", "SELECT * FROM orders", member="g1")
+    replacement = start_blocked_statement(shop, connection, statement)
+    inserts = [start_blocked_statement(shop, open_session(shop, member="g1"), INSERT)
+               for _ in range(INSERT_COUNT)]
+    return reader, replacement, inserts
+
+
+def count_orders(shop):
+    return shop.execute("SELECT COUNT(*) FROM shop.orders")[0][0]
+
+
+@pytest.mark.parametrize("setup, statement", [
+    ([], SWAP),
+    (["SET autocommit = 0", "SELECT * FROM stock"], SWAP),
+    ([], "TRUNCATE orders"),
+    ([], "CREATE OR REPLACE TABLE orders LIKE revised"),
+])
+def test_writes_stay_behind_a_replacement_through_a_failover(shop, setup, statement):
+    reader, replacement, inserts = queue_statements(shop, open_session(shop, *setup), statement)
+    kill_owner(shop).start()
+    wait_for_standby(shop)
+    shop.move_to("s0")
+    assert not wait([replacement, *inserts], timeout=1.2).done
+    reader.rollback()
+    for future in (replacement, *inserts):
+        future.result()
+    assert count_orders(shop) == INSERT_COUNT
+
+
+@pytest.mark.parametrize("event", ["move", "failover"])
+def test_swap_fails_if_its_gateway_is_silent_until_writes_have_overtaken_it(shop, event):
+    renamer = open_session(shop)
+    reader, swap, inserts = queue_statements(shop, renamer, SWAP)
+    shop.cluster.gateways[0].pause()
+    if event == "move":
+        shop.move_to("s1")
+    else:
+        kill_owner(shop)
+    for insert in inserts:
+        insert.result()
+    shop.cluster.gateways[0].resume()
+    reader.rollback()
+    assert swap.exception() and swap.exception().args[0] == LOCK_TIMEOUT
+    assert count_orders(shop) == INSERT_COUNT
+    query_rows(renamer, SWAP)
