@@ -26,6 +26,8 @@ struct SessionHeader {
   sql::SessionIdentity identity;
   // Rises with each backend that the gateway creates, so that an owner can refuse a delayed one.
   std::uint64_t backend_number = 0;
+  // That of the login before COM_CHANGE_USER, which must not revive a killed connection.
+  std::optional<std::uint64_t> previous_revocation_count;
 };
 
 // The parts that sql::Session exports.
@@ -107,7 +109,7 @@ inline bool has_reply(Completion completion) {
 }
 
 // No revocation of all sessions or of a connection id applies to it.
-inline constexpr std::uint64_t kUnknownGeneration = UINT64_MAX;
+inline constexpr std::uint64_t kUnknownRevocationCount = UINT64_MAX;
 
 // What the gateway needs to know about a session between requests.
 struct SessionSummary {
@@ -119,7 +121,7 @@ struct SessionSummary {
   // The epoch in which the server became the owner, by a failover or a restart; 0 after a
   // hand-over.
   Epoch takeover_epoch{};
-  std::uint64_t generation = kUnknownGeneration;  // See sql::Authentication.
+  std::uint64_t revocation_count = kUnknownRevocationCount;  // See sql::Authentication.
 };
 
 struct Response {

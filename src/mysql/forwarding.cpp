@@ -71,7 +71,7 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
   fields.set_wait_timeout_seconds(session.wait_timeout / 1s);
   fields.set_known_sequence(to_number(session.known_sequence));
   fields.set_transaction_id(to_number(session.transaction_id));
-  fields.set_generation(session.generation);
+  fields.set_revocation_count(session.revocation_count);
   fields.set_takeover_epoch(to_number(session.takeover_epoch));
 }
 
@@ -82,7 +82,7 @@ SessionSummary decode_summary(const wire::SessionSummary& fields) {
           Sequence{fields.known_sequence()},
           TransactionId{fields.transaction_id()},
           Epoch{fields.takeover_epoch()},
-          fields.has_generation() ? fields.generation() : kUnknownGeneration};
+          fields.has_revocation_count() ? fields.revocation_count() : kUnknownRevocationCount};
 }
 
 using SessionIdField = google::protobuf::RepeatedField<std::uint64_t>;
@@ -116,6 +116,9 @@ void encode_header(const SessionHeader& header, std::string& message) {
   fields.set_reports_found_rows(header.identity.reports_found_rows);
   fields.set_ignores_space(header.identity.ignores_space);
   fields.set_backend_number(header.backend_number);
+  if (header.previous_revocation_count) {
+    fields.set_previous_revocation_count(*header.previous_revocation_count);
+  }
   const sql::ClientTls& tls = header.identity.tls;
   fields.set_offers_tls(tls.is_offered);
   if (!tls.version.empty()) {
@@ -142,7 +145,10 @@ Result<SessionHeader> decode_header(std::string_view message) {
                    .session_id = SessionId{fields.session_id()},
                    .tls = {fields.offers_tls(), fields.tls_version(), fields.tls_cipher(),
                            fields.tls_cipher_list()}},
-      .backend_number = fields.backend_number()};
+      .backend_number = fields.backend_number(),
+      .previous_revocation_count = fields.has_previous_revocation_count()
+                                       ? std::optional(fields.previous_revocation_count())
+                                       : std::nullopt};
 }
 
 void encode_request(const ForwardedRequest& forwarded, std::string& message) {
@@ -254,7 +260,7 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
 std::string encode_handover_report(const HandoverReport& report) {
   wire::HandoverReport fields;
   fields.set_account_id(to_number(report.account_id));
-  for (const auto& [id, process, has_transaction, is_statement_killed, generation] :
+  for (const auto& [id, process, has_transaction, is_statement_killed, revocation_count] :
        report.pending_sessions) {
     wire::HandoverReport::PendingSession& session = *fields.add_pending_sessions();
     session.set_session_id(to_number(id));
@@ -267,7 +273,7 @@ std::string encode_handover_report(const HandoverReport& report) {
     session.set_statement_number(process.statement_number);
     session.set_has_transaction(has_transaction);
     session.set_is_statement_killed(is_statement_killed);
-    session.set_generation(generation);
+    session.set_revocation_count(revocation_count);
   }
   encode_session_ids(report.ended_sessions, *fields.mutable_ended_sessions());
   return fields.SerializeAsString();
@@ -285,7 +291,7 @@ Result<HandoverReport> decode_handover_report(std::string_view message) {
           session.statement(), session.elapsed_seconds(), session.statement_number()},
          session.has_transaction(),
          session.is_statement_killed(),
-         session.has_generation() ? session.generation() : kUnknownGeneration});
+         session.has_revocation_count() ? session.revocation_count() : kUnknownRevocationCount});
   }
   return report;
 }

@@ -59,7 +59,7 @@ struct HandoverReport {
     bool has_transaction = false;  // It replays that unless a move has carried it.
     bool is_statement_killed =
         false;  // The gateway has carried out a KILL QUERY of that statement.
-    std::uint64_t generation = kUnknownGeneration;
+    std::uint64_t revocation_count = kUnknownRevocationCount;
   };
 
   AccountId account_id{};

@@ -55,7 +55,7 @@ struct SessionIdentity {
 struct Authentication {
   // If absent, the session takes the login that matches at its first statement.
   std::optional<LoginIdentity> login;
-  std::uint64_t generation = 0;  // See sql/inspect/session_revocations.h.
+  std::uint64_t revocation_count = 0;  // See sql/inspect/session_revocations.h.
 };
 
 enum class Outcome : std::uint8_t {
@@ -160,8 +160,7 @@ class Session {
   virtual void cancel_all_statements() = 0;
   // Whether the running statement waits for a lock or sleeps. Thread-safe.
   virtual bool is_waiting() const = 0;
-  // Both concern a statement that another server has interrupted, and that runs next.
-  virtual void cancel_interrupted_statement() = 0;
+  // Of a statement that another server has interrupted, and that runs next.
   virtual Duration get_interrupted_duration() const = 0;
 
   virtual SessionStatus get_status() const = 0;

@@ -170,8 +170,6 @@ def test_locks_are_free_after_kill_during_moves(cluster):
             account.move_to(f"s{move_count % 2}")
 
 
-@pytest.mark.xfail(
-    strict=False, reason="journal/bugs/kill_query_revives_connection_reported_unknown.md")
 def test_kill_query_does_not_revive_a_connection_that_was_reported_unknown(make_cluster):
     account = create_shop(make_cluster(server_count=2, gateway_count=1))
     victim = open_session(account, "BEGIN", "INSERT INTO orders VALUES ()")

@@ -117,13 +117,21 @@ std::unique_ptr<RoutedSession> Authenticator::open_session() {
     if (!account) {
       return refuse_login(kAccountUnavailable, "The directory of logins is unreachable");
     }
+    SessionHeader header = make_header(**account);
+    if (header.account_id == account_id_) {
+      header.previous_revocation_count = revocation_count_;
+    }
     auto session = std::make_unique<RoutedSession>(context_, channel_.get_socket(), *account,
-                                                   make_header(**account));
+                                                   std::move(header));
     const Response response =
         session->log_in({RequestKind::kLogIn, login_.database, credentials}, channel_);
+    if (response.completion == Completion::kAnswered && response.error_code == 0) {
+      account_id_ = session->get_account_id();
+      revocation_count_ = session->get_revocation_count();
+      return session;
+    }
     if (response.error_code != kAccessDenied.code) {
-      const bool is_open = response.completion == Completion::kAnswered && response.error_code == 0;
-      return is_open ? std::move(session) : nullptr;
+      return nullptr;
     }
     channel_.get_writer().rewind(reply_start);
     refusing_account = (*account)->get_account_id();

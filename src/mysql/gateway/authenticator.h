@@ -43,6 +43,9 @@ class Authenticator {
   const std::uint64_t session_id_;
   const std::array<char, kChallengeBytes> challenge_ = generate_challenge();
   LoginPacket login_;
+  // Of the last successful login.
+  std::optional<AccountId> account_id_;
+  std::uint64_t revocation_count_ = 0;
 };
 
 }  // namespace tenantdb::mysql

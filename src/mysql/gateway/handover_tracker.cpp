@@ -119,7 +119,7 @@ void HandoverTracker::collect_pending_sessions(const cluster::AccountRoute& rout
     const bool is_killed = process.statement_number != 0 &&
                            process.statement_number == session->killed_statement_number;
     report.pending_sessions.push_back({session->id, std::move(process), session->has_transaction,
-                                       is_killed, session->generation});
+                                       is_killed, session->revocation_count});
     return false;
   });
 }

@@ -46,7 +46,7 @@ class HandoverTracker {
     std::atomic<std::uint64_t> takeover_version = 0;
     std::atomic<bool> has_transaction = false;
     std::atomic<bool> is_watched = false;  // See watch_session().
-    std::atomic<std::uint64_t> generation = kUnknownGeneration;
+    std::atomic<std::uint64_t> revocation_count = kUnknownRevocationCount;
     std::uint64_t killed_statement_number = 0;  // Guarded by the tracker's lock.
     // Whether a move may carry locks of it that it releases on the former owner. For its own task.
     bool may_leave_locks = false;

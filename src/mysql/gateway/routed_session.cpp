@@ -344,7 +344,7 @@ Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& cha
     summary_ = *response.session;
     may_leave_locks |= summary_.status.has_session_state;
     has_transaction.store(summary_.transaction_id != TransactionId{}, std::memory_order_relaxed);
-    generation.store(summary_.generation, std::memory_order_relaxed);
+    revocation_count.store(summary_.revocation_count, std::memory_order_relaxed);
     journal_.record_request(request, response, state_.progress);
     if (std::optional<std::string> old_settings = backend_->update_state(state_)) {
       activity_.set_database(state_.database);

@@ -40,6 +40,7 @@ class RoutedSession final : private HandoverTracker::Session {
   bool is_local() const { return backend_ != nullptr && route_->local_account != nullptr; }
   // As of the last response.
   const sql::SessionStatus& get_status() const { return summary_.status; }
+  std::uint64_t get_revocation_count() const { return summary_.revocation_count; }
   Duration get_wait_timeout() const { return summary_.wait_timeout; }
 
  private:

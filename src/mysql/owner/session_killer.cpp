@@ -19,6 +19,22 @@ bool is_owner_lost(const Result<void>& result) {
   return result.has_error(ErrorCode::kNotOwner) || result.has_error(ErrorCode::kOutcomeUnknown);
 }
 
+bool is_permitted(const sql::KillRequest& request, const ListedSession& session) {
+  return !request.login_name || session.process.login_name == *request.login_name;
+}
+
+Result<sql::KillTarget> select_target(const sql::KillRequest& request,
+                                      const ListedSession& session) {
+  if (!is_permitted(request, session)) {
+    return make_error(ErrorCode::kPermissionDenied, "the session has another login: id={}",
+                      request.connection_id);
+  }
+  const std::uint64_t statement_number = session.process.statement_number;
+  return sql::KillTarget{txn::SessionId{session.id},
+                         request.is_query_only ? std::optional(statement_number) : std::nullopt,
+                         session.is_pending && statement_number != 0};
+}
+
 }  // namespace
 
 void SessionKiller::defer_cutovers() {
@@ -33,12 +49,19 @@ Result<void> SessionKiller::kill_connection(const sql::KillRequest& request) {
       return repeat_kill(request, *committed_target);
     }
   }
-  TDB_ASSIGN(const sql::KillTarget target, select_target(request));
+  const Result<ListedSession> session = find_session(request.connection_id);
+  if (session.has_error(ErrorCode::kNotFound)) {
+    // A gateway that has been silent since an earlier owner may have the connection.
+    TDB_TRY(sql::revoke_target(transactions_, request, {}, origin_));
+    return finish_unknown_kill(request);
+  }
+  TDB_TRY(session);
+  TDB_ASSIGN(const sql::KillTarget target, select_target(request, *session));
   if (!origin_ && !request.is_query_only) {
     defer_cutovers();
   }
   TDB_TRY(request.is_query_only ? cancel_and_commit(request, target)
-                                : commit_kill(request, target));
+                                : commit_kill(request, target, origin_));
   return target.statement_number == 0U ? Result<void>() : finish_kill(target);
 }
 
@@ -46,6 +69,11 @@ Result<std::size_t> SessionKiller::kill_all_connections() {
   defer_cutovers();
   const Result<void> revoked = sql::revoke_all_sessions(transactions_);
   const std::vector<ListedSession> sessions = registry_.list_sessions(account_);
+  if (!revoked) {
+    for (const ListedSession& session : sessions) {
+      registry_.get_kill_table().add_uncommitted_kill(account_, {txn::SessionId{session.id}});
+    }
+  }
   registry_.kill_all_connections(account_);
   TDB_TRY(revoked);
   for (const ListedSession& session : sessions) {
@@ -54,26 +82,16 @@ Result<std::size_t> SessionKiller::kill_all_connections() {
   return sessions.size();
 }
 
-Result<sql::KillTarget> SessionKiller::select_target(const sql::KillRequest& request) {
-  Result<ListedSession> session = find_session(request.connection_id);
-  if (session.has_error(ErrorCode::kNotFound)) {
-    // A gateway that has been silent since an earlier owner may have the connection.
-    TDB_TRY(sql::revoke_target(transactions_, request, {}, origin_));
-    session = find_session(request.connection_id);  // It may have arrived during the commit.
+Result<void> SessionKiller::finish_unknown_kill(const sql::KillRequest& request) {
+  const Result<ListedSession> session = find_session(request.connection_id);
+  if (session && is_permitted(request, *session)) {
+    const sql::KillTarget target{txn::SessionId{session->id}};
+    TDB_TRY(commit_kill({request.connection_id}, target, std::nullopt));
+    TDB_TRY(finish_kill(target));
+  } else if (!session && !session.has_error(ErrorCode::kNotFound)) {
+    return session.error();
   }
-  if (!session) {
-    return session.has_error(ErrorCode::kNotFound) ? make_not_found_error(request)
-                                                   : session.error();
-  }
-  const sql::ProcessInfo& process = session->process;
-  if (request.login_name && process.login_name != *request.login_name) {
-    return make_error(ErrorCode::kPermissionDenied, "the session has another login: id={}",
-                      request.connection_id);
-  }
-  return sql::KillTarget{
-      txn::SessionId{session->id},
-      request.is_query_only ? std::optional(process.statement_number) : std::nullopt,
-      session->is_pending && process.statement_number != 0};
+  return make_not_found_error(request);
 }
 
 Result<ListedSession> SessionKiller::find_session(std::uint64_t connection_id) {
@@ -99,24 +117,24 @@ Result<void> SessionKiller::cancel_and_commit(const sql::KillRequest& request,
                                               const sql::KillTarget& target) {
   TDB_ASSIGN(const txn::Gate::Entry entry,
              transactions_.get_cutover_guard().get_outer_gate().enter());
-  if (target.statement_number ==
-      0U) {  // The session is idle, or its gateway numbers no statements.
-    registry_.apply_kill(account_, target);
+  if (target.statement_number == 0U) {  // The session is idle.
     return transactions_.check_ownership();
   }
   const auto commit = std::make_shared<KillCommit>();
   registry_.begin_kill(account_, target, commit);
-  Result<void> result = commit_kill(request, target);
+  Result<void> result = commit_kill(request, target, origin_);
   commit->is_owner_lost = is_owner_lost(result);
   commit->finished.set();
   return result;
 }
 
 Result<void> SessionKiller::commit_kill(const sql::KillRequest& request,
-                                        const sql::KillTarget& target) {
-  Result<void> result = sql::revoke_target(transactions_, request, target, origin_);
+                                        const sql::KillTarget& target,
+                                        const std::optional<sql::KillOrigin>& origin) {
+  Result<void> result = sql::revoke_target(transactions_, request, target, origin);
   // After the loss of the owner the request runs again, and must find the session.
   if (!result && !is_owner_lost(result)) {
+    registry_.get_kill_table().add_uncommitted_kill(account_, target);
     registry_.apply_kill(account_, target);
   }
   return result;
@@ -125,7 +143,7 @@ Result<void> SessionKiller::commit_kill(const sql::KillRequest& request,
 Result<void> SessionKiller::repeat_kill(const sql::KillRequest& request,
                                         const sql::KillTarget& target) {
   if (target.session_id == txn::SessionId{}) {
-    return make_not_found_error(request);
+    return finish_unknown_kill(request);
   }
   if (target.may_run_elsewhere) {
     if (const auto session = find_session(request.connection_id);

@@ -12,8 +12,8 @@
 namespace tenantdb::mysql {
 
 // Carries out KILL and its operator's commands on an account's owner. A kill selects its target
-// once, commits that choice, and then waits for its effect. Every owner applies the committed
-// choice to resumptions, to gateways' reports and to repetitions of the KILL. If it cannot be
+// once, commits that choice, and then waits for its effect. Every owner finds the committed
+// choice in the KillTable, also for repetitions of the KILL. If it cannot be
 // stored, the target is killed on this owner all the same, and the call fails.
 class SessionKiller {
  public:
@@ -38,11 +38,14 @@ class SessionKiller {
 
  private:
   void defer_cutovers();
-  Result<sql::KillTarget> select_target(const sql::KillRequest& request);
+  // Ends a session that was admitted while its connection id was being revoked. Fails with
+  // kNotFound if all went well.
+  Result<void> finish_unknown_kill(const sql::KillRequest& request);
   // Waits for the gateways' first reports before it fails with kNotFound.
   Result<ListedSession> find_session(std::uint64_t connection_id);
   Result<void> cancel_and_commit(const sql::KillRequest& request, const sql::KillTarget& target);
-  Result<void> commit_kill(const sql::KillRequest& request, const sql::KillTarget& target);
+  Result<void> commit_kill(const sql::KillRequest& request, const sql::KillTarget& target,
+                           const std::optional<sql::KillOrigin>& origin);
   Result<void> repeat_kill(const sql::KillRequest& request, const sql::KillTarget& target);
   // Waits for the effect of a committed kill, and rolls back what a killed session has not resumed.
   Result<void> finish_kill(const sql::KillTarget& target);

@@ -1,14 +1,10 @@
 #include "mysql/owner/session_recovery.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/log.h"
 #include "mysql/forwarding.h"
 #include "mysql/forwarding.pb.h"
 #include "mysql/owner/reply_trace.h"
-#include "sql/inspect/session_revocations.h"
 #include "sql/session/statement_inputs.h"
-#include "txn/replay_barrier.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -29,20 +25,13 @@ Result<std::vector<std::string>> list_statement_inputs(const wire::Journal& jour
 
 }  // namespace
 
-Result<void> SessionRecovery::recover_session() {
-  txn::ReplayBarrier& barrier = transactions_.get_replay_barrier();
-  barrier.announce_replays({&session_id_, 1});
-  const absl::Cleanup finish_replay = [&] { barrier.finish_replay(session_id_); };
+Result<void> SessionRecovery::import_session() {
   TDB_TRY(import_state(request_.text, request_.data));
   transactions_.roll_back_unresumed(session_id_);
-  // The session is registered by now, so a later revocation closes it.
-  TDB_ASSIGN(const bool is_revoked,
-             sql::is_session_revoked(transactions_, session_id_,
-                                     session_.get_authentication().generation));
-  if (is_revoked) {
-    session_.reset();
-    return Error{ErrorCode::kPermissionDenied, "the session has been killed"};
-  }
+  return {};
+}
+
+Result<void> SessionRecovery::recover_session() {
   if (request_.is_outcome_unknown) {
     TDB_TRY(recover_outcome());
   }
@@ -63,14 +52,7 @@ Result<void> SessionRecovery::recover_session() {
 
 Result<void> SessionRecovery::import_state(std::string_view settings, std::string_view progress) {
   settings.remove_prefix(std::min(settings.size(), resume_token_bytes_));
-  TDB_TRY(session_.import_state(settings, progress, request_.is_outcome_unknown));
-  const sql::Authentication& authentication = session_.get_authentication();
-  if (!authentication.login && authentication.generation == 0) {
-    // An owner of an earlier release exports neither field, so the session counts as a new login.
-    TDB_ASSIGN(const std::uint64_t generation, sql::get_session_generation(transactions_));
-    session_.set_authentication({std::nullopt, generation});
-  }
-  return {};
+  return session_.import_state(settings, progress, request_.is_outcome_unknown);
 }
 
 Result<void> SessionRecovery::recover_outcome() {

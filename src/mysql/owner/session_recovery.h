@@ -3,6 +3,7 @@
 #include "mysql/backend.h"
 #include "mysql/context.h"
 #include "mysql/owner/request_runner.h"
+#include "txn/replay_barrier.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::mysql {
@@ -28,11 +29,15 @@ class SessionRecovery {
         account_name_(header.account_name),
         session_id_(header.identity.session_id),
         request_(request),
-        resume_token_bytes_(resume_token_bytes) {}
+        resume_token_bytes_(resume_token_bytes) {
+    transactions_.get_replay_barrier().announce_replays({&session_id_, 1});
+  }
+  SessionRecovery(const SessionRecovery&) = delete;
+  ~SessionRecovery() { transactions_.get_replay_barrier().finish_replay(session_id_); }
 
-  // Fails with kOutcomeUnknown if the change logs cannot tell whether that request committed, and
-  // with kPermissionDenied if the session has been killed.
-  // Requires: no earlier instance of the session runs on this server.
+  // Call these in order. Requires: no earlier instance of the session runs on this server.
+  Result<void> import_session();
+  // Fails with kOutcomeUnknown if the change logs cannot tell whether the lost request committed.
   Result<void> recover_session();
 
  private:

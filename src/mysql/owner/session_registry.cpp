@@ -13,18 +13,10 @@ constexpr Duration kUnreachableSessionLifetime = 10min;
 // Longer than TCP retransmits.
 constexpr Duration kExclusionDuration = 30min;
 
-// `order` was given while the session ran the statement of `process`.
-KillOrder get_applicable_order(KillOrder order, const sql::ProcessInfo& process,
-                               std::uint64_t statement_number) {
-  return order == KillOrder::kQuery && process.statement_number != statement_number
-             ? KillOrder::kNone
-             : order;
-}
-
 }  // namespace
 
 Result<void> SessionRegistry::add_session(AccountId account, std::uint64_t session_id,
-                                          RegisteredSession& session, const Admission& admission) {
+                                          RegisteredSession& session, const AddOptions& options) {
   const auto make_abandoned_error = [] {
     return Error{ErrorCode::kCancelled, "the gateway has abandoned this backend"};
   };
@@ -37,7 +29,7 @@ Result<void> SessionRegistry::add_session(AccountId account, std::uint64_t sessi
     if (other.get_backend_number() > session.get_backend_number()) {
       return make_abandoned_error();
     }
-    if (admission.is_resumption && !other.is_connection_closed()) {
+    if (options.is_resumption && !other.is_connection_closed()) {
       other.retain_transactions();
     }
     other.close_connection();
@@ -54,12 +46,12 @@ Result<void> SessionRegistry::add_session(AccountId account, std::uint64_t sessi
       session.get_backend_number() < exclusion->second.min_backend_number) {
     return make_abandoned_error();
   }
-  if (admission.max_count &&
-      (sessions == shard.accounts.end() ? 0 : sessions->second.size()) >= *admission.max_count) {
+  if (options.max_count &&
+      (sessions == shard.accounts.end() ? 0 : sessions->second.size()) >= *options.max_count) {
     return Error{ErrorCode::kResourceExhausted, "the account has too many sessions"};
   }
   shard.accounts[account][session_id] = &session;
-  if (admission.excludes_delayed_backends) {
+  if (options.excludes_delayed_backends) {
     add_exclusion(shard, session_id, session.get_backend_number());
   }
   return {};
@@ -117,37 +109,28 @@ SessionRegistry::PendingSession& SessionRegistry::update_pending_session(
   }
   PendingSession& session = shard.pending_sessions[{account, session_id}];
   session.id = session_id;
-  session.kill_order =
-      get_applicable_order(session.kill_order, session.process, process.statement_number);
   session.process = process;
   session.update_time = now;
   return session;
 }
 
-KillOrder SessionRegistry::add_pending_session(AccountId account, std::uint64_t session_id,
-                                               const sql::ProcessInfo& process,
-                                               KillOrder stored_order, bool is_statement_killed) {
+void SessionRegistry::add_pending_session(AccountId account, std::uint64_t session_id,
+                                          const sql::ProcessInfo& process,
+                                          bool is_statement_killed) {
   Shard& shard = get_shard(account);
   const std::lock_guard guard(shard.mutex);
   // The report may arrive after the session.
-  if (find_running_session(shard, account, session_id) != nullptr) {
-    return stored_order;
+  if (find_running_session(shard, account, session_id) == nullptr) {
+    PendingSession& session = update_pending_session(shard, account, session_id, process);
+    session.expiry_time = session.update_time + kPendingSessionLifetime;
+    session.is_statement_killed = is_statement_killed;
   }
-  PendingSession& session = update_pending_session(shard, account, session_id, process);
-  session.expiry_time = session.update_time + kPendingSessionLifetime;
-  session.kill_order = std::max(session.kill_order, stored_order);
-  session.is_statement_killed = is_statement_killed;
-  return session.kill_order;
 }
 
-KillOrder SessionRegistry::remove_pending_session(AccountId account, std::uint64_t session_id,
-                                                  std::uint64_t statement_number) {
+void SessionRegistry::remove_pending_session(AccountId account, std::uint64_t session_id) {
   Shard& shard = get_shard(account);
   const std::lock_guard guard(shard.mutex);
-  const auto entry = shard.pending_sessions.extract({account, session_id});
-  return entry ? get_applicable_order(entry.mapped().kill_order, entry.mapped().process,
-                                      statement_number)
-               : KillOrder::kNone;
+  shard.pending_sessions.erase({account, session_id});
 }
 
 std::vector<SessionRegistry::PendingSession*> SessionRegistry::list_pending_sessions(
@@ -247,35 +230,21 @@ bool SessionRegistry::apply_kill(AccountId account, const sql::KillTarget& targe
   if (entry == shard.pending_sessions.end()) {
     return true;
   }
-  PendingSession& session = entry->second;
-  const bool is_listed = session.expiry_time > runtime_.now();
-  if (!target.statement_number) {
-    session.kill_order = KillOrder::kConnection;
-    return !is_listed;
-  }
-  const std::uint64_t number = session.process.statement_number;
-  if (number != *target.statement_number || (number == 0 && session.process.statement.empty())) {
-    return true;
-  }
-  session.kill_order = std::max(session.kill_order, KillOrder::kQuery);
-  return !is_listed || session.is_statement_killed;
+  const PendingSession& session = entry->second;
+  return session.expiry_time <= runtime_.now() ||
+         (target.statement_number &&
+          (session.is_statement_killed ||
+           session.process.statement_number != *target.statement_number));
 }
 
-std::size_t SessionRegistry::kill_all_connections(AccountId account) {
+void SessionRegistry::kill_all_connections(AccountId account) {
   Shard& shard = get_shard(account);
   const std::lock_guard guard(shard.mutex);
-  std::size_t killed_count = 0;
   if (const auto entry = shard.accounts.find(account); entry != shard.accounts.end()) {
     for (const auto& [session_id, session] : entry->second) {
       session->close_connection();
-      ++killed_count;
     }
   }
-  for (PendingSession* session : list_pending_sessions(shard, account)) {
-    session->kill_order = KillOrder::kConnection;
-    ++killed_count;
-  }
-  return killed_count;
 }
 
 void SessionRegistry::close_local_connections() {

@@ -14,7 +14,7 @@
 #include "base/result.h"
 #include "base/runtime.h"
 #include "base/sync.h"
-#include "sql/inspect/session_revocations.h"
+#include "mysql/owner/kill_table.h"
 #include "sql/session_host.h"
 
 namespace tenantdb::mysql {
@@ -54,14 +54,12 @@ struct ListedSession {
   bool is_pending = false;
 };
 
-enum class KillOrder : std::uint8_t { kNone, kQuery, kConnection };
-
 // The sessions that run on this server. All sessions of an account run on its owner, whichever
 // gateway holds their sockets, so this is the complete list for the accounts owned here. Nothing
 // reaches across accounts. Thread-safe.
 class SessionRegistry {
  public:
-  struct Admission {
+  struct AddOptions {
     std::optional<std::size_t> max_count;  // Of the account's sessions.
     // Refuses the session's earlier backends even after this one has ended. One of them may still
     // be in transit, with a request that this one is about to run.
@@ -71,26 +69,23 @@ class SessionRegistry {
 
   explicit SessionRegistry(Runtime& runtime) : runtime_(runtime) {}
 
+  KillTable& get_kill_table() { return kill_table_; }
+
   // First ends an earlier backend of the same session, which its gateway has abandoned, and waits
   // until it can commit nothing more. Fails with kTimeout if that takes long, with kCancelled if
   // `session` is itself the abandoned one, and with kResourceExhausted at the account's limit.
   Result<void> add_session(AccountId account, std::uint64_t session_id, RegisteredSession& session,
-                           const Admission& admission);
+                           const AddOptions& options);
   // With `may_resume`, the session becomes a pending one that only find_session() returns.
   void remove_session(AccountId account, std::uint64_t session_id, RegisteredSession& session,
                       bool may_resume = false);
 
   // A pending session has yet to follow its account here, and may be running a statement on the
-  // former owner. It is listed for as long as its gateway reports it. Both functions return what
-  // KILL has asked of it, here or by the revocation `stored_order`. `is_statement_killed` means
+  // former owner. It is listed for as long as its gateway reports it. `is_statement_killed` means
   // that the gateway has carried out KillOrder::kQuery.
-  KillOrder add_pending_session(AccountId account, std::uint64_t session_id,
-                                const sql::ProcessInfo& process,
-                                KillOrder stored_order = KillOrder::kNone,
-                                bool is_statement_killed = false);
-  // Returns KillOrder::kQuery only for the statement that was killed.
-  KillOrder remove_pending_session(AccountId account, std::uint64_t session_id,
-                                   std::uint64_t statement_number = 0);
+  void add_pending_session(AccountId account, std::uint64_t session_id,
+                           const sql::ProcessInfo& process, bool is_statement_killed = false);
+  void remove_pending_session(AccountId account, std::uint64_t session_id);
 
   // Both are sorted by connection identifier.
   std::vector<ListedSession> list_sessions(AccountId account);
@@ -103,11 +98,11 @@ class SessionRegistry {
   // RegisteredSession::defer_error().
   void begin_kill(AccountId account, const sql::KillTarget& target,
                   std::shared_ptr<KillCommit> commit);
-  // Idempotent. Returns false while a killed session is listed, or its gateway has yet to cancel
-  // the killed statement.
+  // Signals `target` if its session runs here. Idempotent. Returns false while a killed session is
+  // listed, or its gateway has yet to cancel the killed statement.
   bool apply_kill(AccountId account, const sql::KillTarget& target);
-  // Returns their number.
-  std::size_t kill_all_connections(AccountId account);
+  // Signals all of the account's sessions that run here.
+  void kill_all_connections(AccountId account);
   // Ends the sessions whose clients are connected to this process.
   void close_local_connections();
   // Ends those that wait without a client. Gateways watch the clients of forwarded sessions.
@@ -125,7 +120,6 @@ class SessionRegistry {
   struct PendingSession : ListedSession {
     TimePoint update_time;
     TimePoint expiry_time;  // It is listed until then.
-    KillOrder kill_order = KillOrder::kNone;
     bool is_statement_killed = false;
   };
 
@@ -158,6 +152,7 @@ class SessionRegistry {
       TDB_REQUIRES(shard.mutex);
 
   Runtime& runtime_;
+  KillTable kill_table_{runtime_};
   std::array<Shard, 64> shards_;
 };
 

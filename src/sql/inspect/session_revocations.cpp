@@ -10,13 +10,13 @@ namespace {
 
 // Each value is a number of 8 bytes, except for a KillTarget.
 constexpr txn::Space kSystemSpace{kSystemDatabase, txn::kCatalogSpace};
-// The generations that the last revocation of all sessions, and the last single one, have started.
-constexpr std::string_view kGenerationKey = "xg";
-constexpr std::string_view kRevokedCountKey = "xn";
+// The number of revocations after the last one of all sessions, and after the last single one.
+constexpr std::string_view kLastTotalKey = "xg";
+constexpr std::string_view kLastSingleKey = "xn";
 // An index in a ring buffer follows. The value identifies a session, a statement or a connection
 // id.
 constexpr std::string_view kSlotKeyPrefix = "xi";
-// Such an identifier follows. The value is the last generation before its revocation.
+// Such an identifier follows. The value is the serial number of its last revocation.
 constexpr std::string_view kSessionKeyPrefix = "xs";
 // The same index follows. The value identifies a KillOrigin.
 constexpr std::string_view kOriginKeyPrefix = "xo";
@@ -79,15 +79,15 @@ std::optional<std::uint64_t> exchange_number(txn::Transaction& transaction, std:
       transaction, key, number ? std::optional(append_number("", *number)) : std::nullopt));
 }
 
-// Stores the next generation under `key`, and returns the previous one. Its locks serialize the
+// Counts a revocation under `key`, and returns its serial number, from 0. Its locks serialize the
 // account's revocations.
-std::uint64_t raise_generation(txn::Transaction& transaction, std::string_view key) {
-  std::uint64_t generation = 0;
-  for (const std::string_view counter_key : {kGenerationKey, kRevokedCountKey}) {
-    generation = std::max(generation, read_number(transaction, counter_key).value_or(0));
+std::uint64_t allocate_serial_number(txn::Transaction& transaction, std::string_view key) {
+  std::uint64_t serial_number = 0;
+  for (const std::string_view counter_key : {kLastTotalKey, kLastSingleKey}) {
+    serial_number = std::max(serial_number, read_number(transaction, counter_key).value_or(0));
   }
-  exchange_number(transaction, key, generation + 1);
-  return generation;
+  exchange_number(transaction, key, serial_number + 1);
+  return serial_number;
 }
 
 Result<std::uint64_t> get_cached_number(txn::TransactionManager& transactions,
@@ -113,7 +113,7 @@ std::uint64_t compute_request_id(const KillRequest& request) {
 // For the keys of single revocations.
 Result<std::optional<std::string>> find_entry(txn::TransactionManager& transactions,
                                               std::string_view prefix, std::uint64_t id) {
-  TDB_ASSIGN(const std::uint64_t revoked_count, get_cached_number(transactions, kRevokedCountKey));
+  TDB_ASSIGN(const std::uint64_t revoked_count, get_cached_number(transactions, kLastSingleKey));
   if (revoked_count == 0) {
     return std::optional<std::string>();
   }
@@ -125,17 +125,10 @@ Result<std::optional<std::string>> find_entry(txn::TransactionManager& transacti
       [&] { return read_entry(*transaction, append_number(prefix, id), txn::LockMode::kNone); });
 }
 
-// Ignores the revocations from before `generation`.
-Result<bool> is_revoked(txn::TransactionManager& transactions, std::uint64_t id,
-                        std::uint64_t generation = 0) {
-  TDB_ASSIGN(const auto value, find_entry(transactions, kSessionKeyPrefix, id));
-  return value && *decode_number(value) >= generation;
-}
-
 // Returns the index of its slot.
 std::uint64_t store_revocation(txn::Transaction& transaction, std::uint64_t id) {
-  const std::uint64_t generation = raise_generation(transaction, kRevokedCountKey);
-  const std::uint64_t index = generation % kMaxRevokedSessionCount;
+  const std::uint64_t serial_number = allocate_serial_number(transaction, kLastSingleKey);
+  const std::uint64_t index = serial_number % kMaxRevokedSessionCount;
   if (const auto oldest_id =
           exchange_number(transaction, append_number(kSlotKeyPrefix, index), id)) {
     // An identifier that was revoked again has a newer slot.
@@ -144,7 +137,7 @@ std::uint64_t store_revocation(txn::Transaction& transaction, std::uint64_t id) 
       exchange_entry(transaction, key, std::nullopt);
     }
   }
-  exchange_number(transaction, append_number(kSessionKeyPrefix, id), generation);
+  exchange_number(transaction, append_number(kSessionKeyPrefix, id), serial_number);
   return index;
 }
 
@@ -166,10 +159,9 @@ void store_target(txn::Transaction& transaction, std::uint64_t index, const Kill
 
 Result<void> revoke_target(txn::TransactionManager& transactions, const KillRequest& request,
                            const KillTarget& target, const std::optional<KillOrigin>& origin) {
-  const std::uint64_t request_id = compute_request_id(request);
   std::uint64_t id = to_number(target.session_id);
   if (id == 0) {
-    id = request_id;
+    id = compute_request_id(request);
   } else if (target.statement_number) {
     id = compute_statement_id(target.session_id, *target.statement_number);
   }
@@ -177,9 +169,6 @@ Result<void> revoke_target(txn::TransactionManager& transactions, const KillRequ
       transactions, request.is_query_only ? "KILL QUERY" : "KILL CONNECTION",
       [&](txn::Transaction& transaction) {
         store_target(transaction, store_revocation(transaction, id), target, origin);
-        if (id != request_id) {
-          exchange_entry(transaction, append_number(kSessionKeyPrefix, request_id), std::nullopt);
-        }
       },
       kRevocationLimits);
 }
@@ -195,44 +184,41 @@ Result<std::optional<KillTarget>> find_kill_target(txn::TransactionManager& tran
 Result<void> revoke_all_sessions(txn::TransactionManager& transactions) {
   return run_system_transaction(
       transactions, "KILL ALL CONNECTIONS",
-      [](txn::Transaction& transaction) { raise_generation(transaction, kGenerationKey); },
+      [](txn::Transaction& transaction) { allocate_serial_number(transaction, kLastTotalKey); },
       kRevocationLimits);
 }
 
-Result<std::uint64_t> get_session_generation(txn::TransactionManager& transactions) {
-  TDB_ASSIGN(const std::uint64_t min_generation, get_cached_number(transactions, kGenerationKey));
-  TDB_ASSIGN(const std::uint64_t revoked_count, get_cached_number(transactions, kRevokedCountKey));
-  return std::max(min_generation, revoked_count);
+Result<std::uint64_t> count_revocations(txn::TransactionManager& transactions) {
+  TDB_ASSIGN(const std::uint64_t total_count, get_cached_number(transactions, kLastTotalKey));
+  TDB_ASSIGN(const std::uint64_t single_count, get_cached_number(transactions, kLastSingleKey));
+  return std::max(total_count, single_count);
 }
 
-Result<bool> is_session_revoked(txn::TransactionManager& transactions, txn::SessionId session_id,
-                                std::uint64_t generation) {
-  TDB_ASSIGN(const std::uint64_t min_generation, get_cached_number(transactions, kGenerationKey));
-  if (generation < min_generation) {
-    return true;
+Result<KillOrder> find_revocation(txn::TransactionManager& transactions,
+                                  const KillSubject& subject) {
+  TDB_ASSIGN(const std::uint64_t min_count, get_cached_number(transactions, kLastTotalKey));
+  if (subject.revocation_count < min_count) {
+    return KillOrder::kConnection;
   }
-  return is_revoked(transactions, to_number(session_id));
-}
-
-Result<bool> is_connection_id_revoked(txn::TransactionManager& transactions,
-                                      std::uint64_t connection_id, std::string_view login_name,
-                                      std::uint64_t generation) {
-  for (const KillRequest& request :
-       {KillRequest{connection_id}, {.connection_id = connection_id, .login_name = login_name}}) {
-    TDB_ASSIGN(const bool is_match,
-               is_revoked(transactions, compute_request_id(request), generation));
-    if (is_match) {
-      return true;
+  const struct {
+    std::uint64_t id;
+    std::uint64_t min_serial_number;
+    KillOrder order;
+  } candidates[] = {
+      {to_number(subject.session_id), 0, KillOrder::kConnection},
+      {compute_request_id({subject.connection_id}), subject.revocation_count,
+       KillOrder::kConnection},
+      {compute_request_id(
+           {.connection_id = subject.connection_id, .login_name = subject.login_name}),
+       subject.revocation_count, KillOrder::kConnection},
+      {compute_statement_id(subject.session_id, subject.statement_number), 0, KillOrder::kQuery}};
+  for (const auto& candidate : candidates) {
+    TDB_ASSIGN(const auto value, find_entry(transactions, kSessionKeyPrefix, candidate.id));
+    if (value && *decode_number(value) >= candidate.min_serial_number) {
+      return candidate.order;
     }
   }
-  return false;
-}
-
-Result<bool> is_statement_revoked(txn::TransactionManager& transactions, txn::SessionId session_id,
-                                  std::uint64_t statement_number) {
-  return statement_number == 0
-             ? false
-             : is_revoked(transactions, compute_statement_id(session_id, statement_number));
+  return KillOrder::kNone;
 }
 
 }  // namespace tenantdb::sql

@@ -7,7 +7,7 @@
 #include "sql/session_host.h"
 
 // The stored record of killed sessions and statements, which keeps them from continuing on any
-// owner. The contract of sql/inspect.h applies.
+// owner. No revocation is ever withdrawn. The contract of sql/inspect.h applies.
 namespace tenantdb::sql {
 
 // Only this many of an account's newest single revocations are kept.
@@ -27,24 +27,29 @@ struct KillOrigin {
   std::uint64_t statement_number = 0;
 };
 
+// What revocations are matched against.
+struct KillSubject {
+  txn::SessionId session_id{};
+  std::uint64_t connection_id = 0;
+  std::string_view login_name;
+  std::uint64_t revocation_count = 0;  // count_revocations() at the connection's login.
+  std::uint64_t statement_number = 0;  // See ProcessInfo.
+};
+
+// Each includes the previous one.
+enum class KillOrder : std::uint8_t { kNone, kQuery, kConnection };
+
 // Stores a single revocation, with `target` as the result of find_kill_target(*origin). A target
-// without a session revokes every session that matches `request` and has logged in by now. One with
-// a session withdraws such a revocation.
+// without a session revokes every session that matches `request` and has logged in by now.
 Result<void> revoke_target(txn::TransactionManager& transactions, const KillRequest& request,
                            const KillTarget& target, const std::optional<KillOrigin>& origin);
 Result<std::optional<KillTarget>> find_kill_target(txn::TransactionManager& transactions,
                                                    const KillOrigin& origin);
 Result<void> revoke_all_sessions(txn::TransactionManager& transactions);
 
-// Rises with each revocation. Cached.
-Result<std::uint64_t> get_session_generation(txn::TransactionManager& transactions);
-// In both, `generation` is that of the session's login.
-Result<bool> is_session_revoked(txn::TransactionManager& transactions, txn::SessionId session_id,
-                                std::uint64_t generation);
-Result<bool> is_connection_id_revoked(txn::TransactionManager& transactions,
-                                      std::uint64_t connection_id, std::string_view login_name,
-                                      std::uint64_t generation);
-Result<bool> is_statement_revoked(txn::TransactionManager& transactions, txn::SessionId session_id,
-                                  std::uint64_t statement_number);
+// Of all time. Cached.
+Result<std::uint64_t> count_revocations(txn::TransactionManager& transactions);
+Result<KillOrder> find_revocation(txn::TransactionManager& transactions,
+                                  const KillSubject& subject);
 
 }  // namespace tenantdb::sql

@@ -168,12 +168,6 @@ class LocalSession final : public Session {
   void cancel_all_statements() override { context_.cancel_all_statements(); }
   bool is_waiting() const override { return context_.is_waiting(); }
 
-  void cancel_interrupted_statement() override {
-    if (auto& statement = get_recovery().interrupted_statement) {
-      statement->is_cancelled = true;
-    }
-  }
-
   Duration get_interrupted_duration() const override {
     const auto& statement = context_.get_progress().recovery.interrupted_statement;
     return statement ? statement->elapsed : Duration::zero();

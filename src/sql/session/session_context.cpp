@@ -193,7 +193,7 @@ void SessionContext::load_catalog() {
           ? find_cached_login(*catalog, name, identity_.client_host, *authentication_.login)
           : find_cached_login(*catalog, name, identity_.client_host);
   if (login != nullptr && !authentication_.login) {
-    set_authentication({LoginIdentity{login->host, login->id}, authentication_.generation});
+    set_authentication({LoginIdentity{login->host, login->id}, authentication_.revocation_count});
   }
   limits_ = &get_cached_limits(*catalog);
   transactions_.set_commit_limits(

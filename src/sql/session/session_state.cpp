@@ -94,13 +94,13 @@ void encode_authentication(const Authentication& authentication, exported::Setti
     output.set_login_host(authentication.login->host);
     output.set_login_id(authentication.login->id);
   }
-  output.set_session_generation(authentication.generation);
+  output.set_revocation_count(authentication.revocation_count);
 }
 
 Authentication decode_authentication(const exported::Settings& input) {
   return {input.has_login_id() ? std::optional(LoginIdentity{input.login_host(), input.login_id()})
                                : std::nullopt,
-          input.session_generation()};
+          input.revocation_count()};
 }
 
 void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& output) {

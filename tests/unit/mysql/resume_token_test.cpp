@@ -101,16 +101,15 @@ TEST_F(ResumeTokenTest, TokenIsBoundToItsAccountLoginAndSession) {
   }
 }
 
-TEST_F(ResumeTokenTest, StateWithoutAGenerationAdoptsTheCurrentOne) {
+TEST_F(ResumeTokenTest, StateWithoutAuthenticationIsNoNewLogin) {
   const auto transactions = *store_->find_copy({header_.account_id, CopyId{1}})->get_transactions();
-  SessionState state;  // As an owner of an earlier release exports it.
+  SessionState state;
   const auto resume_session = [&] {
     HostedSession session(context_, header_, {}, net::PeerRole::kServer);
     const Response response = session.execute({RequestKind::kResume, state.settings}, channel_);
     session.update_state(state);
     return response.completion;
   };
-  sql::revoke_all_sessions(*transactions).value();
   EXPECT_EQ(resume_session(), Completion::kAnswered);
   sql::revoke_all_sessions(*transactions).value();
   EXPECT_EQ(resume_session(), Completion::kClosed);
@@ -162,8 +161,28 @@ class KillTest : public ResumeTokenTest {
   }
   Result<void> kill_victim(bool is_query_only) {
     return SessionKiller(runtime_, context_.registry, header_.account_id, *transactions_,
-                         [] { return false; })
+                         is_killer_interrupted_)
         .kill_connection({victim_header_.identity.connection_id, is_query_only});
+  }
+  // The victim resumes after the lookup and before the commit.
+  Result<void> kill_query_during_resumption() {
+    // Each revocation locks the count of revocations.
+    auto blocker = transactions_->begin();
+    blocker->begin_statement({}).value();
+    std::string buffer;
+    blocker
+        ->get({kSystemDatabase, txn::kCatalogSpace}, "xg", buffer,
+              {.lock = txn::LockMode::kExclusive})
+        .value();
+    Result<void> result;
+    std::thread killer([&] { result = kill_victim(/*is_query_only=*/true); });
+    while (transactions_->get_statistics().lock_wait_count == 0) {
+      std::this_thread::yield();
+    }
+    EXPECT_EQ(resume_victim().completion, Completion::kAnswered);
+    blocker.reset();
+    killer.join();
+    return result;
   }
 
   const std::shared_ptr<txn::TransactionManager> transactions_ =
@@ -173,6 +192,7 @@ class KillTest : public ResumeTokenTest {
                                                   .client_host = "localhost",
                                                   .connection_id = 7,
                                                   .session_id = SessionId{1}}};
+  std::function<bool()> is_killer_interrupted_ = [] { return false; };
   HostedSession victim_{context_, victim_header_, [] {}, net::PeerRole::kServer};
 };
 
@@ -180,23 +200,33 @@ TEST_F(KillTest, CancelsAStatementThatResumesDuringItsCommit) {
   context_.registry.add_pending_session(
       header_.account_id, 1,
       {.connection_id = 7, .statement = "DO 1", .statement_number = kStatementNumber});
-  // Each revocation locks the session generation.
-  auto blocker = transactions_->begin();
-  blocker->begin_statement({}).value();
-  std::string buffer;
-  blocker
-      ->get({kSystemDatabase, txn::kCatalogSpace}, "xg", buffer,
-            {.lock = txn::LockMode::kExclusive})
-      .value();
-  std::thread killer([this] { EXPECT_TRUE(kill_victim(/*is_query_only=*/true)); });
-  while (transactions_->get_statistics().lock_wait_count == 0) {
-    std::this_thread::yield();
-  }
-  EXPECT_EQ(resume_victim().completion, Completion::kAnswered);
-  blocker.reset();
-  killer.join();
+  EXPECT_TRUE(kill_query_during_resumption());
   EXPECT_EQ(run_statement().error_code, 1317);
   EXPECT_EQ(run_statement(kStatementNumber + 1).error_code, 0);
+}
+
+TEST_F(KillTest, ClosesAnUnknownSessionThatResumesDuringItsCommit) {
+  is_killer_interrupted_ = [this] { return sql::count_revocations(*transactions_).value() != 0; };
+  // Without the interruption, the kill would wait until `victim_` is destroyed.
+  EXPECT_TRUE(kill_query_during_resumption().has_error(ErrorCode::kCancelled));
+  EXPECT_EQ(run_statement().completion, Completion::kClosed);
+}
+
+TEST_F(KillTest, UncommittedKillAppliesOnlyToItsTarget) {
+  KillTable& kills = context_.registry.get_kill_table();
+  const auto find_order = [&](AccountId account, SessionId session, std::uint64_t number) {
+    return kills
+        .find_order(account, *transactions_, {.session_id = session, .statement_number = number})
+        .value();
+  };
+  kills.add_uncommitted_kill(AccountId{1}, {SessionId{1}, kStatementNumber});
+  EXPECT_EQ(find_order(AccountId{1}, SessionId{1}, kStatementNumber), KillOrder::kQuery);
+  EXPECT_EQ(find_order(AccountId{1}, SessionId{1}, kStatementNumber + 1), KillOrder::kNone);
+  EXPECT_EQ(find_order(AccountId{1}, SessionId{2}, kStatementNumber), KillOrder::kNone);
+  EXPECT_EQ(find_order(AccountId{2}, SessionId{1}, kStatementNumber), KillOrder::kNone);
+  kills.add_uncommitted_kill(AccountId{1}, {SessionId{1}});
+  kills.add_uncommitted_kill(AccountId{1}, {SessionId{1}, kStatementNumber});
+  EXPECT_EQ(resume_victim().completion, Completion::kClosed);
 }
 
 TEST_F(KillTest, CancellationWhoseCommitIsLostReachesNoClient) {
@@ -216,7 +246,7 @@ TEST_F(KillTest, WithoutAnOriginDefersCutoversUntilItsVictimHasEnded) {
       context_, victim_header_, [] {}, net::PeerRole::kServer);
   victim->execute({RequestKind::kResume}, channel_);
   std::thread killer([this] { EXPECT_TRUE(kill_victim(/*is_query_only=*/false)); });
-  while (sql::get_session_generation(*transactions_).value() == 0) {
+  while (sql::count_revocations(*transactions_).value() == 0) {
     std::this_thread::yield();
   }
   EXPECT_TRUE(transactions_->get_cutover_guard().is_cutover_deferred());
@@ -241,7 +271,7 @@ TEST_F(KillTest, SparesBothSessionsWithOneConnectionId) {
       ASSERT_EQ(response.error_code, 0);
     }
   }
-  EXPECT_EQ(sql::get_session_generation(*transactions_).value(), 0);  // Nothing was revoked.
+  EXPECT_EQ(sql::count_revocations(*transactions_).value(), 0);  // Nothing was revoked.
 }
 
 TEST_F(KillTest, ResumptionCancelsTheStatementOfAnAbandonedBackend) {
@@ -257,6 +287,16 @@ TEST_F(KillTest, ResumptionCancelsTheStatementOfAnAbandonedBackend) {
       context_, victim_header_, [] {}, net::PeerRole::kServer)
       .execute({RequestKind::kResume}, channel);
   statement.join();
+}
+
+TEST_F(KillTest, ConnectionReportedUnknownCannotChangeItsUser) {
+  sql::revoke_target(*transactions_, {victim_header_.identity.connection_id}, {}, {}).value();
+  SessionHeader header = victim_header_;
+  header.previous_revocation_count = 0;
+  HostedSession session(context_, header, {}, net::PeerRole::kServer);
+  const std::string challenge(kChallengeBytes, 'x');
+  EXPECT_EQ(session.execute({RequestKind::kLogIn, "", challenge}, channel_).completion,
+            Completion::kClosed);
 }
 
 TEST_F(KillTest, KilledConnectionCannotChangeItsUser) {

@@ -83,22 +83,5 @@ TEST_F(SessionRegistryTest, KillsNeitherOfTwoSessionsWithOneConnectionId) {
   EXPECT_FALSE(first.is_cancelled || second.is_cancelled || first.is_closed || second.is_closed);
 }
 
-TEST(PendingSessionTest, KillOfAQueryEndsWithItsStatement) {
-  SystemRuntime runtime(1);
-  SessionRegistry registry(runtime);
-  const auto kill_statement = [&] {
-    registry.add_pending_session(AccountId{1}, 1,
-                                 {.connection_id = 7, .statement = "DO 1", .statement_number = 1});
-    registry.apply_kill(AccountId{1}, {txn::SessionId{1}, /*statement_number=*/1});
-  };
-  kill_statement();
-  EXPECT_EQ(registry.remove_pending_session(AccountId{1}, 1, 1), KillOrder::kQuery);
-  kill_statement();
-  EXPECT_EQ(registry.remove_pending_session(AccountId{1}, 1, 2), KillOrder::kNone);
-  kill_statement();
-  EXPECT_EQ(registry.add_pending_session(AccountId{1}, 1, {.statement_number = 2}),
-            KillOrder::kNone);
-}
-
 }  // namespace
 }  // namespace tenantdb::mysql

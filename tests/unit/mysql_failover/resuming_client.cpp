@@ -78,9 +78,9 @@ Result<void> ResumingClient::resume_session(bool is_outcome_unknown) {
                         .known_sequence = known_sequence_,
                         .is_outcome_unknown = is_outcome_unknown,
                         .journal = journal};
-  const Result<void> recovered =
-      SessionRecovery({counters_, *owner_, *session_, *runner_}, header_, request, 0)
-          .recover_session();
+  SessionRecovery recovery({counters_, *owner_, *session_, *runner_}, header_, request, 0);
+  const Result<void> imported = recovery.import_session();
+  const Result<void> recovered = imported ? recovery.recover_session() : imported;
   if (std::exchange(is_reply_lost_, false)) {
     return Error{ErrorCode::kNotOwner, "the reply to kResume is lost"};
   }
