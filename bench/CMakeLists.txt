@@ -16,3 +16,7 @@ add_dependencies(tenantdb-load tenantdb-slow-sync)
 add_executable(tenantdb-delay-relay delay_relay.cpp)
 target_link_libraries(tenantdb-delay-relay PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_base)
 add_dependencies(tenantdb-load tenantdb-delay-relay)
+
+add_executable(tenantdb-packet-delay packet_delay.cpp)
+target_link_libraries(tenantdb-packet-delay PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_base)
+add_dependencies(tenantdb-load tenantdb-packet-delay)

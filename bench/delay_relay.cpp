@@ -19,11 +19,11 @@
 #include <iostream>
 #include <limits>
 #include <string>
-#include <system_error>
 #include <thread>
 #include <vector>
 
 #include "base/descriptor.h"
+#include "system_call.h"
 
 namespace {
 
@@ -33,13 +33,6 @@ using Clock = std::chrono::system_clock;  // The clock of the kernel's receive t
 constexpr std::size_t kMaxChunkBytes = std::size_t{256} << 10;
 // For each direction of a connection: 2 GB/s at a round trip of 60 ms.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
-
-int check_result(int result, const char* operation) {
-  if (result < 0) {
-    throw std::system_error(errno, std::generic_category(), operation);
-  }
-  return result;
-}
 
 // Accepted sockets inherit the options of the listener.
 Descriptor create_socket() {

@@ -2,10 +2,12 @@
 
 import argparse
 import json
+import os
 import signal
 import statistics
 import sys
 import tempfile
+from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 from typing import Callable
@@ -15,16 +17,18 @@ from driver.bulk_load import measure_bulk_load
 from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
 )
-from driver.cpus import ALL_CPUS, CpuPlan
+from driver.cpus import ALL_CPUS, CpuPlan, use_cpus
 from driver.failover import measure_failover
 from driver.failures import measure_idle_cost, measure_restart
 from driver.heavy_account import CASES, measure_heavy_account
-from driver.moves import measure_drain, measure_moves
+from driver.moves import MOVER_RATE, measure_drain, measure_moves
+from driver.network import EmulatedNetwork
 from driver.options import Figures, Options, Results
 from driver.replays import measure_replays
 from driver.remote_moves import measure_remote_drain, measure_remote_moves
 from driver.stability import measure_stability
 from driver.systems import Environment
+from harness.commands import get_build_directory
 
 # Each run of these starts from a new cluster.
 CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
@@ -42,6 +46,7 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "idle": measure_idle_cost,
     "abusive-tenant": measure_abusive_tenant,
 }
+REAL_ROUND_TRIP_MS = 0.25
 HEAVY_ACCOUNT = "heavy-account"
 REMOTE_BENCHMARKS = {"move": measure_remote_moves, "drain": measure_remote_drain}
 
@@ -63,7 +68,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--rates", nargs="+", type=int, default=[], help="further open-loop loads, in commits/s")
     add("--sync-delay-ms", type=float, default=0, help="added to every sync in comparisons")
     add("--round-trip-ms", type=float, default=0,
-        help="added between servers and to etcd, except in comparisons")
+        help="added between servers and to etcd, or with --real-network between all hosts")
+    add("--real-network", action="store_true",
+        help="separate hosts with limited links, and a gateway on the clients' host")
+    add("--link-megabits", type=float, default=1000, help="each server's rate on that network")
+    add("--gateway-cpus", choices=["own", "server", "client"],
+        help="whose CPUs a gateway uses; by default the clients' on that network, else its own")
+    add("--tenantdb", type=Path, metavar="PATH", help="run this server program, such as an old one")
     add("--copies", type=int, choices=[1, 2], default=2, help="2 adds a synchronous standby")
     add("--gateway", action="store_true", help="connect to tenantdb through a separate gateway")
     add("--cpus", type=int, default=max(1, min(8, len(ALL_CPUS) // 2)), help="CPUs per server")
@@ -77,6 +88,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--mover-megabytes", type=int, default=300, help="size of the moving account")
     add("--mover-workload", choices=["transaction", "autocommit"], default="transaction",
         help="the moving account's writes")
+    add("--mover-rate", type=int, default=MOVER_RATE, help="its rate; 0 selects a closed loop")
+    add("--history-ratio", type=float, default=1, help="its change logs relative to its tables")
+    add("--working-set-megabytes", type=int, default=0, help="its rows that get point reads")
+    add("--cold", action="store_true", help="keep its table files out of the page cache")
+    add("--settle-seconds", type=float, default=1, help="from a move to the window without one")
     add("--active-databases", type=int, default=1, help="the mover's databases with traffic")
     add("--set", action="append", default=[], metavar="NAME=JSON", help="a tenantdb setting")
     add("--directory", type=Path, default=Path("/var/tmp"), help="where to keep the data")
@@ -86,7 +102,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.mysqld and arguments.copies != 1:
         parser.error(f"--mysqld requires --copies 1: copies={arguments.copies}")
-    if arguments.round_trip_ms and not set(arguments.benchmarks) <= set(CLUSTER_BENCHMARKS):
+    uses_relay = arguments.round_trip_ms and not arguments.real_network
+    if uses_relay and not set(arguments.benchmarks) <= set(CLUSTER_BENCHMARKS):
         parser.error(f"--round-trip-ms delays only tenantdb: benchmarks={arguments.benchmarks}")
     if arguments.cluster and arguments.benchmarks not in [[name] for name in REMOTE_BENCHMARKS]:
         parser.error(f"--cluster takes `move` or `drain`: benchmarks={arguments.benchmarks}")
@@ -120,9 +137,15 @@ def print_results(benchmark: str, results: Results) -> None:
             )
 
 
-def main() -> None:
-    arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the servers.
+def select_server_program(program: Path, directory: Path) -> None:
+    """Makes `directory` the build directory, with `program` beside this build's load generator."""
+    for path in get_build_directory().resolve().glob("*tenantdb-*"):
+        (directory / path.name).symlink_to(path)
+    (directory / "tenantdb").symlink_to(program.resolve(strict=True))
+    os.environ["TENANTDB_BUILD"] = str(directory)
+
+
+def run_benchmarks(arguments: argparse.Namespace, network: EmulatedNetwork | None) -> None:
     settings = {
         name: json.loads(value) for name, value in (entry.split("=", 1) for entry in arguments.set)
     }
@@ -131,16 +154,20 @@ def main() -> None:
             environment = Environment(
                 Path(directory) / "data", CpuPlan(arguments.cpus), settings,
                 LARGE_DATASET_CACHE_BYTES if benchmark == "larger-than-memory" else 0,
-                arguments.round_trip_ms,
+                0 if network else arguments.round_trip_ms, network,
+                arguments.gateway_cpus or ("client" if network else "own"),
             )
             results = run_benchmark(benchmark, Options(
-                environment=environment,
-                systems=arguments.systems, copies=arguments.copies, use_gateway=arguments.gateway,
+                environment=environment, systems=arguments.systems, copies=arguments.copies,
+                use_gateway=arguments.gateway or arguments.real_network,
                 repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
                 connection_count=arguments.connections, move_count=arguments.moves,
                 fault_count=arguments.faults,
                 think_seconds=arguments.think_seconds, mover_megabytes=arguments.mover_megabytes,
-                mover_workload=arguments.mover_workload,
+                mover_workload=arguments.mover_workload, mover_rate=arguments.mover_rate,
+                history_ratio=arguments.history_ratio, is_cold=arguments.cold,
+                working_set_megabytes=arguments.working_set_megabytes,
+                settle_seconds=arguments.settle_seconds,
                 active_database_count=arguments.active_databases,
                 report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
                 heavy_loads=arguments.heavy_loads, heavy_scale=arguments.heavy_scale,
@@ -151,6 +178,21 @@ def main() -> None:
         else:
             print_results(benchmark, results)
         sys.stdout.flush()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the servers.
+    with ExitStack() as stack:
+        if arguments.tenantdb:
+            link_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            select_server_program(arguments.tenantdb, link_directory)
+        network = None
+        if arguments.real_network:
+            with use_cpus(CpuPlan(arguments.cpus).get_client_cpus()):
+                network = stack.enter_context(closing(EmulatedNetwork(
+                    arguments.round_trip_ms or REAL_ROUND_TRIP_MS, arguments.link_megabits)))
+        run_benchmarks(arguments, network)
 
 
 if __name__ == "__main__":

@@ -9,10 +9,13 @@ import statistics
 import sys
 from contextlib import closing
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
+from driver.move_conditions import (
+    evict_accounts, grow_history, list_account_ids, make_reader_groups,
+)
 from driver.options import STANDARD_RATE, Figures, Options, get_quantile
-from driver.resources import measure_write_bandwidth, sample_peak_memory
+from driver.resources import measure_write_bandwidth, sample_cpu_seconds, sample_peak_memory
 from driver.systems import TenantDb
 from harness import Account
 from harness.commands import REPOSITORY, make_command
@@ -31,8 +34,8 @@ def make_mover_group(options: Options, port: int) -> Group:
         "mover", port, database_count=40, row_count=MOVER_ROW_COUNT,
         active_database_count=options.active_database_count,
         archive_bytes=options.scale_count(archive_bytes), workload=options.mover_workload,
-        connection_count=options.connection_count or 32, rate=options.scale_count(MOVER_RATE),
-        think_time=options.think_seconds,
+        connection_count=options.connection_count or 32, think_time=options.think_seconds,
+        rate=options.mover_rate and options.scale_count(options.mover_rate),
     )
 
 
@@ -41,7 +44,10 @@ def count_logged_commits(account: Account) -> int:
 
 
 def start_three_servers(options: Options) -> TenantDb:
-    return TenantDb(options.environment, options.copies, server_count=3, etcd_member_count=3)
+    return TenantDb(
+        options.environment, options.copies, server_count=3, etcd_member_count=3,
+        use_gateway=options.use_gateway,
+    )
 
 
 def make_neighbour_group(options: Options, port: int) -> Group:
@@ -65,9 +71,10 @@ def run_moves(options: Options, cluster_directory: Path, neighbours: Group, move
     command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
     move_command = make_move_command(cluster_directory, command_cpu)
     report = options.run_load(
-        neighbours, mover, event_commands=[move_command], event_count=options.move_count,
+        neighbours, mover, *make_reader_groups(options, mover),
+        event_commands=[move_command], event_count=options.move_count,
         duration=0, timeline_step=0.005 if options.report_path else 0, cpus=client_cpus,
-        has_idle_windows=True,
+        has_idle_windows=True, event_interval=options.settle_seconds,
     )
     if options.report_path:
         Path(options.report_path).write_text(json.dumps(report))
@@ -79,28 +86,65 @@ def measure_moves(options: Options) -> Figures:
     with closing(start_three_servers(options)) as system:
         neighbours = make_neighbour_group(options, system.port)
         mover = make_mover_group(options, system.port)
-        options.prepare_groups(system, neighbours, mover)
+        options.prepare_groups(system, neighbours)
+        neighbour_ids = list_account_ids(system.cluster)
+        options.prepare_groups(system, mover)
+        cold_ids = list_account_ids(system.cluster) - neighbour_ids if options.is_cold else set()
         account = Account(system.cluster, "mover0", PASSWORD)
+        grow_history(account, mover, options.history_ratio)
+        statuses = [account.get_status()]
         initial_commit_count = count_logged_commits(account)
         pids = {server.name: server.pid for server in system.cluster.servers}
         with sample_peak_memory(pids) as peaks:
             figures = {f"{name}_initial_memory_mib": size for name, size in peaks.items()}
-            report = run_moves(options, system.cluster.directory, neighbours, mover)
+            with sample_cpu_seconds(system.list_pids()) as get_cpu_seconds_at:
+                with evict_accounts(system.cluster, cold_ids):
+                    report = run_moves(options, system.cluster.directory, neighbours, mover)
+        statuses.append(account.get_status())
         figures |= {f"{name}_peak_memory_mib": size for name, size in peaks.items()}
         logged = count_logged_commits(account) - initial_commit_count
         databases = report["groups"]["mover"]["databases"].values()
         acknowledged = sum(database["acknowledged_commits"] for database in databases)
         assert logged == acknowledged, f"logged_commits={logged} acknowledged={acknowledged}"
         account.verify()
-        if system.relay:
-            figures["round_trip_ms"] = system.relay.measure_round_trip_ms()
+        if delay_source := system.relay or options.environment.network:
+            figures["round_trip_ms"] = delay_source.measure_round_trip_ms()
         log = "".join(server.read_log() for server in system.cluster.servers)
     figures["disk_write_mb_per_second"] = measure_write_bandwidth(
         options.environment.directory.parent, options.scale_count(1 << 30)
     )
     figures["verified_commits"] = logged
     figures |= summarize_first_writes(log) | summarize_steps(log, "mover")
-    return summarize_moves(report) | figures
+    figures = summarize_moves(report) | summarize_sizes(statuses) | figures
+    figures["copied_to_table_ratio"] = figures["copied_p50_mb"] / figures["table_mb"]
+    figures["cpu_seconds_per_gb"] = compute_copy_cost(report, get_cpu_seconds_at)
+    if network := options.environment.network:
+        figures["link_percent"] = 800 * figures["copy_p50_mb_per_second"] / network.link_megabits
+    return figures
+
+
+def summarize_sizes(statuses: list[Any]) -> Figures:
+    """Returns the mean sizes in these outputs of `account show`."""
+    return {
+        "table_mb": statistics.mean(status["data_bytes"] for status in statuses) / 1e6,
+        "history_mb": statistics.mean(
+            sum(database["log_bytes"] for database in status["databases"]) for status in statuses
+        ) / 1e6,
+    }
+
+
+def compute_copy_cost(report: Any, get_cpu_seconds_at: Callable[[float], float]) -> float:
+    """Returns the servers' CPU seconds per copied GB, beyond their use in the idle windows."""
+    def sum_intervals(intervals: list[Any], read_clock: Callable[[float], float]) -> float:
+        return sum(read_clock(end) - read_clock(start) for start, end in intervals)
+
+    idle = report["idle_windows"]
+    # These include the work that follows a move's command, such as deleting the old copy.
+    moving = [(event[0], after[0]) for event, after in zip(report["event_windows"], idle)]
+    idle_cpus = sum_intervals(idle, get_cpu_seconds_at) / sum_intervals(idle, float)
+    seconds = sum_intervals(moving, get_cpu_seconds_at) - idle_cpus * sum_intervals(moving, float)
+    byte_count: int = sum(json.loads(event["output"])["bytes_copied"] for event in report["events"])
+    return 1e9 * seconds / byte_count
 
 
 def summarize_first_writes(log: str) -> Figures:
@@ -134,13 +178,23 @@ def summarize_moves(report: Any) -> Figures:
     mover, neighbours = report["groups"]["mover"], report["groups"]["shop"]
     moves = [json.loads(event["output"]) for event in report["events"]]
     copying_moves = [move for move in moves if move["bytes_copied"] > 0]
-    return {
+    reader = report["groups"].get("reader")
+    read_figures = {} if not reader else {
+        "read_p99_after_switch_ms": reader["event_end_latency_ms"]["p99"],
+        "no_move_read_p99_ms": reader["idle_latency_ms"]["p99"],
+    }
+    return read_figures | {
         "stall_p50_ms": statistics.median(mover["event_stalls_ms"]),
         "stall_p90_ms": get_quantile(mover["event_stalls_ms"], 0.9),
         "stall_p99_ms": get_quantile(mover["event_stalls_ms"], 0.99),
         "stall_max_ms": max(mover["event_stalls_ms"]),
         "no_move_stall_p50_ms": statistics.median(mover["idle_stalls_ms"]),
         "no_move_stall_p99_ms": get_quantile(mover["idle_stalls_ms"], 0.99),
+        "longest_service_p50_ms": statistics.median(mover["event_service_times_ms"]),
+        "longest_service_max_ms": max(mover["event_service_times_ms"]),
+        "no_move_longest_service_p50_ms": statistics.median(mover["idle_service_times_ms"]),
+        "no_move_longest_service_max_ms": max(mover["idle_service_times_ms"]),
+        "mover_operations_per_second": mover["operations_per_second"],
         "write_pause_p50_ms": statistics.median(move["write_pause_ms"] for move in moves),
         "copying_move_count": len(copying_moves),
         "first_duration_ms": moves[0]["duration_ms"],
@@ -155,8 +209,10 @@ def summarize_moves(report: Any) -> Figures:
         "copy_p50_mb_per_second": statistics.median(
             move["bytes_copied"] / 1000 / move["duration_ms"] for move in copying_moves
         ),
+        "neighbour_p50_ms": neighbours["event_latency_ms"]["p50"],
+        "no_move_neighbour_p50_ms": neighbours["idle_latency_ms"]["p50"],
         "neighbour_p99_ms": neighbours["event_latency_ms"]["p99"],
-        "no_move_neighbour_p99_ms": neighbours["latency_ms"]["p99"],
+        "no_move_neighbour_p99_ms": neighbours["idle_latency_ms"]["p99"],
         "steal_cpus": report["steal_cpus"],
     }
 

@@ -31,6 +31,11 @@ class Options:
     think_seconds: float
     mover_workload: str
     mover_megabytes: int
+    mover_rate: int
+    history_ratio: float
+    working_set_megabytes: int
+    is_cold: bool
+    settle_seconds: float
     active_database_count: int
     report_path: str
     loads: list[str]

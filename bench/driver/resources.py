@@ -1,5 +1,6 @@
-"""Servers' peak memory and the disk's bandwidth."""
+"""Servers' peak memory and CPU time, and the disk's bandwidth."""
 
+import bisect
 import fcntl
 import mmap
 import os
@@ -9,7 +10,10 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Iterator
+from typing import Callable, Iterator
+
+from driver.cpus import get_cpu_seconds
+from harness.background import run_in_background
 
 SAMPLE_INTERVAL_SECONDS = 0.05
 WRITE_BYTES = 4 << 20
@@ -37,6 +41,29 @@ def sample_peak_memory(pids: dict[str, int]) -> Iterator[dict[str, float]]:
     finally:
         stop_event.set()
         thread.join()
+
+
+@contextmanager
+def sample_cpu_seconds(pids: list[int]) -> Iterator[Callable[[float], float]]:
+    """Yields a function from a monotonic time within the block to the processes' CPU seconds."""
+    samples: list[tuple[float, float]] = []
+
+    def add_sample() -> None:
+        samples.append((time.monotonic(), sum(map(get_cpu_seconds, pids))))
+
+    def sample_until_stopped(stop_event: threading.Event) -> None:
+        while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+            add_sample()
+
+    def interpolate_seconds(instant: float) -> float:
+        index = bisect.bisect(samples, (instant, 0))
+        (start, first), (end, last) = samples[index - 1], samples[index]
+        return first + (last - first) * (instant - start) / (end - start)
+
+    add_sample()
+    with run_in_background(sample_until_stopped):
+        yield interpolate_seconds
+    add_sample()
 
 
 def measure_write_bandwidth(directory: Path, byte_count: int) -> float:

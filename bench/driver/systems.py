@@ -4,12 +4,14 @@ import os
 import resource
 import shutil
 from abc import ABC, abstractmethod
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 from driver.cpus import CpuPlan, use_cpus
+from driver.network import EmulatedNetwork
 from harness import Cluster, MariaDb
 from harness.delay_relay import delay_cluster_traffic
 from harness.load import PASSWORD, Group, create_accounts, list_account_names
@@ -27,6 +29,15 @@ class Environment:
     settings: dict[str, Any]
     cache_bytes: int = 0  # 0 selects tenantdb's defaults, and a buffer pool that holds the data.
     round_trip_ms: float = 0  # Added between tenantdb's servers, and between them and etcd.
+    network: EmulatedNetwork | None = None
+    gateway_cpus: str = "own"  # Or "server" or "client", whose CPUs the gateways share.
+
+    @contextmanager
+    def use_server_host(self, server_index: int) -> Iterator[None]:
+        """Processes that start inside the block get that server's CPUs and link."""
+        link = self.network.use_server_link(server_index) if self.network else nullcontext()
+        with use_cpus(self.cpu_plan.get_server_cpus(server_index)), link:
+            yield
 
 
 class System(ABC):
@@ -55,12 +66,20 @@ class System(ABC):
         pass
 
 
-def start_on_cpus(cluster: Cluster, cpu_plan: CpuPlan) -> None:
+def start_on_hosts(cluster: Cluster, environment: Environment) -> None:
     """A server pins its event loops within the CPUs that it has when it starts."""
     cluster.start()
-    for index, member in enumerate([*cluster.servers, *cluster.gateways]):
-        with use_cpus(cpu_plan.get_server_cpus(index)):
-            member.restart()
+    for index, server in enumerate(cluster.servers):
+        with environment.use_server_host(index):
+            server.restart()
+    plan = environment.cpu_plan
+    for index, gateway in enumerate(cluster.gateways, len(cluster.servers)):
+        cpus = {"own": plan.get_server_cpus(index), "server": plan.get_server_cpus(0),
+                "client": plan.get_client_cpus()}
+        with use_cpus(cpus[environment.gateway_cpus]):
+            gateway.restart()
+        if environment.network:
+            environment.network.add_local_port(gateway.sql_port)
 
 
 class TenantDb(System):
@@ -85,7 +104,7 @@ class TenantDb(System):
             delay_cluster_traffic(self.cluster, environment.round_trip_ms)
             if environment.round_trip_ms else None
         )
-        start_on_cpus(self.cluster, self.cpu_plan)
+        start_on_hosts(self.cluster, environment)
         self.port = self.cluster.get_member("g0" if use_gateway else "s0").sql_port
 
     def list_pids(self) -> list[int]:
@@ -158,7 +177,7 @@ class TunedPeer(System):
         self.directory = environment.directory
         self.servers: list[MariaDb] = []
         for index in range(copies):
-            with use_cpus(environment.cpu_plan.get_server_cpus(index)):
+            with environment.use_server_host(index):
                 self.servers.append(
                     start_server(self.directory / str(index), *options, f"--server-id={index + 1}")
                 )

@@ -78,6 +78,8 @@ bool Client::try_operation(std::size_t database_index) {
       run_contended_transaction(database);
     } else if (group_.workload == Workload::kPage) {
       run_page(database);
+    } else if (group_.workload == Workload::kPointRead) {
+      read_archive_row(database);
     } else {
       run_autocommit(database);
     }
@@ -165,6 +167,15 @@ void Client::run_page(DatabaseLedger& database) {
     run_autocommit(database);
   }
   connection_.reset();
+}
+
+void Client::read_archive_row(const DatabaseLedger& database) {
+  const std::size_t id = 1 + choose_below(group_.get_archive_row_count());
+  std::string rows;
+  connection_->query_rows(
+      fmt::format("SELECT id, LENGTH(payload) FROM {}.archive WHERE id = {}", database.name, id),
+      [&](const char* const* values) { rows += fmt::format("{} {}", values[0], values[1]); });
+  log_.wrong_answer_count += rows != fmt::format("{} {}", id, kArchiveRowBytes);
 }
 
 void Client::read_rows(const DatabaseLedger& database, std::size_t row_count) {

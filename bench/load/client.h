@@ -52,6 +52,7 @@ class Client {
   void finish_transaction(DatabaseLedger& database);
   std::size_t choose_transaction_row();
   void run_page(DatabaseLedger& database);
+  void read_archive_row(const DatabaseLedger& database);
   void read_rows(const DatabaseLedger& database, std::size_t row_count);
   // `row_index` counts the preloaded rows of all tables.
   void update_row(const DatabaseLedger& database, std::size_t row_index);

@@ -15,7 +15,6 @@ namespace {
 constexpr std::size_t kConcurrency = 32;
 constexpr std::size_t kRowsPerInsert = 500;
 constexpr std::size_t kPadRandomBytes = 64;
-constexpr std::size_t kArchiveRowBytes = 512;
 
 std::string generate_bytes(std::uint64_t seed, std::size_t byte_count) {
   std::string bytes;
@@ -55,10 +54,9 @@ void create_database(Connection& connection, const Group& group, const std::stri
     connection.execute(fmt::format(
         "CREATE TABLE {} (id BIGINT NOT NULL PRIMARY KEY, payload BLOB NOT NULL)", table));
     const std::uint64_t seed = std::hash<std::string>()(database);
-    insert_rows(connection, table, group.archive_bytes / group.database_count / kArchiveRowBytes,
-                [&](std::size_t id) {
-                  return "0x" + absl::BytesToHexString(generate_bytes(seed + id, kArchiveRowBytes));
-                });
+    insert_rows(connection, table, group.get_archive_row_count(), [&](std::size_t id) {
+      return "0x" + absl::BytesToHexString(generate_bytes(seed + id, kArchiveRowBytes));
+    });
   }
 }
 

@@ -67,6 +67,9 @@ std::vector<std::string> Ledger::find_mismatches() {
 }
 
 void Ledger::read_totals(TableVisitor visit_table) {
+  if (group_.workload == Workload::kPointRead) {
+    return;  // The group that writes to these accounts checks them.
+  }
   visit_accounts(runtime_, group_, [&](Connection& connection, std::size_t account_index) {
     for (std::size_t index = 0; index < group_.active_database_count * kTableCount; ++index) {
       DatabaseLedger& database =

@@ -30,35 +30,54 @@ json::value summarize_latencies(std::vector<float> latencies) {
           {"p999", get_quantile(0.999)}, {"max", latencies.back()},  {"histogram", histogram}};
 }
 
-// Intervals in ascending order that do not overlap, each with the longest latency that touched it.
+// Intervals in ascending order, each with the longest latency and service time that touched it.
 class StallWindows {
  public:
-  void add_window(Interval interval) { windows_.emplace_back(interval, 0); }
+  struct Window {
+    Interval interval;
+    float latency_milliseconds = 0;
+    float service_milliseconds = 0;
+  };
+
+  void add_window(Interval interval) { windows_.push_back({interval}); }
 
   // Returns whether the sample overlaps a window.
   bool add_sample(const Sample& sample, Duration think_time) {
     const TimePoint end = sample.start + think_time +
                           std::chrono::duration_cast<Duration>(sample.wait_milliseconds * 1.0ms);
     auto window = std::ranges::partition_point(
-        windows_, [&](const auto& entry) { return entry.first.end <= sample.start; });
+        windows_, [&](const Window& entry) { return entry.interval.end <= sample.start; });
     const auto first_window = window;
-    for (; window != windows_.end() && window->first.start <= end; ++window) {
-      window->second = std::max(window->second, sample.get_latency_milliseconds());
+    for (; window != windows_.end() && window->interval.start <= end; ++window) {
+      window->latency_milliseconds =
+          std::max(window->latency_milliseconds, sample.get_latency_milliseconds());
+      window->service_milliseconds =
+          std::max(window->service_milliseconds, sample.wait_milliseconds);
     }
     return window != first_window;
   }
 
-  json::array list_stalls() const {
-    json::array stalls;
-    for (const auto& [interval, stall] : windows_) {
-      stalls.push_back(stall);
+  json::array list_maxima(float Window::*field = &Window::latency_milliseconds) const {
+    json::array maxima;
+    for (const Window& window : windows_) {
+      maxima.push_back(window.*field);
     }
-    return stalls;
+    return maxima;
   }
 
  private:
-  std::vector<std::pair<Interval, float>> windows_;
+  std::vector<Window> windows_;
 };
+
+// As pairs of seconds on CLOCK_MONOTONIC.
+json::array describe_intervals(const std::vector<Interval>& intervals) {
+  json::array pairs;
+  for (const Interval& interval : intervals) {
+    pairs.push_back(json::array{to_seconds(interval.start.time_since_epoch()),
+                                to_seconds(interval.end.time_since_epoch())});
+  }
+  return pairs;
+}
 
 void add_latency_fields(const Scenario& scenario, const TrafficLog& log, std::size_t group_index,
                         json::object& report) {
@@ -70,6 +89,11 @@ void add_latency_fields(const Scenario& scenario, const TrafficLog& log, std::si
   for (const Interval& window : log.idle_windows) {
     idle_windows.add_window(window);
   }
+  StallWindows event_ends;
+  for (const EventLog& event : log.events) {
+    // A move switches shortly before its command ends.
+    event_ends.add_window({event.interval.end - 100ms, event.interval.end + 900ms});
+  }
   StallWindows timeline;
   for (TimePoint time = log.measured.start; scenario.timeline_step > 0s && time < log.measured.end;
        time += scenario.timeline_step) {
@@ -78,6 +102,8 @@ void add_latency_fields(const Scenario& scenario, const TrafficLog& log, std::si
 
   std::vector<float> during_events;
   std::vector<float> outside_events;
+  std::vector<float> at_event_ends;
+  std::vector<float> in_idle_windows;
   const Duration think_time = scenario.groups[group_index].think_time;
   for (const ClientLog& client : log.groups[group_index].clients) {
     for (const Sample& sample : client.samples) {
@@ -86,8 +112,11 @@ void add_latency_fields(const Scenario& scenario, const TrafficLog& log, std::si
       }
       timeline.add_sample(sample, think_time);
       const bool is_during_event = event_windows.add_sample(sample, think_time);
-      if (!is_during_event) {
-        idle_windows.add_sample(sample, think_time);
+      if (!is_during_event && idle_windows.add_sample(sample, think_time)) {
+        in_idle_windows.push_back(sample.get_latency_milliseconds());
+      }
+      if (event_ends.add_sample(sample, think_time)) {
+        at_event_ends.push_back(sample.get_latency_milliseconds());
       }
       (is_during_event ? during_events : outside_events)
           .push_back(sample.get_latency_milliseconds());
@@ -97,9 +126,15 @@ void add_latency_fields(const Scenario& scenario, const TrafficLog& log, std::si
                                     to_seconds(log.measured.end - log.measured.start);
   report["latency_ms"] = summarize_latencies(std::move(outside_events));
   report["event_latency_ms"] = summarize_latencies(std::move(during_events));
-  report["event_stalls_ms"] = event_windows.list_stalls();
-  report["idle_stalls_ms"] = idle_windows.list_stalls();
-  report["timeline_ms"] = timeline.list_stalls();
+  report["event_stalls_ms"] = event_windows.list_maxima();
+  report["idle_stalls_ms"] = idle_windows.list_maxima();
+  report["event_service_times_ms"] =
+      event_windows.list_maxima(&StallWindows::Window::service_milliseconds);
+  report["idle_service_times_ms"] =
+      idle_windows.list_maxima(&StallWindows::Window::service_milliseconds);
+  report["event_end_latency_ms"] = summarize_latencies(std::move(at_event_ends));
+  report["idle_latency_ms"] = summarize_latencies(std::move(in_idle_windows));
+  report["timeline_ms"] = timeline.list_maxima();
 }
 
 void add_correctness_fields(GroupLog& log, json::object& report) {
@@ -145,7 +180,10 @@ std::string format_report(const Scenario& scenario, TrafficLog& log) {
                      {"exit_status", event.exit_status},
                      {"output", event.output}});
   }
-  return json::serialize(json::object{{"groups", groups}, {"events", events}});
+  return json::serialize(json::object{{"groups", groups},
+                                      {"events", events},
+                                      {"event_windows", describe_intervals(log.event_windows)},
+                                      {"idle_windows", describe_intervals(log.idle_windows)}});
 }
 
 bool has_failure(const TrafficLog& log) {

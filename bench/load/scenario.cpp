@@ -43,7 +43,8 @@ Workload parse_workload(const std::string& name) {
                                                      {"transaction", Workload::kTransaction},
                                                      {"contended", Workload::kContended},
                                                      {"hot_row", Workload::kHotRow},
-                                                     {"page", Workload::kPage}};
+                                                     {"page", Workload::kPage},
+                                                     {"point_read", Workload::kPointRead}};
   if (!workloads.contains(name)) {
     throw std::invalid_argument(fmt::format("unknown workload: {}", name));
   }
@@ -55,6 +56,8 @@ Group parse_group(const json::value& value) {
   std::string workload = "autocommit";
   ObjectReader reader(value);
   reader.read_field("name", group.name);
+  group.account_prefix = group.name;
+  reader.read_field("account_prefix", group.account_prefix);
   reader.read_field("password", group.password);
   reader.read_field("addresses", group.addresses);
   reader.read_field("account_count", group.account_count);
@@ -81,13 +84,17 @@ Group parse_group(const json::value& value) {
         fmt::format("group {} cannot reach rate={} with its think_time and connection_count={}",
                     group.name, group.rate, group.connection_count));
   }
+  if (group.workload == Workload::kPointRead && group.get_archive_row_count() == 0) {
+    throw std::invalid_argument(fmt::format("group {} has no row to read: archive_bytes={}",
+                                            group.name, group.archive_bytes));
+  }
   return group;
 }
 
 }  // namespace
 
 std::string Group::get_account_name(std::size_t account_index) const {
-  return fmt::format("{}{}", name, account_index);
+  return fmt::format("{}{}", account_prefix, account_index);
 }
 
 std::string Group::get_database_name(std::size_t account_index, std::size_t database_index) const {

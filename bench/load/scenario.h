@@ -9,17 +9,21 @@
 
 namespace tenantdb::load {
 
+inline constexpr std::size_t kArchiveRowBytes = 512;
+
 enum class Workload : std::uint8_t {
   kAutocommit,   // 80% one-row UPDATE, 20% INSERT.
   kTransaction,  // BEGIN, two UPDATEs, one INSERT and COMMIT, in five round trips.
   kContended,    // A transaction that writes back what it has read from one of a few rows.
   kHotRow,       // Autocommit UPDATE of one row.
   kPage,         // Connect, ten point reads, one range read, a write on 5% of pages, disconnect.
+  kPointRead,    // Read one of the rows within `archive_bytes`, beside any other group's writes.
 };
 
-// Accounts of the same shape under the same traffic. Account `i` is named `name` + `i`.
+// Accounts of the same shape under the same traffic. Account `i` is named `account_prefix` + `i`.
 struct Group {
   std::string name;
+  std::string account_prefix;  // By default `name`.
   std::string password;
   std::vector<std::string> addresses;  // Each account uses one; with kContended, all.
   std::size_t account_count = 1;
@@ -32,6 +36,10 @@ struct Group {
   double rate = 0;           // Operations per second in an open loop; 0 selects a closed loop.
   Duration think_time = 0s;  // Before each COMMIT.
 
+  // Per database.
+  std::size_t get_archive_row_count() const {
+    return archive_bytes / database_count / kArchiveRowBytes;
+  }
   std::string get_account_name(std::size_t account_index) const;
   // Unique across accounts, so that MariaDB can take the same statements.
   std::string get_database_name(std::size_t account_index, std::size_t database_index) const;

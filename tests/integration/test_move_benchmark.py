@@ -1,0 +1,25 @@
+"""The move benchmark runs under a host's conditions, and its network enforces them."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from harness.commands import REPOSITORY
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace requires root")
+def test_old_cold_account_on_a_limited_link(tmp_path):
+    output = subprocess.check_output([
+        "unshare", "--net", REPOSITORY / "bench/run", "move", "--directory", tmp_path, "--json",
+        "--moves=1", "--repeats=1", "--scale=0.02", "--cpus=2", "--mover-megabytes=1000",
+        "--real-network", "--link-megabits=300", "--round-trip-ms=1", "--history-ratio=1.3",
+        "--cold", "--working-set-megabytes=500", '--set=storage.min_free_space="32MiB"'])
+    figures = json.loads(output)["results"]["tenantdb"][0]
+    assert figures["round_trip_ms"] >= 1
+    # The copy is compressed, which saves less than half of these rows.
+    assert figures["link_percent"] < 200
+    assert figures["history_mb"] >= 1.3 * figures["table_mb"]
+    assert 1 <= figures["longest_service_max_ms"] <= figures["stall_max_ms"]
+    assert figures["read_p99_after_switch_ms"] >= 1
