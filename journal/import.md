@@ -113,3 +113,6 @@ Everything above was built and measured on `ddf8d20`, which was never released. 
 - `--check` missed logins that start with another account's name.
 - The test of DDL at the start of the tail never ran its DDL: an idle account's binlog is first read after its logins are locked,
   and the callback failed in a thread. It now writes a row first, and asserts that the DDL's view arrives.
+- A source in Berlin shifted `NOW()` by an hour, with only a warning. The account now gets the source's default variables.
+  Most sources have `time_zone = SYSTEM`, and report only an abbreviation such as `CET` or `CST`. The import therefore asks for the
+  source's offset on both sides of every transition in tzdata, and takes the first zone that agrees with all of them.

@@ -2,6 +2,7 @@
 
 #include "importer/destination/trial.h"
 #include "importer/source/server_check.h"
+#include "importer/source/session_defaults.h"
 
 namespace tenantdb::importer {
 namespace {
@@ -56,6 +57,15 @@ Result<ServerCheck> check_source(Runtime& runtime, const ImportOptions& options,
                                                ? grants.list_accounts(options.scope.skipped_logins)
                                                : std::vector{options.scope};
   TDB_ASSIGN(const auto trial, DefinitionTrial::open(runtime));
+  const Result<std::string> defaults =
+      read_session_defaults(source.front(), options.system_time_zone);
+  if (defaults.has_error(ErrorCode::kUnavailable)) {
+    return defaults.error();
+  }
+  if (const Result<void> tried = defaults ? trial->try_statement(*defaults) : defaults.error();
+      !tried) {
+    check.findings.add_blocker("the source's default variables: {}", tried.error().message);
+  }
   check.accounts.resize(scopes.size());
   progress.begin_phase("checking", scopes.size());
   const auto check_scope = [&](std::size_t worker_index, std::size_t index) -> Result<void> {

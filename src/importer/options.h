@@ -13,6 +13,7 @@ struct ImportOptions {
   AccountScope scope;  // Its databases are sorted and distinct.
   Endpoint source;
   std::string destination_authority_file;
+  std::string system_time_zone;  // Of the source's machine. If empty, its offsets identify it.
   std::uint64_t connection_count = 8;
   std::uint64_t max_locked_bytes = std::uint64_t{32} << 20;
   // How long the source or the destination may be unreachable.

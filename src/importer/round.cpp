@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "importer/destination/definitions.h"
+#include "importer/source/session_defaults.h"
 #include "importer/switchover.h"
 #include "importer/table_comparison.h"
 #include "importer/table_copy.h"
@@ -111,6 +112,8 @@ Result<bool> run_round(const ImportOptions& options, ImportContext& context, Imp
       !failures.empty()) {
     return failures.front();
   }
+  TDB_ASSIGN(const std::string defaults, read_session_defaults(control, options.system_time_zone));
+  TDB_TRY(destination.execute(defaults));
   return options.stops_before_switch ? true : switchover.run(lock);
 }
 

@@ -6,7 +6,9 @@ import pymysql
 import pytest
 
 from harness import MariaDb, query_rows
-from harness.hosted_account import HostedAccount, read_import_result, start_import_command
+from harness.hosted_account import (
+    BINLOG_OPTIONS, HostedAccount, read_import_result, start_import_command,
+)
 from harness.sql import get_error_number, open_connection
 from imports.contents import assert_same_contents, override_globals
 
@@ -155,3 +157,23 @@ def test_literals_that_show_create_table_damages(customer, cluster):
     customer.run_import(cluster)
     assert customer.execute("INSERT t (tags) VALUES ('b,🍮')", "SELECT * FROM t",
                             port=cluster.servers[0].sql_port) == expected * 2
+
+
+@pytest.mark.parametrize("zone, arguments", [
+    ("Europe/Berlin", []), ("ABC-1:23", ["--system-time-zone=+01:23"])])
+def test_account_gets_the_defaults_of_the_source(cluster, tmp_path, monkeypatch, zone, arguments):
+    monkeypatch.setenv("TZ", zone)
+    with closing(MariaDb(
+        tmp_path, *BINLOG_OPTIONS, "--sql-mode=", "--character-set-server=latin1",
+        "--collation-server=latin1_german1_ci", "--div-precision-increment=7",
+        "--transaction-isolation=READ-COMMITTED", "--lc-time-names=de_DE",
+    )) as source:
+        customer = HostedAccount(source)
+        query = ("SELECT t, MONTHNAME(t), 1 / 3, @@sql_mode, @@character_set_server, "
+                 "@@collation_server, @@tx_isolation FROM t ORDER BY t")
+        expected = customer.execute(
+            "CREATE TABLE t (t TIMESTAMP)", "INSERT t VALUES ('1978-07-01'), ('2024-07-01')", query)
+        if arguments:
+            assert "--system-time-zone" in read_import_result(customer.start_import(cluster), 1)
+        customer.run_import(cluster, *arguments)
+        assert customer.execute(query, port=cluster.servers[0].sql_port) == expected

@@ -293,6 +293,8 @@ void add_import_command(Command root) {
                         "The largest table that may be read under one lock");
   command.add_parameter("--retry-timeout", options.retry_timeout,
                         "How long either side may be unreachable");
+  command.add_parameter("--system-time-zone", options.import.system_time_zone,
+                        "The zone of the source's machine; by default its offsets identify it");
   command.add_parameter("--ssl-mode", options.ssl_mode,
                         "TLS to the source: disabled, required or verify_identity");
   command.add_parameter("--source-ca", options.source_authority_file,

@@ -72,6 +72,20 @@ void create_definitions(TrialSession& session, SourceAccount& account) {
   }
 }
 
+Result<void> run_in_new_account(Runtime& runtime, txn::Store& store, AccountId account_id,
+                                const std::string& account_name,
+                                absl::FunctionRef<void(TrialSession&)> run) {
+  TDB_ASSIGN(const auto copy, store.create_copy({account_id, CopyId{1}}, {}));
+  TDB_TRY(copy->become_owner({.epoch = Epoch{1}}));
+  TDB_ASSIGN(const auto transactions, copy->get_transactions());
+  TDB_TRY(sql::initialize_account(*transactions, account_name, {}));
+  TaskGroup(runtime).spawn("trial", [&] {
+    TrialSession session(runtime, transactions, account_name);
+    run(session);
+  });
+  return store.delete_copy(copy->get_key());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<DefinitionTrial>> DefinitionTrial::open(Runtime& runtime) {
@@ -98,15 +112,15 @@ DefinitionTrial::~DefinitionTrial() {
 
 Result<void> DefinitionTrial::try_definitions(const std::string& account_name,
                                               SourceAccount& account) {
-  TDB_ASSIGN(const auto copy, store_->create_copy({AccountId{++account_count_}, CopyId{1}}, {}));
-  TDB_TRY(copy->become_owner({.epoch = Epoch{1}}));
-  TDB_ASSIGN(const auto transactions, copy->get_transactions());
-  TDB_TRY(sql::initialize_account(*transactions, account_name, {}));
-  TaskGroup(runtime_).spawn("trial", [&] {
-    TrialSession session(runtime_, transactions, account_name);
-    create_definitions(session, account);
-  });
-  return store_->delete_copy(copy->get_key());
+  return run_in_new_account(runtime_, *store_, AccountId{++account_count_}, account_name,
+                            [&](TrialSession& session) { create_definitions(session, account); });
+}
+
+Result<void> DefinitionTrial::try_statement(std::string_view text) {
+  Result<void> result;
+  TDB_TRY(run_in_new_account(runtime_, *store_, AccountId{++account_count_}, "trial",
+                             [&](TrialSession& session) { result = session.execute(text); }));
+  return result;
 }
 
 }  // namespace tenantdb::importer

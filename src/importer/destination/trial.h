@@ -20,6 +20,8 @@ class DefinitionTrial {
 
   // Adds a blocker to `account.findings` for each definition that fails. Thread-safe.
   Result<void> try_definitions(const std::string& account_name, SourceAccount& account);
+  // Runs `text` as the main login of an empty account.
+  Result<void> try_statement(std::string_view text);
 
  private:
   Runtime& runtime_;

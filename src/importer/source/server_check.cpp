@@ -85,20 +85,6 @@ Result<Findings> check_server(Connection& source) {
     findings.add_blocker(
         "the source filters its binlog; restart it without binlog_do_db and binlog_ignore_db");
   }
-  const std::string& zone =
-      settings[settings["time_zone"] == "SYSTEM" ? "system_time_zone" : "time_zone"];
-  if (zone != "UTC" && zone != "+00:00") {
-    findings.add_warning(
-        "the source's default time zone is {} and tenantdb's is UTC, which changes NOW(), "
-        "TIMESTAMP "
-        "values and event schedules unless the application sets time_zone",
-        zone);
-  }
-  if (settings["sql_mode"].find("STRICT_") == std::string::npos) {
-    findings.add_warning(
-        "the source's default sql_mode is not strict and tenantdb's is, which refuses invalid "
-        "values unless the application sets sql_mode");
-  }
   return findings;
 }
 
