@@ -53,7 +53,7 @@ struct SessionIdentity {
 
 // What the owner has established at a session's login.
 struct Authentication {
-  // If absent, the session takes the login that matches at its first statement.
+  // If absent, as in a session without a client, the login is found by its name.
   std::optional<LoginIdentity> login;
   std::uint64_t revocation_count = 0;  // See sql/inspect/session_revocations.h.
 };

@@ -19,10 +19,10 @@ constexpr Duration kAccountReleaseDelay = 5s;
 // Bounds each wait for a route, so that a closed client is noticed.
 constexpr Duration kRouteWaitInterval = 250ms;
 constexpr Duration kRouteErrorDelay = 10ms;
-// A statement may be what makes its owners fail, so it is not sent to more of them than this.
-constexpr int kMaxFailedOwnerCount = 2;
 // The last established backend and the newest attempts, any of which may hold the transactions.
 constexpr std::size_t kMaxAbandonedBackendCount = 4;
+
+using RequestState = sql::RequestMachine::State;
 
 constexpr Response kClosedResponse{.completion = Completion::kClosed};
 
@@ -88,40 +88,39 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
     return kClosedResponse;
   }
   std::string trace;
-  may_have_committed_ = false;
+  request_machine_ = {};
   const bool had_transaction = has_transaction;
-  for (int failed_owner_count = 0;;) {
-    const Response response = attempt_request(request, failed_owner_count, channel);
+  while (true) {
+    const Response response = attempt_request(request, channel);
     if (response.completion == Completion::kClosed && !trace.empty()) {
       channel.get_writer().clear();  // The client might take an error for the rest of a row.
     }
     if (is_final(response)) {
       return response;
     }
-    is_outcome_unknown_ |= response.completion != Completion::kNotOwner;
-    // A statement may commit the open transaction before it meets kNotOwner.
-    may_have_committed_ |= is_outcome_unknown_ || (had_transaction && !has_transaction);
+    const bool may_continue = request_machine_.record_failed_attempt(
+        {.is_outcome_unknown = response.completion != Completion::kNotOwner,
+         .has_ended_transaction = had_transaction && !has_transaction,
+         .has_sent_untraced_rows = response.has_sent_rows && response.trace.empty()});
     if (response.has_sent_rows) {
       request.trace = trace = response.trace;
-      request.is_outcome_only |= trace.empty();
     }
     abandon_backend();
-    // A statement whose commit of the open transaction was found runs despite `is_outcome_only`.
-    if (client_.is_closed() || failed_owner_count > kMaxFailedOwnerCount) {
+    if (client_.is_closed() || !may_continue) {
       return kClosedResponse;
     }
   }
 }
 
-Response RoutedSession::attempt_request(Request& request, int& failed_owner_count,
-                                        ReplyChannel& channel) {
+Response RoutedSession::attempt_request(Request& request, ReplyChannel& channel) {
   if (backend_ == nullptr) {
-    const bool was_lost = is_outcome_unknown_;
+    const bool may_pipeline = request_machine_.get_state() != RequestState::kOutcomeUnknown;
+    request.is_outcome_only = request_machine_.is_outcome_only();
     const Epoch previous_epoch = summary_.takeover_epoch;
     const PacketWriter::Mark reply_start = channel.get_writer().get_mark();
     const Response resumed =
         resume_session(channel, context_.runtime.now() + context_.options.routing_timeout,
-                       is_outcome_unknown_ ? nullptr : &request);
+                       may_pipeline ? &request : nullptr);
     if (resumed.completion == Completion::kOwnerLost) {
       return {.completion = Completion::kOwnerLost};
     }
@@ -130,7 +129,7 @@ Response RoutedSession::attempt_request(Request& request, int& failed_owner_coun
       log_info("closed a connection whose commit has an unknown outcome: account={} server={}",
                header_.account_name, route_->server);
     }
-    if (backend_ == nullptr && may_have_committed_) {
+    if (backend_ == nullptr && request_machine_.get_state() != RequestState::kNoEffect) {
       channel.get_writer().rewind(reply_start);  // An error would deny the commit.
       return kClosedResponse;
     }
@@ -138,10 +137,8 @@ Response RoutedSession::attempt_request(Request& request, int& failed_owner_coun
       return resumed.completion == Completion::kNotOwner ? report_missing_owner(channel)
                                                          : kClosedResponse;
     }
-    // An owner that was only unreachable is still there, or has handed the account over.
-    if (was_lost && summary_.takeover_epoch > previous_epoch) {
-      request.is_outcome_only |= ++failed_owner_count >= kMaxFailedOwnerCount;
-    }
+    request_machine_.record_resumption(summary_.takeover_epoch > previous_epoch);
+    request.is_outcome_only = request_machine_.is_outcome_only();
   }
   return run_on_backend(request, channel);
 }
@@ -272,7 +269,6 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
         abandon_backend();
       } else {
         abandoned_backends_.clear();
-        is_outcome_unknown_ = false;
         route_version = route_->version;
       }
       if (is_final(response) || response.completion == Completion::kOutcomeUnknown ||
@@ -325,14 +321,15 @@ void RoutedSession::abandon_backend() {
 Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline,
                                        const Request* next_request) {
   const std::string journal = journal_.encode();
-  return attach_backend({.kind = RequestKind::kResume,
-                         .text = state_.settings,
-                         .data = state_.progress,
-                         .statement_number = activity_.get_statement_number(),
-                         .known_sequence = summary_.known_sequence,
-                         .is_outcome_unknown = is_outcome_unknown_,
-                         .journal = journal},
-                        channel, deadline, next_request);
+  return attach_backend(
+      {.kind = RequestKind::kResume,
+       .text = state_.settings,
+       .data = state_.progress,
+       .statement_number = activity_.get_statement_number(),
+       .known_sequence = summary_.known_sequence,
+       .is_outcome_unknown = request_machine_.get_state() == RequestState::kOutcomeUnknown,
+       .journal = journal},
+      channel, deadline, next_request);
 }
 
 Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& channel) {

@@ -10,6 +10,7 @@
 #include "mysql/gateway/replay_journal.h"
 #include "mysql/session_activity.h"
 #include "net/network.h"
+#include "sql/recovery_machine.h"
 
 namespace tenantdb::mysql {
 
@@ -66,9 +67,8 @@ class RoutedSession final : private HandoverTracker::Session {
                           const Request* next_request = nullptr);
   // Runs one statement, on as many owners as it takes.
   Response execute_statement(Request request, ReplyChannel& channel);
-  // Runs `request` once, on a new backend if there is none. Counts the owners that have failed
-  // while they had it.
-  Response attempt_request(Request& request, int& failed_owner_count, ReplyChannel& channel);
+  // Runs `request` once, on a new backend if there is none.
+  Response attempt_request(Request& request, ReplyChannel& channel);
   Response run_on_backend(const Request& request, ReplyChannel& channel);
   Response report_missing_owner(ReplyChannel& channel) const;
   TimePoint add_jitter(Duration delay);
@@ -85,9 +85,8 @@ class RoutedSession final : private HandoverTracker::Session {
   bool is_relayed_ = false;                      // The backend, which may have outlasted its route.
   SessionState state_;                           // As of the last response.
   ReplayJournal journal_{context_.journal_budget, header_.account_id};
-  bool is_outcome_unknown_ = false;      // Of the running request; the next resumption settles it.
-  bool may_have_committed_ = false;      // The running request, in any of its attempts.
-  TimePoint follow_time_ = kNoDeadline;  // When an idle session acts on a change.
+  sql::RequestMachine request_machine_;    // Of the running request.
+  TimePoint follow_time_ = kNoDeadline;    // When an idle session acts on a change.
   std::optional<TimePoint> release_time_;  // Each request clears it.
   SpinLock backend_lock_;  // Guards changes of `backend_`, and its use by other tasks.
   std::unique_ptr<Backend> backend_;

@@ -109,12 +109,13 @@ void SessionContext::set_database(std::string_view name) {
 }
 
 void SessionContext::note_session_state_loss() {
-  progress_.recovery.has_lost_session_state = true;
+  std::vector<RecoveryState::TableName> lost_tables;
   SessionSettings& settings = change_settings();
   for (const TablePtr& table : std::exchange(settings.temporary_tables, {})) {
-    progress_.recovery.lost_tables.push_back({table->database_name, table->definition->name});
+    lost_tables.push_back({table->database_name, table->definition->name});
   }
   settings.table_locks.clear();
+  progress_.recovery.record_session_state_loss(lost_tables);
 }
 
 void SessionContext::set_authentication(Authentication authentication) {
@@ -127,7 +128,7 @@ void SessionContext::start_statement() {
     cancel();
   }
   // A commit can no longer be cancelled.
-  if (host_.is_statement_killed() && !progress_.recovery.recovered_outcome) [[unlikely]] {
+  if (host_.is_statement_killed() && !progress_.recovery.has_commit()) [[unlikely]] {
     cancel();
   }
   diagnostics_.clear();
@@ -139,8 +140,8 @@ void SessionContext::start_statement() {
   lock_wait_.interrupted_duration = lost_time_ = {};
   // The statement that follows a replay confirms the ownership for all of it.
   transactions_.start_statement(inputs_.get_transaction_inputs(), /*is_confirmed=*/is_replaying_);
-  if (auto& interrupted = progress_.recovery.interrupted_statement) [[unlikely]] {
-    restart_statement(*std::exchange(interrupted, std::nullopt));
+  if (const auto interrupted = progress_.recovery.take_interrupted_statement()) [[unlikely]] {
+    restart_statement(*interrupted);
   } else {
     inputs_.start_statement();
   }
@@ -192,9 +193,6 @@ void SessionContext::load_catalog() {
       authentication_.login
           ? find_cached_login(*catalog, name, identity_.client_host, *authentication_.login)
           : find_cached_login(*catalog, name, identity_.client_host);
-  if (login != nullptr && !authentication_.login) {
-    set_authentication({LoginIdentity{login->host, login->id}, authentication_.revocation_count});
-  }
   limits_ = &get_cached_limits(*catalog);
   transactions_.set_commit_limits(
       {limits_->max_storage_bytes.value_or(options_.max_storage_bytes),
@@ -257,12 +255,13 @@ void SessionContext::adopt_environment(const PreparedStatement& statement) {
 
 void SessionContext::abandon_statement() {
   const TimePoint now = runtime_.now();
-  progress_.recovery.interrupted_statement = {
-      .elapsed = now - first_start_time_,
-      .account_limit_elapsed = now - account_limit_start_time_,
-      .lock_wait_elapsed = lock_wait_.interrupted_duration,
-      .is_cancelled = is_cancelled_};
-  inputs_.export_inputs(progress_.recovery.interrupted_statement->inputs);
+  InterruptedStatement statement{.elapsed = now - first_start_time_,
+                                 .account_limit_elapsed = now - account_limit_start_time_,
+                                 .lock_wait_elapsed = lock_wait_.interrupted_duration,
+                                 .is_cancelled = is_cancelled_};
+  inputs_.export_inputs(statement.inputs);
+  progress_.recovery.record_owner_loss(std::move(statement),
+                                       transactions_.has_committed_transaction());
   transactions_.abandon_statement();
   progress_.counts = initial_counts_;
   for (auto& [name, variable] : replaced_user_variables_) {

@@ -75,8 +75,8 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   TransactionControl& get_transactions() { return transactions_; }
   const TransactionControl& get_transactions() const { return transactions_; }
   Executor& get_executor() { return executor_; }
-  StatementInputs& get_inputs() { return inputs_; }
-  const StatementInputs& get_inputs() const { return inputs_; }
+  StatementRecord& get_inputs() { return inputs_; }
+  const StatementRecord& get_inputs() const { return inputs_; }
   // Returns to the state after the constructor.
   void clear_state();
   // COM_RESET_CONNECTION.
@@ -288,7 +288,7 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // The running statement.
   Arena arena_;
   Diagnostics diagnostics_;
-  StatementInputs inputs_{runtime_};
+  StatementRecord inputs_{runtime_};
   CommitDescription commit_description_;
   bool is_replaying_ = false;
   std::atomic<bool> is_cancelled_ = false;

@@ -7,6 +7,30 @@
 #include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
+namespace {
+
+RecoveryState decode_recovery_state(const exported::Progress& input) {
+  RecoveryState state{.has_lost_transaction = input.has_lost_transaction(),
+                      .has_lost_session_state = input.has_lost_session_state(),
+                      .has_interrupted_locks = input.has_interrupted_locks()};
+  for (const auto& table : input.lost_tables()) {
+    state.lost_tables.push_back({table.database(), table.name()});
+  }
+  if (input.has_recovered_outcome()) {
+    state.commit = input.recovered_outcome().empty() ? RecoveredCommit::kTransaction
+                                                     : RecoveredCommit::kStatement;
+    state.stored_reply = input.recovered_outcome();
+  }
+  if (input.has_interrupted_statement()) {
+    const exported::InterruptedStatement& fields = input.interrupted_statement();
+    state.interrupted_statement = {fields.inputs(), fields.elapsed_nanoseconds() * 1ns,
+                                   fields.account_limit_nanoseconds() * 1ns,
+                                   fields.lock_wait_nanoseconds() * 1ns, fields.is_cancelled()};
+  }
+  return state;
+}
+
+}  // namespace
 
 std::string fold_name(std::string_view name) {
   return absl::AsciiStrToLower({name.data(), name.size()});
@@ -133,16 +157,16 @@ void encode_progress(const SessionProgress& progress, exported::Progress& output
   if (progress.diagnostics.count() != 0) {
     encode_diagnostics(progress.diagnostics, *output.mutable_diagnostics());
   }
-  const RecoveryState& recovery = progress.recovery;
+  const RecoveryState& recovery = progress.recovery.get_state();
   output.set_has_lost_transaction(recovery.has_lost_transaction);
   output.set_has_lost_session_state(recovery.has_lost_session_state);
-  for (const QualifiedName& table : recovery.lost_tables) {
+  for (const auto& table : recovery.lost_tables) {
     exported::Progress::TableName& name = *output.add_lost_tables();
     name.set_database(table.database);
     name.set_name(table.name);
   }
-  if (recovery.recovered_outcome) {
-    output.set_recovered_outcome(*recovery.recovered_outcome);
+  if (progress.recovery.has_commit()) {
+    output.set_recovered_outcome(recovery.stored_reply);
   }
   output.set_has_interrupted_locks(recovery.has_interrupted_locks);
   if (const auto& statement = recovery.interrupted_statement) {
@@ -158,22 +182,7 @@ void encode_progress(const SessionProgress& progress, exported::Progress& output
 SessionProgress decode_progress(const exported::Progress& input) {
   SessionProgress progress{{input.last_insert_id(), input.found_rows(), input.affected_rows()},
                            decode_diagnostics(input.diagnostics()),
-                           {.has_lost_transaction = input.has_lost_transaction(),
-                            .has_lost_session_state = input.has_lost_session_state(),
-                            .has_interrupted_locks = input.has_interrupted_locks()}};
-  for (const auto& table : input.lost_tables()) {
-    progress.recovery.lost_tables.push_back({table.database(), table.name()});
-  }
-  if (input.has_recovered_outcome()) {
-    progress.recovery.recovered_outcome = input.recovered_outcome();
-  }
-  if (input.has_interrupted_statement()) {
-    const exported::InterruptedStatement& fields = input.interrupted_statement();
-    progress.recovery.interrupted_statement = {fields.inputs(), fields.elapsed_nanoseconds() * 1ns,
-                                               fields.account_limit_nanoseconds() * 1ns,
-                                               fields.lock_wait_nanoseconds() * 1ns,
-                                               fields.is_cancelled()};
-  }
+                           RecoveryMachine(decode_recovery_state(input))};
   for (const std::string& name : input.unreported_variables()) {
     progress.unreported_variables.insert(&get_variable_definition(name));
   }

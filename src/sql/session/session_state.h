@@ -10,6 +10,7 @@
 
 #include "sql/catalog/definitions.h"
 #include "sql/error.h"
+#include "sql/recovery_machine.h"
 #include "sql/session.h"
 #include "sql/session/system_variables.h"
 
@@ -55,33 +56,11 @@ struct RowCounts {
   std::int64_t affected_rows = 0;  // -1 after a result set or an error.
 };
 
-// What a statement keeps when it restarts on another owner.
-struct InterruptedStatement {
-  std::string inputs;                // From StatementInputs::export_inputs().
-  Duration elapsed{};                // Over all attempts.
-  Duration account_limit_elapsed{};  // The part that counts against the account's time limit.
-  Duration lock_wait_elapsed{};      // See txn::LockWaitState.
-  bool is_cancelled = false;
-};
-
-// What a change of owner has done to a session, for as long as it affects later statements.
-struct RecoveryState {
-  // The losses that the client does not know yet. A lost transaction still counts as open.
-  bool has_lost_transaction = false;
-  bool has_lost_session_state = false;  // Named locks, table locks or temporary tables.
-  std::vector<QualifiedName> lost_tables;
-  // Of the commit that the next statement has made on the former owner.
-  std::optional<std::string> recovered_outcome;
-  // Others may have committed between the loss of the open transaction's locks and its replay.
-  bool has_interrupted_locks = false;
-  std::optional<InterruptedStatement> interrupted_statement;
-};
-
 struct SessionProgress {
   RowCounts counts;
   // Of the last statement that used a table or raised a condition.
   Diagnostics diagnostics;
-  RecoveryState recovery;
+  RecoveryMachine recovery;
   std::set<const VariableDefinition*> unreported_variables;  // See session_tracking.h.
 };
 

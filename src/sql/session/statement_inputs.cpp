@@ -13,7 +13,7 @@
 
 namespace tenantdb::sql {
 
-void StatementInputs::start_statement() {
+void StatementRecord::start_statement() {
   draw_count_ = 0;
   session_effect_hash_ = 0;
   used_estimate_count_ = 0;
@@ -32,7 +32,7 @@ void StatementInputs::start_statement() {
   transaction_inputs_ = {};
 }
 
-void StatementInputs::restart_statement(std::string_view bytes) {
+void StatementRecord::restart_statement(std::string_view bytes) {
   draw_count_ = 0;
   session_effect_hash_ = 0;
   used_estimate_count_ = 0;
@@ -53,8 +53,8 @@ void StatementInputs::restart_statement(std::string_view bytes) {
   }
 }
 
-void StatementInputs::export_inputs(std::string& output) const {
-  exported::StatementInputs message;
+void StatementRecord::export_inputs(std::string& output) const {
+  exported::StatementRecord message;
   message.set_start_time(start_time_);
   if (random_seed_) {
     message.set_random_seed(*random_seed_);
@@ -67,7 +67,7 @@ void StatementInputs::export_inputs(std::string& output) const {
     message.set_snapshot_catalog_version(to_number(snapshot->catalog_version));
   }
   for (const txn::CounterRange& values : transaction_inputs_.counter_ranges) {
-    exported::StatementInputs::CounterRange& range = *message.add_counter_ranges();
+    exported::StatementRecord::CounterRange& range = *message.add_counter_ranges();
     range.set_space(txn::pack_space(values.space));
     range.set_previous_value(values.previous_value);
     range.set_count(values.count);
@@ -101,8 +101,8 @@ void StatementInputs::export_inputs(std::string& output) const {
   message.AppendToString(&output);
 }
 
-void StatementInputs::import_inputs(std::string_view bytes) {
-  const auto message = parse_exported<exported::StatementInputs>(bytes);
+void StatementRecord::import_inputs(std::string_view bytes) {
+  const auto message = parse_exported<exported::StatementRecord>(bytes);
   is_imported_ = true;
   start_time_ = message.start_time();
   random_seed_ = message.has_random_seed() ? std::optional(message.random_seed()) : std::nullopt;
@@ -138,11 +138,11 @@ void StatementInputs::import_inputs(std::string_view bytes) {
   }
 }
 
-void StatementInputs::record_effect(std::string_view bytes) {
+void StatementRecord::record_effect(std::string_view bytes) {
   session_effect_hash_ = compute_hash64(bytes, session_effect_hash_);
 }
 
-double StatementInputs::record_estimate(double estimate) {
+double StatementRecord::record_estimate(double estimate) {
   constexpr std::size_t kMaxEstimateCount = 1024;
   if (used_estimate_count_ == kMaxEstimateCount) {
     return estimate;
@@ -154,7 +154,7 @@ double StatementInputs::record_estimate(double estimate) {
 }
 
 // A double holds each half exactly.
-std::uint64_t StatementInputs::record_count(std::uint64_t count) {
+std::uint64_t StatementRecord::record_count(std::uint64_t count) {
   const auto record_half = [this](std::uint32_t half) {
     return static_cast<std::uint64_t>(record_estimate(half));
   };
@@ -162,7 +162,7 @@ std::uint64_t StatementInputs::record_count(std::uint64_t count) {
   return upper_half << 32 | record_half(count);
 }
 
-std::int64_t StatementInputs::read_wall_time(std::int64_t resolution) {
+std::int64_t StatementRecord::read_wall_time(std::int64_t resolution) {
   constexpr std::size_t kMaxReadingCount = 1024;
   if (clock_call_count_ < imported_clock_call_count_) [[unlikely]] {
     const auto next = std::ranges::upper_bound(clock_readings_, clock_call_count_++, {},
@@ -180,7 +180,7 @@ std::int64_t StatementInputs::read_wall_time(std::int64_t resolution) {
   return time;
 }
 
-std::uint64_t StatementInputs::generate_random() {
+std::uint64_t StatementRecord::generate_random() {
   if (!random_seed_) {
     random_seed_ = runtime_.generate_random();
   }
@@ -189,7 +189,7 @@ std::uint64_t StatementInputs::generate_random() {
 }
 
 // SHA-256 in counter mode.
-void StatementInputs::generate_secret_bytes(std::span<char> output) {
+void StatementRecord::generate_secret_bytes(std::span<char> output) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> block;
   if (secret_seed_.empty()) {
     TDB_CHECK(RAND_bytes(block.data(), block.size()) == 1, "no entropy for a seed");
@@ -210,7 +210,7 @@ std::vector<bool> find_undone_statements(std::span<const std::string> exported_i
   // For each statement, the index of the first one that it undoes.
   std::vector<std::size_t> undo_indexes(exported_inputs.size(), SIZE_MAX);
   for (std::size_t index = 0; index < exported_inputs.size(); ++index) {
-    exported::StatementInputs message;
+    exported::StatementRecord message;
     if (!message.ParseFromString(exported_inputs[index]) || message.has_failed()) {
       undo_indexes[index] = index;
     } else if (message.has_created_savepoint()) {

@@ -16,7 +16,7 @@ namespace tenantdb::sql {
 // All that a statement gets from its server besides data: the time, random numbers, its snapshot,
 // estimates, skipped rows and auto-increment values. With the same inputs, another server can
 // repeat the statement.
-class StatementInputs {
+class StatementRecord {
  public:
   // What tells a replay in advance which statements it will undo.
   struct UndoRecord {
@@ -25,7 +25,7 @@ class StatementInputs {
     std::optional<std::string> restored_savepoint;
   };
 
-  explicit StatementInputs(Runtime& runtime) : runtime_(runtime) {}
+  explicit StatementRecord(Runtime& runtime) : runtime_(runtime) {}
 
   // Takes new inputs, except between import_inputs() and discard_import().
   void start_statement();

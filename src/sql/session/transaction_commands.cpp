@@ -178,7 +178,7 @@ void unlock_tables(SessionContext& context) {
   if (!context.get_settings().table_locks.empty()) {
     context.get_transactions().commit_open_transaction();
     release_table_locks(context);
-  } else if (context.get_progress().recovery.recovered_outcome) {
+  } else if (context.get_progress().recovery.has_commit()) {
     // The locks were lost after this statement's commit, but the transaction still counts as open.
     context.get_transactions().commit_open_transaction();
   }

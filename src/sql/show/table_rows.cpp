@@ -34,7 +34,7 @@ TableSizes get_sizes(SessionContext& context, const Table& table) {
     }
   }
   const auto [row_count, data_bytes, index_bytes] = sizes;
-  StatementInputs& inputs = context.get_inputs();
+  StatementRecord& inputs = context.get_inputs();
   return {inputs.record_count(row_count), inputs.record_count(data_bytes),
           inputs.record_count(index_bytes)};
 }
