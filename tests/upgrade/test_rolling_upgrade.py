@@ -1,4 +1,4 @@
-"""The documented rolling upgrade under load. $OLD_TENANTDB is the program of f901cce."""
+"""The documented rolling upgrade under load. $OLD_TENANTDB is the program of fa871b1."""
 
 import os
 from pathlib import Path
