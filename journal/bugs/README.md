@@ -351,6 +351,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A large transaction stopped seeing some of its own writes](write_set_compaction_hides_own_writes.md)
 - [Waiting writes overtook a swap that started again](writes_overtake_restarted_swap.md)
 - [The week of a zero `TIMESTAMP` differed in two modes](zero_timestamp_has_other_week.md)
+- [`status` listed no degraded account if it started as a server hung](status_during_failover_omits_degraded_accounts.md)
 
 ## Fixed: crashes
 
@@ -600,6 +601,8 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [An insert that waited for a gap deadlocked the gap's holder](waiting_insert_deadlocks_gap_holder.md)
 - [The write timeout disconnects a reading client, and ignores `net_write_timeout`](write_timeout_disconnects_reading_client.md)
 - [A strict `UPDATE` failed on `DATEDIFF` of a zero date column](zero_date_column_fails_strict_update.md)
+- [`status --check` passed while an account had one copy](status_check_passes_without_second_copy.md)
+- [A size with a fraction was refused](fractional_size_is_refused.md)
 
 ## No bug
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cmath>
 #include <limits>
 #include <optional>
 #include <span>
@@ -93,16 +94,18 @@ Result<std::uint64_t> parse_count(std::string_view text) {
 }
 
 Result<std::uint64_t> parse_byte_count(std::string_view text) {
-  std::uint64_t count = 0;
-  const auto [number_end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+  long double count = 0;  // It holds every 64-bit integer.
+  const auto [number_end, error] =
+      std::from_chars(text.data(), text.data() + text.size(), count, std::chars_format::fixed);
   std::string suffix(number_end, text.data() + text.size());
   absl::StripAsciiWhitespace(&suffix);
   using Units = std::span<const ByteUnit>;
   for (const Units units : {Units(kBinaryUnits), Units(kDecimalUnits), Units(kShortUnits)}) {
     for (const ByteUnit& unit : units) {
       if (error == std::errc() && absl::EqualsIgnoreCase(suffix, std::string(unit.suffix)) &&
-          count <= std::numeric_limits<std::int64_t>::max() / unit.byte_count) {
-        return count * unit.byte_count;
+          count >= 0 && count * unit.byte_count <= std::numeric_limits<std::int64_t>::max() &&
+          (unit.byte_count > 1 || !absl::StrContains(std::string(text), "."))) {
+        return static_cast<std::uint64_t>(std::llround(count * unit.byte_count));
       }
     }
   }

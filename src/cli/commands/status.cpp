@@ -124,17 +124,31 @@ void print_unexplained_copies(json::array copies) {
 Result<void> run_status(Context& context, const StatusOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const auto servers, cluster->list_servers());
-  const auto responses = cluster->call_servers(servers, {"server/status"});
+  auto responses = cluster->call_servers(servers, {"server/status"});
   json::array rows;
-  json::array unexplained_copies;
-  DegradedAccounts accounts;
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    const Result<json::object>& response = responses[index];
-    rows.push_back(describe_server(servers[index], response));
-    if (!response || !response->contains("degraded_accounts")) {
-      TDB_TRY(add_accounts_of_silent_server(*cluster, servers[index].identity.name, accounts));
-      continue;
+    rows.push_back(describe_server(servers[index], responses[index]));
+  }
+  DegradedAccounts accounts;
+  // A failover can remove a silent server from the records before they are read. Only later answers
+  // of the other servers then show the missing copy.
+  for (std::vector<cluster::ServerRecord> asked = servers;;) {
+    std::vector<cluster::ServerRecord> ready;
+    for (std::size_t index = 0; index < asked.size(); ++index) {
+      if (responses[index] && responses[index]->contains("degraded_accounts")) {
+        ready.push_back(asked[index]);
+      } else {
+        TDB_TRY(add_accounts_of_silent_server(*cluster, asked[index].identity.name, accounts));
+      }
     }
+    if (ready.size() == asked.size()) {
+      break;
+    }
+    asked = std::move(ready);
+    responses = cluster->call_servers(asked, {"server/status"});
+  }
+  json::array unexplained_copies;
+  for (const Result<json::object>& response : responses) {
     for (const json::value& copy : response->at("unexplained_copies").as_array()) {
       unexplained_copies.push_back(copy);
       if (get_flag(copy.as_object(), "is_undecided")) {
@@ -176,8 +190,11 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
         return get_severity(get_text(account.as_object(), "problem")) >=
                get_severity("not_serving");
       });
-  if (options.checks_accounts && failed_count > 0) {
-    return make_error(ErrorCode::kUnavailable, "accounts do not serve: count={}", failed_count);
+  if (options.checks_accounts && !degraded_accounts.empty()) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "accounts do not serve or lack a copy: degraded_count={} not_serving_count={}",
+        degraded_accounts.size(), failed_count);
   }
   return {};
 }
@@ -188,7 +205,7 @@ void add_status_commands(Command root) {
   Command status =
       root.add_subcommand("status", "Show every server, and the accounts that lack a copy");
   status.add_flag("--check", status.set_action(run_status).checks_accounts,
-                  "Exit with status 1 if an account does not serve");
+                  "Exit with status 1 if an account does not serve or lacks a copy");
 }
 
 }  // namespace tenantdb::cli

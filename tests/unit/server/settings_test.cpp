@@ -16,8 +16,10 @@ TEST(UnitsTest, ParsesSizes) {
   EXPECT_EQ(parse_byte_count("3 mib").value(), 3U << 20);
   EXPECT_EQ(parse_byte_count("64M").value(), 64U << 20);
   EXPECT_EQ(parse_byte_count("2GB").value(), 2'000'000'000U);
-  for (const char* text :
-       {"", "GiB", "-1", "1.5GiB", "1Gbit", "9000000TiB", "99999999999999999999"}) {
+  EXPECT_EQ(parse_byte_count("1.5GiB").value(), 1536U << 20);
+  EXPECT_EQ(parse_byte_count("0.3 GB").value(), 300'000'000U);
+  for (const char* text : {"", "GiB", "-1", "1.5", "nanGiB", "1e3", "1,5GiB", "1Gbit", "9000000TiB",
+                           "99999999999999999999"}) {
     EXPECT_FALSE(parse_byte_count(text).ok()) << text;
   }
 }
