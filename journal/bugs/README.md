@@ -603,6 +603,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A strict `UPDATE` failed on `DATEDIFF` of a zero date column](zero_date_column_fails_strict_update.md)
 - [`status --check` passed while an account had one copy](status_check_passes_without_second_copy.md)
 - [A size with a fraction was refused](fractional_size_is_refused.md)
+- [A snapshot failed on a damaged file that the copy no longer had](snapshot_fails_on_file_that_compaction_replaced.md)
 
 ## No bug
 

@@ -9,3 +9,7 @@
 - Fix: Exempting kills from the disk budget let one account use up the margin of all deletions, and with 1 MiB free the WAL still refused them after 4,081 kills. A success without a commit could be undone by a failover.
 - Test: `tests/integration/test_full_disk_sessions.py::test_many_kills_succeed_on_a_full_disk`, expected to fail
 - Cost: None.
+
+`test_kills_leave_the_margin_to_deletions` once got error 1021 for its `DELETE`. By reading, the test filled the disk while the
+server was still allocating a reserve of 32 MiB, which left 2 MiB instead of 34. It now waits for those files. The race did not
+recur in 128 runs of `fa871b1`, so this cause is not proven.

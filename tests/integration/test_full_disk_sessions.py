@@ -102,9 +102,12 @@ def test_kills_leave_the_margin_to_deletions(make_cluster):
     with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):
         cluster.start()
         connection = open_session(create_shop(cluster))
-        wait_until(
-            lambda: fill_file_system(cluster.servers[0].data_directory, 34 << 20) is None,
-            "34 MiB of the margin of 40 MiB are free", ignored=(OSError,))
+        directory = cluster.servers[0].data_directory
+        # The server allocates these in the background, which must not take from the 34 MiB.
+        sizes = {"reserve": 32 << 20, "snapshot-reserve": 32 << 20, f"wal/{1:012}.wal": 16 << 20}
+        wait_until(lambda: sizes == {name: (directory / name).stat().st_size for name in sizes},
+                   "the reserves and the next WAL segment are allocated", ignored=(OSError,))
+        fill_file_system(directory, 34 << 20)  # The margin is 40 MiB.
         wait_until(
             lambda: get_error_number(connection, "INSERT INTO orders VALUES ()") == DISK_FULL,
             f"an INSERT gets error {DISK_FULL}")

@@ -18,8 +18,8 @@ struct VerifiedSnapshot {
 };
 
 // Omits the history if it is damaged.
-Result<VerifiedSnapshot> create_verified_snapshot(const ServerParts& server,
-                                                  txn::Account& account) {
+Result<VerifiedSnapshot> create_verified_snapshot(const ServerParts& server, txn::Account& account,
+                                                  bool may_retry = true) {
   VerifiedSnapshot snapshot;
   for (const auto scope : {txn::SnapshotScope::kWithHistory, txn::SnapshotScope::kTablesOnly}) {
     TDB_ASSIGN(snapshot.files, account.create_snapshot(scope));
@@ -27,6 +27,11 @@ Result<VerifiedSnapshot> create_verified_snapshot(const ServerParts& server,
         snapshot.files->get_directory(), snapshot.files->get_contents().head);
     if (log_damage.ok() && (!*log_damage || snapshot.log_damage)) {
       break;
+    }
+    if (may_retry && log_damage.has_error(ErrorCode::kCorruption)) {
+      // A compaction can have replaced the damaged file from the block cache since it was linked.
+      TDB_TRY(account.verify_contents());
+      return create_verified_snapshot(server, account, /*may_retry=*/false);
     }
     if (!log_damage.ok()) {
       return check_copy_after_error(account, log_damage.error());
