@@ -255,3 +255,4 @@ left leads (L) without a reproducer.
 | L | A cluster mixed with `f901cce` loses updates | No bug: in one such cluster, an old owner lost 3,531 of 8,657 guarded updates, and an upgraded owner none of 4,576 |
 | L | `verify --snapshot` fails during continuous moves | No bug: each move restarts it, and after 10 s it says that the account has left |
 | L | `KILL QUERY` gave error 1094 behind a paused gateway, and the victim continued | Not reproduced as such. Reading found two ways for a victim to continue, a later kill that finds its session and `COM_CHANGE_USER`; [both are fixed](bugs/kill_query_revives_connection_reported_unknown.md). |
+| L | Quotients in views | Fixed: a view with `ORDER BY` or a subquery, or within an outer join, [rounded them](bugs/rare_conversions_differ_from_mariadb.md) |

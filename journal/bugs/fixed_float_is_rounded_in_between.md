@@ -1,12 +1,11 @@
-# `BETWEEN` and `IN` round a `FLOAT(M,D)`
+# `BETWEEN` and `IN` rounded a `FLOAT(M,D)`
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
-- Reproducer: `tests/known_bugs/fixed_float_is_rounded_in_between.sql`
+- Reproducer: the test
 - Found by: The differential test, seed 6500065.
-- Symptom: A `FLOAT(7,3)` of 0.1 is `BETWEEN 0 AND 0.1` and `IN (0.1, 5)`. In MariaDB it is neither, although it is `=
-  0.1` and `<= 0.1` there too.
-- Cause: Every comparison rounds to the column's scale. In MariaDB only the binary operators do.
-- Fix: Not attempted: it would make `BETWEEN` contradict `<=`, and drop rows that applications get today.
-- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[fixed_float_is_rounded_in_between]`
-- Cost: None.
+- Symptom: A `FLOAT(7,3)` of 0.1 was `BETWEEN 0 AND 0.1` and `IN (0.1, 5)`, and matched 0.1 in `CASE`. In MariaDB it does not, although it is `= 0.1`.
+- Cause: Every comparison rounded to the column's scale.
+- Fix: Only the binary operators do.
+- Test: `tests/integration/queries/fixed_float_comparisons.sql`
+- Cost: Such conditions match other rows than before. A stored generated column with such an expression has a new value.

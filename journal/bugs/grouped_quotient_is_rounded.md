@@ -2,14 +2,10 @@
 
 - Status: open
 - Kind: wrong answer
-- Reproducer: `tests/known_bugs/grouped_quotient_is_rounded.sql`
+- Reproducer: the test
 - Found by: A matrix of operand forms, compared with MariaDB.
-- Symptom: Over a join `WITH ROLLUP`, the `SUM` of three thirds is 1.0000, and can be 0.9999 in MariaDB. `SELECT
-  DISTINCT key / 3`, and a query without tables, have a total row that MariaDB omits.
-  `HAVING` reads a quotient's alias rounded.
-- Cause: MariaDB rounds each value that its plan passes through a temporary table. With a plain `GROUP BY`, one of its
-  plans gives our answer, so the independent client check ruled those differences no bug.
-- Fix: `ROLLUP` over one table [now agrees](quotient_is_rounded_too_early.md). Keeping the digits with `DISTINCT` too,
-  and in every `HAVING` alias, was tried and changed answers that had agreed.
-- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[grouped_quotient_is_rounded]`
+- Symptom: Over a join `WITH ROLLUP`, the `SUM` of three thirds is 1.0000, and can be 0.9999 in MariaDB. `SELECT DISTINCT key / 3`, and a query without tables, have a total row that MariaDB omits.
+- Cause: MariaDB rounds each value that its plan passes through a temporary table.
+- Fix: `HAVING` now reads all digits of a grouped quotient's alias. No more is proposed, pending an independent check. MariaDB gives our sum too under `FORCE INDEX`, so it has no single answer. Its total row of `SELECT DISTINCT key / 3, COUNT(*)` repeats the last group's key instead of NULL, which reports the total as that group's count. That, and a missing total, contradict the definition of `ROLLUP`.
+- Test: `tests/known_bugs/grouped_quotient_is_rounded.sql`, expected to fail; `tests/integration/queries/quotient_aliases_in_having.sql`
 - Cost: None.

@@ -10,6 +10,7 @@
 - Fix: None. A build with MariaDB's conversion was tried on a table of f901cce: `=` missed the existing row, and its
   primary key took a second copy. No migration can help, since a converted `0x5C` must become `0x815F`, one that an
   `sjis` client sent must stay, and rows do not record which they hold. Converting only for new columns was not built:
-  joins and foreign keys with existing columns would face the same choice.
+  joins and foreign keys with existing columns would face the same choice. MariaDB's code also disables the default escape
+  character of `LIKE`: there, `CONVERT('a_' USING sjis) LIKE 'a\_'` is false. An independent check should decide whether to keep ours.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[sjis_backslash_has_other_code]`
 - Cost: None.

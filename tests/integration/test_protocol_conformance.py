@@ -90,10 +90,7 @@ def test_preparation_resolves_nested_queries(
     assert {text: describe_preparation(table_client, text) for text in expected} == expected
 
 
-def test_out_of_range_date_parameter_becomes_zero(
-    table_client: RawClient, request: pytest.FixtureRequest
-) -> None:
-    expect_open_bug(request, "out_of_range_temporal_parameter_is_refused")
+def test_out_of_range_date_parameter_becomes_zero(table_client: RawClient) -> None:
     statement = table_client.prepare("SELECT CONCAT(?)")
     command = b"\x17" + statement + b"\0\1\0\0\0\0\1" + bytes([DATE, 0]) + b"\4\xe5\7\x0d\3"
     assert [row[3:] for row in table_client.read_rows(command)] == [b"0000-00-00"]

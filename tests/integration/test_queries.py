@@ -78,6 +78,22 @@ def test_script_matches_mariadb(script: Path, account: Account, mariadb: MariaDb
     assert not differences, "\n".join(differences)
 
 
+@pytest.mark.parametrize("result_charset", ["NULL", "latin1", "utf8mb4"])
+def test_column_metadata_matches_mariadb(
+    result_charset: str, account: Account, mariadb: MariaDb
+) -> None:
+    def describe_columns(tenant: Tenant) -> Any:
+        with tenant.connect() as connection, connection.cursor() as cursor:
+            cursor.execute(
+                "CREATE TABLE notes (a FLOAT, b DOUBLE, c FLOAT(6,1), d TEXT, e VARCHAR(5))")
+            cursor.execute(f"SET character_set_results = {result_charset}")
+            cursor.execute("SELECT * FROM notes")
+            return cursor.description
+
+    expected = describe_columns(Tenant.create_in_mariadb(mariadb))
+    assert describe_columns(Tenant.create_in_account(account)) == expected
+
+
 def test_comparison_detects_differences(mariadb: MariaDb) -> None:
     with Tenant.create_in_mariadb(mariadb).connect() as first:
         with Tenant.create_in_mariadb(mariadb).connect() as second:

@@ -5,4 +5,3 @@ INSERT INTO votes VALUES (1, 1), (1, 1), (1, 1), (2, 1), (2, 0), (2, 0);
 SELECT SUM(points / 3) FROM votes JOIN topics ON id = topic GROUP BY forum WITH ROLLUP;
 SELECT DISTINCT topic / 3 FROM votes GROUP BY topic WITH ROLLUP;
 SELECT SUM(1 / 3) * 300 GROUP BY 'a' WITH ROLLUP;
-SELECT AVG(points) AS share FROM votes GROUP BY topic WITH ROLLUP HAVING share BETWEEN 0 AND 0.3333;

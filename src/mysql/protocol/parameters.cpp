@@ -80,27 +80,26 @@ bool read_time_of_day(ByteReader& reader, sql::CivilTime& time) {
   return time.minute < 60 && time.second < 60 && microsecond < sql::kMicrosecondsPerSecond;
 }
 
-std::optional<Value> decode_datetime(std::string_view bytes, FieldType type) {
+Value decode_datetime(std::string_view bytes, FieldType type) {
   ByteReader reader(type == FieldType::kDate ? bytes.substr(0, kDateBytes) : bytes);
   sql::CivilTime time;
   time.year = reader.read_fixed<std::uint16_t>();
   time.month = reader.read_fixed<std::uint8_t>();
   time.day = reader.read_fixed<std::uint8_t>();
-  if (!read_time_of_day(reader, time) || time.hour > 23 || time.year > 9999 || time.month > 12 ||
-      time.day > 31) {
-    return std::nullopt;
-  }
-  const std::int64_t packed = sql::pack_datetime(time);
-  return type == FieldType::kDate ? Value::from_date(packed) : Value::from_datetime(packed);
+  const bool is_valid = read_time_of_day(reader, time) && time.hour <= 23 && time.year <= 9999 &&
+                        time.month <= 12 && time.day <= 31;
+  const auto make_value = type == FieldType::kDate ? Value::from_date : Value::from_datetime;
+  return is_valid ? make_value(sql::pack_datetime(time))
+                  : Value::from_invalid_temporal(make_value(0));
 }
 
-std::optional<Value> decode_time(std::string_view bytes) {
+Value decode_time(std::string_view bytes) {
   ByteReader reader(bytes);
   sql::CivilTime time;
   time.is_negative = reader.read_fixed<std::uint8_t>() != 0;
   const auto day_count = reader.read_fixed<std::uint32_t>();
   if (!read_time_of_day(reader, time)) {
-    return std::nullopt;
+    return Value::from_invalid_temporal(Value::from_time(0));
   }
   const std::uint64_t hour_count = std::uint64_t{day_count} * 24 + time.hour;
   time.hour = static_cast<int>(std::min(hour_count, kMaxTimeHours));

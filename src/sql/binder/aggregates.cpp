@@ -51,42 +51,28 @@ bool is_unrounded_aggregate(const ast::Call& call, const Scope& scope) {
   // ROLLUP sorts the rows of a single table without one.
   const bool is_sorted = scope.syntax != nullptr && scope.syntax->has_rollup &&
                          !scope.syntax->is_distinct && scope.block->join.sources.size() == 1;
+  const bool has_one_group =
+      scope.syntax != nullptr && (scope.syntax->group_by.empty() || scope.syntax->from == nullptr);
   return (call.name == "sum" || call.name == "min" || call.name == "max") &&
-         call.window == nullptr && (scope.has_implicit_grouping || is_sorted) &&
+         call.window == nullptr && (has_one_group || is_sorted) &&
          std::ranges::none_of(scope.items, has_window);
 }
 
-// Reads a slot whose decimal has not been rounded to its type, as a column's would be.
-class QuotientNode final : public Expression {
- public:
-  QuotientNode(const ExpressionPtr& slot, int guard_digit_count)
-      : Expression(ExpressionKind::kOther, slot->type(), {slot}),
-        guard_digit_count_(guard_digit_count) {}
+// `scope` is that of the query whose rows are aggregated.
+AggregatePtr make_scoped_aggregate(const ExpressionFactory& factory, AggregateCall bound,
+                                   const ast::Call& call, const Scope& scope) {
+  bound.guard_digit_count = count_guard_digits(call, scope);
+  bound.rounds_result = !is_unrounded_aggregate(call, scope);
+  return make_aggregate(factory, std::move(bound));
+}
 
-  Value evaluate(EvaluationContext& context) const override {
-    const Value value = arguments().front()->evaluate(context);
-    if (guard_digit_count_ == 0 || value.kind() != ValueKind::kDecimal) return value;
-    const Decimal quotient = value.as_decimal();
-    if (quotient.is_zero()) return value;
-    int scale = quotient.scale() - guard_digit_count_;
-    // A quotient of the maximum length may lack guard digits. MariaDB keeps words of nine digits.
-    if (quotient.count_integer_digits() + quotient.scale() >= Decimal::kMaxDigits)
-      scale = std::min(quotient.scale(), (type().scale + 8) / 9 * 9);
-    return Value::from_decimal(quotient.round(scale, Rounding::kTowardZero), *context.arena);
-  }
-  ExpressionPtr get_precise_form() const override { return arguments().front(); }
-
- private:
-  int guard_digit_count_;
-};
-
-ExpressionPtr make_result_node(const ast::Call& call, const Scope& scope, Slot slot,
-                               const Type& type) {
+ExpressionPtr make_result_node(const ast::Call& call, const Scope& scope, Slot slot, Type type) {
+  type.traits.is_temporal_text = false;
+  if (!is_unrounded_aggregate(call, scope)) type.traits.extended_scale = 0;
   const ExpressionPtr node = std::make_shared<SlotNode>(slot, type);
   if (type.id == TypeId::kDecimal && is_unrounded_aggregate(call, scope))
-    return std::make_shared<QuotientNode>(node, 0);
-  return call.name == "avg" ? std::make_shared<QuotientNode>(node, count_guard_digits(call, scope))
-                            : node;
+    return make_quotient_node(node);
+  return call.name == "avg" ? make_quotient_node(node, count_guard_digits(call, scope)) : node;
 }
 
 [[noreturn]] void throw_invalid_aggregate() {
@@ -99,12 +85,10 @@ bool allows_aggregates(const Scope& scope) {
 
 }  // namespace
 
-AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& scope) {
+AggregateCall StatementBinder::bind_aggregate_call(const ast::Call& call, Scope& scope) {
   AggregateCall bound{.name = call.name,
                       .arguments = bind_list(call.arguments, scope),
-                      .is_distinct = call.is_distinct,
-                      .guard_digit_count = count_guard_digits(call, scope),
-                      .rounds_result = !is_unrounded_aggregate(call, scope)};
+                      .is_distinct = call.is_distinct};
   for (std::size_t index = 0; index < bound.arguments.size(); ++index) {
     const auto* name = call.arguments[index]->try_as<ast::Column>();
     if (name == nullptr || bound.arguments[index]->type().id != TypeId::kBit) continue;
@@ -137,21 +121,23 @@ AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& 
     bound.separator = *call.separator;
     bound.has_binary_separator = call.has_binary_separator;
   }
-  return make_aggregate(factory_, std::move(bound));
+  return bound;
 }
 
 ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scope) {
   if (scope.is_in_aggregate) throw_invalid_aggregate();
-  AggregatePtr aggregate;
+  AggregateCall bound;
   {
     const ScopedValue in_aggregate(scope.is_in_aggregate, true);
-    aggregate = make_aggregate_call(call, scope);
+    bound = bind_aggregate_call(call, scope);
   }
+  ExpressionList inputs = bound.arguments;
+  for (const AggregateOrder& order : bound.order_by) inputs.push_back(order.key);
 
   // An aggregate belongs to the innermost query whose columns it reads.
   std::vector<const QueryBlock*> owners;
   bool reads_recursive_table = false;
-  for (const ExpressionPtr& argument : aggregate->arguments()) {
+  for (const ExpressionPtr& argument : inputs) {
     visit_slots(*argument, [&](Slot slot) {
       owners.push_back(slot_owners_[slot]);
       reads_recursive_table |= std::ranges::binary_search(iteration_slots_, slot);
@@ -164,16 +150,17 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
     throw_invalid_aggregate();
 
   if (owner->current_item != nullptr) owner->current_item->has_aggregate = true;
+  const AggregatePtr aggregate = make_scoped_aggregate(factory_, std::move(bound), call, *owner);
   const Slot slot = allocate_slots(1, owner->block);
   owner->block->is_grouped = true;
   owner->block->aggregates.push_back({aggregate, slot});
   Type type = aggregate->type();
-  type.prints_value_digits = type.id == TypeId::kBit && owner->has_implicit_grouping;
+  type.traits.prints_value_digits = type.id == TypeId::kBit && owner->has_implicit_grouping;
   if (owner->has_implicit_grouping && type.id == TypeId::kTinyInt) {
     type = type.with_full_width();
-    type.column_width = static_cast<std::uint8_t>(aggregate->type().length);
+    type.traits.column_width = static_cast<std::uint8_t>(aggregate->type().length);
   }
-  const ExpressionPtr result = make_result_node(call, scope, slot, type);
+  const ExpressionPtr result = make_result_node(call, *owner, slot, type);
   return call.name == "avg" || is_unrounded_aggregate(call, *owner) ? result
                                                                     : factory_.make_result(result);
 }
@@ -200,7 +187,8 @@ Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
     if (call.is_distinct || call.name == "group_concat") {
       throw_not_supported("GROUP_CONCAT or DISTINCT as a window function");
     }
-    function.aggregate = make_aggregate_call(call, scope);
+    function.aggregate =
+        make_scoped_aggregate(factory_, bind_aggregate_call(call, scope), call, scope);
     return function.aggregate->type();
   }
   const auto signature = std::ranges::find(kWindowSignatures, call.name, &WindowSignature::name);

@@ -11,7 +11,7 @@ StatementHost& get_host(EvaluationContext& context) {
 }
 
 Type keep_decimal_digits(Type type) {
-  type.prints_value_digits = type.id == TypeId::kDecimal || type.id == TypeId::kBit;
+  type.traits.prints_value_digits = type.id == TypeId::kDecimal || type.id == TypeId::kBit;
   return type;
 }
 
@@ -27,7 +27,7 @@ class UserVariableNode final : public Expression {
   TypedValue evaluate_typed(EvaluationContext& context) const override {
     TypedValue current = get_host(context).get_user_variable(name_);
     current.value = current.value.copy_to(*context.arena);
-    current.type.is_variable_text = true;
+    current.type.traits.is_variable_text = true;
     if (current.type.is_floating() && type().is_integer()) current.type.scale = 0;
     return current;
   }
@@ -41,23 +41,47 @@ class UserVariableAssignmentNode final : public Expression {
   UserVariableAssignmentNode(std::string_view name, const ExpressionPtr& value)
       : Expression(ExpressionKind::kUserVariable, get_result_type(value->type()), {value},
                    Volatility::kPerCall),
+        assigned_type_(add_variable_traits(get_assigned_type(*value))),
         name_(name) {}
 
   Value evaluate(EvaluationContext& context) const override {
-    const Value value = arguments().front()->evaluate(context);
-    get_host(context).set_user_variable(
-        name_, value,
-        type().id == TypeId::kNull ? get_assigned_type(*arguments().front()) : type());
-    return value;
+    const Expression& operand = *arguments().front();
+    const Value value = operand.evaluate(context);
+    get_host(context).set_user_variable(name_, value, assigned_type_);
+    if (value.is_null() || value.kind() == type().get_value_kind()) return value;
+    return convert_value(value, operand.type(), type(), context);
   }
 
  private:
-  static Type get_result_type(Type type) {
+  static Type add_variable_traits(Type type) {
     if (type.is_floating() || type.has_collation()) type.coercibility = Coercibility::kImplicit;
-    type.is_variable_text |= type.id == TypeId::kDouble;
+    type.traits.is_variable_text |= type.id == TypeId::kDouble;
+    type.traits.is_temporal_text = false;
     return keep_decimal_digits(type.with_full_width());
   }
 
+  // Like a variable, the result is an integer, a decimal, a double or a string.
+  static Type get_result_type(const Type& operand) {
+    Type type = operand;
+    if (operand.is_floating()) {
+      type.id = TypeId::kDouble;
+    } else if (operand.is_numeric() && operand.id != TypeId::kDecimal) {
+      // The declared width of a column does not limit its values.
+      const bool is_wide =
+          operand.id == TypeId::kBigInt || get_integer_result(operand.length).id == TypeId::kBigInt;
+      type.id = is_wide ? TypeId::kBigInt : TypeId::kInt;
+    } else if (operand.has_members()) {
+      type = make_string_type_for_length(*operand.collation, operand.length);
+    } else if (operand.is_temporal()) {
+      type = make_string_type_for_length(get_default_collation(Charset::kLatin1),
+                                         operand.get_display_length());
+      type.coercibility = Coercibility::kNumeric;
+      return type.with_nullable(operand.is_nullable);
+    }
+    return add_variable_traits(type.with_nullable(operand.is_nullable));
+  }
+
+  Type assigned_type_;
   std::string name_;
 };
 
@@ -148,7 +172,7 @@ ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) 
     text = convert_client_text(text, context_, arena_);
   }
   Type type = make_literal_string_type(text, *collation);
-  type.is_hex_literal =
+  type.traits.is_hex_literal =
       literal.character_set.empty() &&
       (literal.type == ast::LiteralType::kHexNumber || literal.type == ast::LiteralType::kBit);
   return factory_.make_literal(Value::from_string(text), std::move(type));
@@ -216,9 +240,9 @@ ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& varia
   }
   if (!may_change && current.value.kind() == ValueKind::kString &&
       current.value.as_string().find('.') == std::string_view::npos) {
-    result.text_fraction = TextFraction::kNone;
+    result.traits.text_fraction = TextFraction::kNone;
   }
-  result.is_variable_text = true;
+  result.traits.is_variable_text = true;
   if (inlines_constants_) return factory_.make_literal(current.value, result);
   return std::make_shared<UserVariableNode>(
       variable.name, result, may_change ? Volatility::kPerCall : Volatility::kPerStatement);

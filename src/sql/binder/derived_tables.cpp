@@ -280,7 +280,7 @@ QueryPtr StatementBinder::bind_recursive_query(const ast::CommonTable& table, Re
   query->columns = query->anchor->columns;
   for (ResultColumn& column : query->columns) {
     column.type.is_nullable = true;
-    column.type.is_current_time = column.type.prints_value_digits = false;
+    column.type.traits.is_current_time = column.type.traits.prints_value_digits = false;
   }
   recursion.columns = &query->columns;
   recursion.working_table = query->working_table = allocate_state();
@@ -323,10 +323,18 @@ NamedTable& StatementBinder::bind_derived_table(const ast::Query& query, std::st
       if (scope.items[index].column == nullptr) expression_indexes.push_back(index);
     }
   };
-  NamedTable& table =
-      add_derived_source(bind_query(query, outer, "DERIVED", list_expressions), alias, join);
+  const QueryPtr bound = bind_query(query, outer, "DERIVED", list_expressions);
+  if (is_mergeable) use_exact_outputs(*bound);
+  NamedTable& table = add_derived_source(bound, alias, join);
+  join.scope.block->join.sources.back().is_merged_by_mariadb = is_mergeable;
   for (const std::size_t index : expression_indexes)
     table.columns[index].is_declared_not_null = false;
+  for (std::size_t index = 0; is_mergeable && index < table.columns.size(); ++index) {
+    const Expression& output = *static_cast<const QueryBlock&>(*bound).outputs[index];
+    ExpressionPtr& column = table.columns[index].expression;
+    if (output.type().id == TypeId::kDecimal && !get_slot(output))
+      column = make_quotient_node(column);
+  }
   for (NamedColumn& column : table.columns) column.is_merged = is_mergeable;
   return table;
 }
@@ -377,9 +385,10 @@ NamedTable& StatementBinder::add_derived_source(const QueryPtr& query, std::stri
   if (query->kind == Query::Kind::kBlock) {
     auto& block = static_cast<QueryBlock&>(*query);
     is_volatile |= std::ranges::any_of(block.join.sources, &Source::is_volatile);
-    // A user variable's decimal is rounded to its column's scale.
+    // The decimal of a user variable or a long literal is rounded to its column's scale.
     for (ExpressionPtr& output : block.outputs) {
-      if (!output->type().prints_value_digits) continue;
+      const ExpressionTraits& traits = output->type().traits;
+      if (!traits.prints_value_digits && traits.extended_scale == 0) continue;
       output =
           factory_.make_result(factory_.make_conversion(output, output->type().get_column_type()));
     }
@@ -403,10 +412,7 @@ NamedTable& StatementBinder::add_materialized_table(Source source,
     ResultColumn column =
         describe_derived_column({.name = inner.name, .type = inner.type}, table.alias);
     column.type.is_nullable |= join.is_nullable;
-    column.type.is_hex_literal = column.type.is_boolean = column.type.is_extracted_json = false;
-    column.type.is_temporal_text = column.type.is_current_time = false;
-    column.type.prints_value_digits = column.type.is_variable_text = false;
-
+    column.type.traits = inner.type.traits.get_materialized_traits();
     auto node = std::make_shared<SlotNode>(slot++, column.type);
     table.columns.push_back({std::move(column), std::move(node)});
     // MariaDB's temporary table has nullable columns only if it is an outer join's whole inner

@@ -306,7 +306,7 @@ ExpressionPtr StatementBinder::bind_null_test(const ast::Expression& operand, Sc
   const TypeId type = value->type().id;
   if (is_negated || name == nullptr || (type != TypeId::kDate && type != TypeId::kDatetime) ||
       (scope.clause != Clause::kWhere && scope.clause != Clause::kOn &&
-       scope.clause != Clause::kHaving) ||
+       scope.clause != Clause::kOuterOn && scope.clause != Clause::kHaving) ||
       !scope.relation) {
     return test;
   }
@@ -318,7 +318,7 @@ ExpressionPtr StatementBinder::bind_null_test(const ast::Expression& operand, Sc
           ? plan_.tables[column->origin->table].definition->columns[column->origin->column].type
           : value->type();
   if (declared_type.is_nullable && !column->is_declared_not_null) return test;
-  const ExpressionPtr zero = factory_.make_literal(Value::from_datetime(0), value->type());
+  const ExpressionPtr zero = std::make_shared<ZeroDateNode>(value->type());
   return factory_.make_call("or", {std::move(test), factory_.make_call("=", {value, zero})});
 }
 

@@ -48,7 +48,7 @@ ResultColumn describe_column(const TableReference& table, std::uint32_t column_i
                            .is_auto_increment = column.is_auto_increment,
                            .has_no_default = column.default_kind == DefaultKind::kNone &&
                                              !column.type.is_nullable && !column.is_auto_increment};
-  description.type.has_json_check = column.has_json_check();
+  description.type.traits.has_json_check = column.has_json_check();
   for (const IndexDefinition& index : definition.indexes) {
     if (index.kind == IndexKind::kPrimary) {
       description.is_primary_key =
@@ -58,8 +58,9 @@ ResultColumn describe_column(const TableReference& table, std::uint32_t column_i
       (is_unique ? description.is_unique_key : description.is_multiple_key) = true;
     }
   }
-  description.type.is_indexed =
-      (column.type.id == TypeId::kBit || column.type.id == TypeId::kDecimal) &&
+  description.type.traits.is_indexed =
+      (column.type.id == TypeId::kBit || column.type.id == TypeId::kDecimal ||
+       column.type.is_temporal()) &&
       std::ranges::any_of(definition.indexes, [&](const IndexDefinition& index) {
         return std::ranges::count(index.parts, column_index, &KeyPart::column_index) != 0;
       });

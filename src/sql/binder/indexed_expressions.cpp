@@ -16,8 +16,8 @@ namespace {
 bool may_depend_on_session(const ast::Expression& node) {
   constexpr std::string_view kIndependentFunctions =
       " + * abs char_length coalesce concat concat_ws crc32 hex ifnull json_extract json_unquote"
-      " json_value lcase left length lower ltrim md5 replace reverse right rtrim sha1 sha2"
-      " substring substring_index trim ucase upper ";
+      " json_value lcase left ltrim md5 octet_length replace reverse right rtrim sha sha2"
+      " substr substring_index trim ucase ";
   using Kind = ast::ExpressionKind;
   if (const auto* call = node.try_as<ast::Call>()) {
     return kIndependentFunctions.find(fmt::format(" {} ", call->name)) == std::string_view::npos;

@@ -25,9 +25,13 @@ std::size_t count_tree_nodes(const Expression& expression) {
 // MariaDB's HAVING reads all digits of a quotient that no temporary table or row copy has rounded.
 bool reads_unrounded_item(const SelectItem& item, const Scope& scope) {
   const ExpressionPtr& value = item.exact_value;
-  if (scope.clause != Clause::kHaving || !scope.group_keys.empty() || value == nullptr ||
-      value->type().id != TypeId::kDecimal || value->volatility() == Volatility::kPerCall)
+  if (scope.clause != Clause::kHaving || value == nullptr || value->type().id != TypeId::kDecimal ||
+      value->volatility() == Volatility::kPerCall)
     return false;
+  if (!scope.group_keys.empty()) {
+    return !scope.syntax->is_distinct &&
+           (item.has_aggregate || reads_rollup_key(*value, *scope.block));
+  }
   return scope.has_implicit_grouping ? item.has_aggregate || value->is_typed_as_constant()
                                      : !scope.syntax->is_distinct;
 }

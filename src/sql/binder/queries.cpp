@@ -59,9 +59,19 @@ void record_value_names(ast::ExpressionList first_row, const std::vector<ResultC
   }
 }
 
+// A decimal's text has as many of its own fractional digits as fit the column.
+Value format_exact_decimal(const Arguments& arguments) {
+  const std::size_t length = std::max<std::size_t>(arguments.node.type().get_display_length(),
+                                                   arguments.get_bytes(0).size());
+  return arguments.make_string(arguments.get_decimal(0).to_string().substr(0, length));
+}
+
 // Values that print alike as DOUBLE(M,D) must also be duplicates of each other.
 ExpressionPtr convert_operand_column(const ExpressionFactory& factory, ExpressionPtr column,
                                      const Type& type) {
+  if (column->type().id == TypeId::kDecimal && !column->type().is_zerofill && type.is_string() &&
+      !type.is_uuid())
+    return make_function(type, {std::move(column)}, format_exact_decimal);
   column = factory.make_conversion(std::move(column), type);
   if (type.id != TypeId::kDouble || type.scale == kFloatingScale) return column;
   return make_function(type, {std::move(column)}, [scale = type.scale](const Arguments& arguments) {
@@ -108,11 +118,12 @@ QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std:
   return wrap_query(std::move(body), &query, outer);
 }
 
-// Leaves the types of nested set operations to be unified once, at the root.
+// Leaves the types of a chain of set operations to be unified once, at its root.
 QueryPtr StatementBinder::bind_set_operand(const ast::Query& query, Scope* outer,
                                            std::string_view role) {
   const auto* operation = query.try_as<ast::SetOperation>();
   if (operation == nullptr || query.has_clauses()) return bind_query(query, outer, role);
+  if (query.is_grouped_operand) return wrap_query(bind_query(query, outer, role), nullptr, outer);
   const auto depth = descend(1);
   QueryPtr left = bind_set_operand(*operation->left, outer, role);
   return make_set_operation(
@@ -148,10 +159,16 @@ void StatementBinder::unify_set_operation(Query& root) {
   std::vector<ResultColumn> columns;
   for (std::size_t column = 0; column < root.columns.size(); ++column) {
     std::vector<Type> types;
-    for (const Query* operand : operands) types.push_back(operand->columns[column].type);
+    for (const Query* operand : operands) {
+      // A nested operation's column of NULL literals leaves the type to the other operands.
+      const Type& own_type = operand->columns[column].type;
+      types.push_back(own_type.coercibility == Coercibility::kIgnorable ? Type() : own_type);
+    }
     Type type = unify_types(types, "UNION");
-    if (type.id == TypeId::kNull)
+    if (type.id == TypeId::kNull) {
       type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary));
+      type.coercibility = Coercibility::kIgnorable;
+    }
     columns.push_back({.name = root.columns[column].name, .type = std::move(type)});
   }
   convert_columns(root, columns);
@@ -170,6 +187,7 @@ void StatementBinder::convert_columns(Query& query, const std::vector<ResultColu
   } else if (query.kind == Query::Kind::kValues) {
     std::ranges::for_each(static_cast<ValuesQuery&>(query).rows, convert);
   } else {
+    use_exact_outputs(query);
     convert(static_cast<QueryBlock&>(query).outputs);
   }
   query.columns = columns;

@@ -322,10 +322,8 @@ void StatementBinder::set_outputs(Scope& scope) {
       output = compute_into_slot(std::move(output), block.computed_before_distinct, &block);
     }
     // MariaDB's ROLLUP copies, and so rounds, an item that reads neither an aggregate nor a key.
-    const bool is_copied = !block.rollup_slots.empty() && !item.has_aggregate &&
-                           std::ranges::none_of(list_slots(*output), [&](Slot slot) {
-                             return std::ranges::count(block.rollup_slots, slot) != 0;
-                           });
+    const bool is_copied =
+        !block.rollup_slots.empty() && !item.has_aggregate && !reads_rollup_key(*output, block);
     block.exact_outputs.push_back(is_copied || get_slot(*output) ? output : item.exact_value);
     block.outputs.push_back(std::move(output));
     block.columns.push_back(item.output.description);

@@ -24,7 +24,7 @@ struct Recursion {
 
 inline Type make_boolean_type(bool is_nullable) {
   Type type = make_integer_type(TypeId::kInt, false, 1).with_nullable(is_nullable);
-  type.is_boolean = true;
+  type.traits.is_boolean = true;
   return type;
 }
 
@@ -151,7 +151,7 @@ class StatementBinder {
   void compute_item_early(SelectItem& item, Scope& scope);
 
   // aggregates.cpp
-  AggregatePtr make_aggregate_call(const ast::Call& call, Scope& scope);
+  AggregateCall bind_aggregate_call(const ast::Call& call, Scope& scope);
   ExpressionPtr bind_aggregate(const ast::Call& call, Scope& scope);
   ExpressionPtr bind_window_call(const ast::Call& call, Scope& scope);
   void bind_window(const ast::Window& window, Scope& scope, WindowFunction& function);
@@ -256,6 +256,7 @@ class StatementBinder {
   ExpressionPtr bind_default(const ast::Default& syntax, Scope& scope);
   ExpressionPtr bind_assigned_value(const ast::Expression& value, Scope& scope);
   Returning bind_returning(ast::List<ast::SelectItem> items, const Relation& relation);
+  void bind_modify_where(const ast::Expression* condition, Scope& scope);
   ModifyPlan bind_update(const ast::UpdateStatement& statement);
   ModifyPlan bind_delete(const ast::DeleteStatement& statement);
   void claim_target(const NamedTable& table, std::uint32_t reference, std::uint8_t access);
@@ -264,6 +265,9 @@ class StatementBinder {
   const NamedTable& get_delete_target(const ast::TableName& name, const Relation& relation);
   void check_primary_key_assignments(const ModifyPlan& modify);
   void finish_modify(ModifyPlan& modify, Scope& scope);
+
+  // temporal_keys.cpp
+  void exclude_invalid_temporal_keys(const ast::Expression& condition, Scope& scope);
 
   // insert.cpp
   InsertPlan bind_insert(const ast::InsertStatement& statement);

@@ -21,19 +21,20 @@ bool is_plain_block(const QueryBlock& block) {
          block.computed_before_distinct.empty() && !block.join.sources.empty();
 }
 
-// Returns the text that a query without tables or clauses selects, or null. As in MariaDB, it is
-// coerced as a constant is.
-ExpressionPtr find_constant_text(const Query& query, const ast::Query& syntax) {
+// Returns the item of a query without tables or clauses, or null. MariaDB substitutes it for the
+// query.
+ExpressionPtr find_substituted_item(const Query& query, const ast::Query& syntax) {
   const auto* select = syntax.try_as<ast::Select>();
   if (select == nullptr || query.kind != Query::Kind::kBlock || select->has_clauses() ||
       select->from != nullptr || select->where != nullptr || select->having != nullptr ||
       !select->group_by.empty())
     return nullptr;
-  const ExpressionPtr& output = static_cast<const QueryBlock&>(query).outputs.front();
-  return output->is_statement_constant() && output->type().is_string() &&
-                 !output->type().is_extracted_json
-             ? output
-             : nullptr;
+  return static_cast<const QueryBlock&>(query).outputs.front();
+}
+
+bool is_constant_text_or_temporal(const Expression& item) {
+  return item.is_statement_constant() && (item.type().is_string() || item.type().is_temporal()) &&
+         !item.type().traits.is_extracted_json;
 }
 
 bool selects_constant_text(const Query& query, std::size_t column_index) {
@@ -74,10 +75,16 @@ ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope&
   }
   check_column_count(*subquery.query, 1);
   use_exact_outputs(*subquery.query);
-  if (ExpressionPtr text = find_constant_text(*subquery.query, *syntax.query)) return text;
+  ExpressionPtr item = find_substituted_item(*subquery.query, *syntax.query);
+  if (item && is_constant_text_or_temporal(*item)) return item;  // It is coerced as a constant is.
+  if (!item && subquery.query->kind == Query::Kind::kBlock) {
+    ExpressionPtr& output = static_cast<QueryBlock&>(*subquery.query).outputs.front();
+    output = keep_invalid_dates(factory_, output);
+  }
   sql::Type type = subquery.query->columns.front().type.with_nullable(true).with_full_width();
-  type.prints_value_digits = type.id == TypeId::kBit;
-  type.is_variable_text = true;  // MariaDB converts the cached text without warnings too.
+  type.traits.is_temporal_text &= item != nullptr;
+  type.traits.prints_value_digits = type.id == TypeId::kBit;
+  type.traits.is_variable_text = true;  // MariaDB converts the cached text without warnings too.
   return make_subquery_node(std::move(subquery), type, {});
 }
 

@@ -199,6 +199,13 @@ const NamedTable& StatementBinder::get_delete_target(const ast::TableName& name,
   return *found;
 }
 
+void StatementBinder::bind_modify_where(const ast::Expression* condition, Scope& scope) {
+  Join& join = scope.block->join;
+  if (condition != nullptr && join.sources.size() == 1)
+    exclude_invalid_temporal_keys(*condition, scope);
+  bind_where(condition, scope, join.nest);
+}
+
 ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
   ModifyPlan modify{.block = create_block("PRIMARY")};
@@ -238,7 +245,7 @@ ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
     target->assignments.push_back({origin.column, bind_assigned_value(*assignment.value, scope)});
   }
   check_primary_key_assignments(modify);
-  bind_where(statement.where, scope, modify.block->join.nest);
+  bind_modify_where(statement.where, scope);
   bind_order_by(statement.order_by, scope);
   bind_limit(statement.limit, *modify.block);
   finish_modify(modify, scope);
@@ -278,7 +285,7 @@ ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
     claim_target(*table, source.table, kAccessDelete);
     modify.targets.push_back({bind_write_target(source.table, source.first_slot)});
   }
-  bind_where(statement.where, scope, modify.block->join.nest);
+  bind_modify_where(statement.where, scope);
   bind_order_by(statement.order_by, scope);
   bind_limit(statement.limit, *modify.block);
   modify.returning = bind_returning(statement.returning, relation);

@@ -132,8 +132,7 @@ Type make_type(const ast::DataType& syntax, const Collation& table_collation) {
 bool is_current_timestamp(const ast::Expression& expression, const Type& type) {
   const auto* call = expression.try_as<ast::Call>();
   if (call == nullptr || (type.id != TypeId::kDatetime && type.id != TypeId::kTimestamp) ||
-      (call->name != "current_timestamp" && call->name != "now" && call->name != "localtime" &&
-       call->name != "localtimestamp")) {
+      call->name != "current_timestamp") {
     return false;
   }
   if (call->arguments.empty()) {
@@ -194,31 +193,36 @@ std::optional<Value> try_evaluate_default(SessionContext& context, const ColumnD
   }
 }
 
-// A constant default has its value under the defining session's collation, except in a TEXT or BLOB
-// column. Stored text has the table's collation or utf8mb4_general_ci, so a default that differs
-// under either is stored as that value.
-void fold_collation_dependent_default(SessionContext& context, ColumnDefinition& column,
-                                      const ast::Expression& expression,
-                                      const Collation& table_collation) {
-  const Collation& session_collation = context.get_connection_collation();
-  std::vector stored_collations{&table_collation, &get_default_collation(Charset::kUtf8mb4)};
-  std::erase(stored_collations, &session_collation);
+// MariaDB evaluates such a default when it is defined. That of a TEXT or BLOB column never is.
+bool is_constant_default(SessionContext& context, const ColumnDefinition& column,
+                         const ast::Expression& expression) {
   bool reads_column = false;
   print_expression(expression, {.literal_charset = context.get_dialect().charset,
                                 .map_column = [&](const ast::Column&) {
                                   reads_column = true;
                                   return std::string();
                                 }});
-  if (stored_collations.empty() || column.type.is_large_object() || reads_column ||
-      !is_constant_expression(column.default_expression, {})) {
-    return;
-  }
+  return !column.type.is_large_object() && !reads_column &&
+         is_constant_expression(column.default_expression, {});
+}
+
+// A constant default must fit its column, and has its value under the defining session's collation.
+// Stored text has the table's collation or utf8mb4_general_ci, so a default that differs
+// under either is stored as that value.
+void evaluate_constant_default(SessionContext& context, ColumnDefinition& column,
+                               const ast::Expression& expression,
+                               const Collation& table_collation) {
+  const Collation& session_collation = context.get_connection_collation();
+  std::vector stored_collations{&table_collation, &get_default_collation(Charset::kUtf8mb4)};
+  std::erase(stored_collations, &session_collation);
+
   const auto value = try_evaluate_default(context, column, expression, session_collation);
+  if (!value || (value->is_null() && !column.type.is_nullable)) throw_invalid_default(column);
   const auto keeps_value = [&](const Collation* collation) {
     const auto stored_value = try_evaluate_default(context, column, expression, *collation);
     return stored_value && are_identical(*value, *stored_value);
   };
-  if (!value || std::ranges::all_of(stored_collations, keeps_value)) return;
+  if (std::ranges::all_of(stored_collations, keeps_value)) return;
   if (value->is_null()) {
     column.default_expression = "NULL";
     return;
@@ -329,7 +333,8 @@ void set_default(SessionContext& context, ColumnDefinition& column, const ast::E
   } else if (!is_signed_literal(*value) || is_text_for_blob(*value, column.type)) {
     column.default_kind = DefaultKind::kExpression;
     column.default_expression = print_table_expression(context, *value, false);
-    fold_collation_dependent_default(context, column, *value, table_collation);
+    if (is_constant_default(context, column, *value))
+      evaluate_constant_default(context, column, *value, table_collation);
   } else if (const TypedValue constant = context.evaluate(*value); !constant.value.is_null()) {
     column.default_kind = DefaultKind::kValue;
     assign_default(context, column, constant);

@@ -94,6 +94,11 @@ void add_view_columns(TableDefinition& view, const ast::CreateView& statement,
       throw_error(ErrorNumber::kDuplicateColumnName, "Duplicate column name '{}'", name);
     }
     view.columns.push_back({std::move(name), column.type.get_column_type()});
+    if (ColumnDefinition& added = view.columns.back();
+        column.original_name.empty() && !added.type.is_nullable) {
+      added.default_kind = DefaultKind::kValue;
+      added.default_value = OwnedValue(get_implicit_default(added.type));
+    }
   }
   view.reset_fields();
 }

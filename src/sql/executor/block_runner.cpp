@@ -29,6 +29,8 @@ class BlockRunner {
 
   BlockResult run() {
     if (end_ == 0 && !block_.calculates_found_rows) return {};
+    const ExpressionPtr& having = block_.having;
+    if (having && having->is_statement_constant() && !having->is_true(execution_)) return {};
     const JoinOrder& order = execution_.get_order(block_.join);
     if (block_.is_distinct) distinct_filter_ = std::make_unique<DistinctFilter>(execution_);
     if (needs_sort(block_, order)) {

@@ -42,6 +42,12 @@ struct Executor::Preparation {
     const auto convert = [&](std::string_view text, bool is_marker) {
       return Value::from_string(convert_client_text(text, context, arena, is_marker));
     };
+    for (const Value& marker : markers) {
+      if (!marker.is_invalid_temporal()) continue;
+      context.diagnostics.add(Severity::kWarning, ErrorNumber::kTruncatedWrongValue,
+                              fmt::format("Incorrect date or time value for parameter {}",
+                                          &marker - markers.data() + 1));
+    }
     Value* next = std::ranges::transform(markers, parameters.data(), [&](Value value) {
                     const bool is_text = value.kind() == ValueKind::kString &&
                                          value.get_hint() == ParameterHint::kNone;

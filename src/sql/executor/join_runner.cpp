@@ -8,6 +8,7 @@
 #include "sql/executor/buffers.h"
 #include "sql/executor/query_runner.h"
 #include "sql/executor/table_reader.h"
+#include "sql/planner/contradictions.h"
 #include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
@@ -83,6 +84,7 @@ class JoinRunner {
       }
     }
     materialize_volatile_sources();
+    if (join_.may_have_contradiction && has_contradiction(join_, execution_)) return true;
     consume_ = &consume;
     return finish_step(0);
   }

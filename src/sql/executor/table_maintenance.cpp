@@ -155,7 +155,8 @@ class RowCopier {
       if (is_same_charset && prefix.size() < value.as_string().size()) warn_truncated(target);
       editor_.assign_value(column, is_same_charset ? Value::from_string(prefix) : value,
                            source_type);
-    } else if (source_type.id != TypeId::kFloat && target.type.id != TypeId::kBit) {
+    } else if (source_type.id != TypeId::kFloat && target.type.id != TypeId::kBit &&
+               !target.type.has_members()) {
       editor_.assign_value(column, value, source_type);
     } else {
       const AssignmentTarget assignment{target.name, row_number, true};

@@ -39,19 +39,6 @@ NumericClass get_common_class(const Call& call) {
   return std::max(get_numeric_class(call.get_type(0)), get_numeric_class(call.get_type(1)));
 }
 
-// As in MariaDB, DATE_ADD of a string has the scale of a time, unlike other strings.
-int get_operand_scale(const Call& call, std::size_t index) {
-  const Type& type = call.get_type(index);
-  if (!type.is_temporal_text || type.text_fraction == TextFraction::kUnknown ||
-      call.factory.options().has_legacy_rules)
-    return get_numeric_scale(type);
-  const int scale = inspect_temporal_scale(call, index, false);
-  // The number of a constant's fractional digits is not known before it is evaluated.
-  const Expression& operand = *call.arguments[index];
-  const Expression& date = operand.arguments().empty() ? operand : *operand.arguments().front();
-  return scale != 0 && date.is_statement_constant() ? kFloatingScale : scale;
-}
-
 int get_common_scale(const Call& call) {
   return std::max(get_operand_scale(call, 0), get_operand_scale(call, 1));
 }
@@ -111,15 +98,17 @@ ExpressionPtr build_negation(const Call& call) {
   switch (numeric_class) {
     case NumericClass::kInteger:
       return std::make_shared<IntegerNegationExpression>(call.arguments[0]);
-    case NumericClass::kDecimal:
-      return call.build(get_decimal_result(count_integer_digits(operand), operand.scale),
-                        [](const Arguments& arguments) {
-                          return negate_decimal(get_number(arguments, 0), *arguments.context.arena);
-                        });
+    case NumericClass::kDecimal: {
+      Type type = get_decimal_result(count_integer_digits(operand), operand.scale);
+      type.traits.extended_scale = operand.traits.extended_scale;
+      return call.build(type, [](const Arguments& arguments) {
+        return negate_decimal(get_number(arguments, 0), *arguments.context.arena);
+      });
+    }
     case NumericClass::kDouble:
       break;
   }
-  return call.build(get_double_result(get_numeric_scale(operand)), [](const Arguments& arguments) {
+  return call.build(get_double_result(get_operand_scale(call, 0)), [](const Arguments& arguments) {
     return Value::from_double(-arguments.get_double(0));
   });
 }
@@ -342,6 +331,19 @@ constexpr FunctionDefinition kOperators[] = {
 };
 
 }  // namespace
+
+int get_operand_scale(const Call& call, std::size_t index) {
+  const Type& type = call.get_type(index);
+  if (type.traits.arithmetic_scale) return *type.traits.arithmetic_scale;
+  if (!type.traits.is_temporal_text || type.traits.text_fraction == TextFraction::kUnknown ||
+      call.factory.options().has_legacy_rules)
+    return get_numeric_scale(type);
+  const int scale = inspect_temporal_scale(call, index, false);
+  // The number of a constant's fractional digits is not known before it is evaluated.
+  const Expression& operand = *call.arguments[index];
+  const Expression& date = operand.arguments().empty() ? operand : *operand.arguments().front();
+  return scale != 0 && date.is_statement_constant() ? kFloatingScale : scale;
+}
 
 Value add_decimals(Value left, Value right, Arena& arena) {
   if (has_small_coefficient(left) && has_small_coefficient(right)) {

@@ -7,6 +7,12 @@
 // Exact arithmetic that operators and aggregates share.
 namespace tenantdb::sql {
 
+struct Call;
+
+// The scale of argument `index` as a double. As in MariaDB, DATE_ADD of a string has the scale of a
+// time, unlike other strings.
+int get_operand_scale(const Call& call, std::size_t index);
+
 // The operands are integers or decimals. Throws error 1690 on overflow.
 Value add_decimals(Value left, Value right, Arena& arena);
 

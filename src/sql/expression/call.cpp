@@ -234,12 +234,12 @@ bool has_json_type_collation(std::span<const ExpressionPtr> operands) {
     const Type& type = operand->type();
     return !type.has_collation() ||
            (type.coercibility >= Coercibility::kLiteral && type.get_charset() != Charset::kBinary &&
-            (type.is_json_type_name || !has_non_ascii_literal(operand)));
+            (type.traits.is_json_type_name || !has_non_ascii_literal(operand)));
   };
   const auto first = std::ranges::find_if(operands, [](const ExpressionPtr& operand) {
-    return operand->type().is_json_type_name || is_utf8(operand->type().get_charset());
+    return operand->type().traits.is_json_type_name || is_utf8(operand->type().get_charset());
   });
-  return first != operands.end() && (*first)->type().is_json_type_name &&
+  return first != operands.end() && (*first)->type().traits.is_json_type_name &&
          std::ranges::all_of(operands, is_coercible);
 }
 
@@ -333,7 +333,7 @@ Type Call::get_string_result(std::uint64_t length, std::size_t first, std::size_
                                           std::min(length, kMaxResultBytes) * (is_binary ? 4 : 1));
   type.coercibility = unified.coercibility;
   // MariaDB's CONCAT does not pass that collation on.
-  type.is_json_type_name =
+  type.traits.is_json_type_name =
       !name.starts_with("concat") && has_json_type_collation(get_arguments(first, count));
   return type;
 }
@@ -351,7 +351,7 @@ ExpressionPtr Call::build(Type type, Implementation implementation,
 
 Type get_boolean_result() {
   Type type = get_integer_result(1);
-  type.is_boolean = true;
+  type.traits.is_boolean = true;
   return type;
 }
 
@@ -384,7 +384,7 @@ Type get_binary_result(std::uint64_t length) {
 }
 
 NumericClass get_numeric_class(const Type& type) {
-  if (type.is_hex_literal || type.has_members()) return NumericClass::kInteger;
+  if (type.traits.is_hex_literal || type.has_members()) return NumericClass::kInteger;
   if (type.is_floating() || type.has_collation() || type.id == TypeId::kNull) {
     return NumericClass::kDouble;
   }
@@ -393,11 +393,11 @@ NumericClass get_numeric_class(const Type& type) {
 }
 
 int get_numeric_scale(const Type& type) {
-  return type.is_string() && !type.is_hex_literal ? kFloatingScale : type.scale;
+  return type.is_string() && !type.traits.is_hex_literal ? kFloatingScale : type.scale;
 }
 
 bool is_unsigned_number(const Type& type) {
-  return type.is_unsigned || type.is_hex_literal;
+  return type.is_unsigned || type.traits.is_hex_literal;
 }
 
 Value check_integer(__int128 number, bool is_unsigned, std::string_view operation) {

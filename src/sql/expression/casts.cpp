@@ -118,7 +118,7 @@ ExpressionPtr make_string_cast(const ExpressionPtr& operand, const Type& target,
       std::uint64_t{source.get_display_length()} *
       (collation.charset == Charset::kBinary ? get_max_character_bytes(source.get_charset()) : 1);
   return make_function(make_string_type_for_length(collation, length), {operand},
-                       source.is_character_codes ? cast_character_codes : cast_to_text);
+                       source.traits.is_character_codes ? cast_character_codes : cast_to_text);
 }
 
 Value coerce_argument(const Arguments& arguments) {
@@ -128,7 +128,7 @@ Value coerce_argument(const Arguments& arguments) {
 }
 
 Value round_to_type(const Arguments& arguments) {
-  return round_to_scale(convert_argument(arguments), arguments.node.type().scale,
+  return round_to_scale(convert_argument(arguments), arguments.node.type().get_display_scale(),
                         *arguments.context.arena);
 }
 
@@ -178,8 +178,8 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand, const Ty
       source.get_charset() == target.get_charset() && (source.is_uuid() || !target.is_uuid()) &&
       (source.id == TypeId::kTimestamp) == (target.id == TypeId::kTimestamp) &&
       (target.id != TypeId::kDate || source.id == TypeId::kDate) &&
-      (target.id != TypeId::kDecimal || source.scale == target.scale) &&
-      source.prints_value_digits == target.prints_value_digits;
+      (target.id != TypeId::kDecimal || source.get_display_scale() == target.get_display_scale()) &&
+      source.traits.prints_value_digits == target.traits.prints_value_digits;
   if (source.id == TypeId::kNull || has_same_values) return operand;
   Type type =
       target.with_nullable(target.is_uuid() || (target.is_temporal() && !source.is_temporal()));

@@ -35,7 +35,7 @@ Type get_temporal_domain(const Expression& temporal, const Expression& other,
 bool prefers_exact_domain(const Expression& number, const Expression& other) {
   if (!is_exact_number(number.type())) return false;
   if (other.type().has_collation()) {
-    return number.type().id != TypeId::kDecimal || other.type().is_hex_literal ||
+    return number.type().id != TypeId::kDecimal || other.type().traits.is_hex_literal ||
            (other.is_typed_as_constant() && !number.is_typed_as_constant());
   }
   return number.type().id == TypeId::kBigInt && is_column(number) && other.is_statement_constant();
@@ -44,7 +44,7 @@ bool prefers_exact_domain(const Expression& number, const Expression& other) {
 bool is_bit_column_with_bytes(const Expression& column, const Expression& other) {
   return column.type().id == TypeId::kBit && is_column(column) && other.is_statement_constant() &&
          other.type().is_string() && other.type().get_charset() == Charset::kBinary &&
-         !other.type().is_hex_literal;
+         !other.type().traits.is_hex_literal;
 }
 
 // Comparisons and IN take the date's year. BETWEEN and CASE do not.
@@ -84,7 +84,7 @@ Type get_pair_domain(const Expression& left, const Expression& right,
     return make_decimal_type(Decimal::kMaxPrecision,
                              keeps_dynamic_fraction ? Decimal::kMaxScale : 0);
   }
-  return get_double_result(std::max(get_numeric_scale(left_type), get_numeric_scale(right_type)));
+  return get_double_result();
 }
 
 Type get_string_domain(const ExpressionList& operands, std::string_view operation,
@@ -126,13 +126,14 @@ Value find_ordinal(std::string_view text, const Type& domain) {
 }
 
 Value convert_to_year(Value value, const Type& type, const ConversionContext& context) {
-  if (type.is_temporal() || type.is_temporal_text) {
+  if (type.is_temporal() || type.traits.is_temporal_text) {
     return Value::from_small_decimal(
         unpack_datetime(to_datetime(value, type, context).value_or(0)).year, 0);
   }
   const Decimal number = to_decimal(value, type, context);
   const __int128 year = number.to_integer();
-  const bool is_short_zero = year == 0 && type.is_string() && value.as_string().size() != 4;
+  const bool is_short_zero = year == 0 && type.is_string() && value.as_string().size() != 4 &&
+                             Decimal::parse(value.as_string()).length != 0;
   if ((year > 0 && year < 100) || is_short_zero) {
     return Value::from_small_decimal(expand_two_digit_year(static_cast<int>(year)), 0);
   }
@@ -145,7 +146,7 @@ Value convert_to_bits(Value value, const Type& type, const Type& column,
                       const ConversionContext& context) {
   const std::string_view bytes = value.as_string();
   // An ASCII digit has two leading zero bits.
-  const bool is_decimal = (!column.is_indexed || 8 * bytes.size() > column.length + 2) &&
+  const bool is_decimal = (!column.traits.is_indexed || 8 * bytes.size() > column.length + 2) &&
                           bytes.find_first_not_of("0123456789") == std::string_view::npos;
   if (is_decimal || bytes.size() > sizeof(std::uint64_t)) {
     return Value::from_decimal(to_decimal(value, type, context), *context.arena);
@@ -216,6 +217,11 @@ Type get_comparison_domain(const ExpressionFactory& factory, const ExpressionLis
       domain = get_double_result();
     }
   }
+  // As in MariaDB, only the binary operators round floating-point numbers to their scale.
+  if (domain.id == TypeId::kDouble && operands.size() == 2 && operation != "in") {
+    return get_double_result(
+        std::max(get_numeric_scale(operands[0]->type()), get_numeric_scale(operands[1]->type())));
+  }
   return domain.id == TypeId::kVarchar ? get_string_domain(operands, operation, is_equality)
                                        : domain;
 }
@@ -227,7 +233,7 @@ Type get_between_domain(const Call& call) {
   const Expression& operand = *call.arguments[0];
   const bool may_use_index = !call.factory.options().is_table_expression &&
                              std::ranges::any_of(call.arguments, [](const ExpressionPtr& argument) {
-                               return is_column(*argument) && argument->type().is_indexed;
+                               return is_column(*argument) && argument->type().traits.is_indexed;
                              });
   if (call.factory.options().has_legacy_rules || may_use_index ||
       (domain.id != TypeId::kDecimal && domain.id != TypeId::kDouble) ||
@@ -237,7 +243,8 @@ Type get_between_domain(const Call& call) {
   std::optional<TypeId> combined;
   for (const ExpressionPtr& argument : call.arguments) {
     const Type& type = argument->type();
-    const bool is_text = type.is_string() && !type.is_hex_literal && !type.is_extracted_json;
+    const bool is_text =
+        type.is_string() && !type.traits.is_hex_literal && !type.traits.is_extracted_json;
     if (argument->has_dynamic_type() ||
         !(is_text || type.is_integer() || type.id == TypeId::kDecimal)) {
       return domain;

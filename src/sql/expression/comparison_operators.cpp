@@ -242,7 +242,7 @@ ExpressionPtr build_comparison(const Call& call) {
     if (rounds_variables && operand->has_dynamic_type() && operand->type().is_integer()) {
       operand = call.factory.make_conversion(operand, domain);
     }
-    if (operand->type().is_extracted_json && domain.is_string()) {
+    if (operand->type().traits.is_extracted_json && domain.is_string()) {
       operand = call.factory.make_call(
           domain.get_charset() == Charset::kUtf8mb4 ? "json_unquote" : "json comparison text",
           {operand});
@@ -254,10 +254,29 @@ ExpressionPtr build_comparison(const Call& call) {
           comparison, convert_arguments(unquoted, domain, call.name != "in"), domain.collation));
 }
 
+// MariaDB converts some temporal constants before a write starts, when warnings are not yet errors.
+void tolerate_invalid_constants(ExpressionList& operands) {
+  const auto evaluate = [](const Arguments& arguments) {
+    const ScopedValue tolerates_warnings(arguments.context.are_warnings_errors, false);
+    arguments.evaluate_argument(0);
+    return arguments.values[0];
+  };
+  const auto constants = std::span(operands).subspan(1);
+  if (!std::ranges::all_of(constants, &Expression::is_statement_constant)) return;
+  for (ExpressionPtr& constant : constants) {
+    constant = cache_if_constant(make_function(constant->type(), {constant}, evaluate,
+                                               {.accepts_null = true, .is_lazy = true}));
+  }
+}
+
 ExpressionPtr build_between(const Call& call) {
   const Type domain = get_between_domain(call);
-  return add_instant_conditions(
-      call, std::make_shared<BetweenExpression>(convert_arguments(call, domain), domain.collation));
+  ExpressionList operands = convert_arguments(call, domain);
+  if (domain.is_temporal() && call.get_type(0).traits.is_indexed &&
+      !call.factory.options().is_table_expression)
+    tolerate_invalid_constants(operands);
+  return add_instant_conditions(call,
+                                std::make_shared<BetweenExpression>(operands, domain.collation));
 }
 
 ExpressionPtr build_in(const Call& call) {
@@ -266,12 +285,13 @@ ExpressionPtr build_in(const Call& call) {
   EqualityMatcher matcher(call.factory, operands, call.name);
   const ExpressionPtr& left = call.arguments.front();
   if (matcher.get_common_domain() == nullptr && call.size() > kMinSortedListSize &&
-      left->volatility() != Volatility::kPerCall && !left->type().is_extracted_json) {
+      left->volatility() != Volatility::kPerCall && !left->type().traits.is_extracted_json) {
     std::vector<ExpressionList> rows;
     for (std::size_t index = 1; index < call.size(); ++index)
       rows.push_back({call.arguments[index]});
     return call.factory.make_row_in({left}, rows);
   }
+  if (left->type().is_temporal()) tolerate_invalid_constants(operands);
   return add_instant_conditions(call, std::make_shared<InExpression>(operands, std::move(matcher)));
 }
 

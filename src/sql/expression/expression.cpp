@@ -18,7 +18,8 @@ Expression::Expression(ExpressionKind kind, Type type, ExpressionList arguments,
       type_(std::move(type)),
       arguments_(std::move(arguments)) {
   type_.is_zerofill = type_.is_zerofill && kind == ExpressionKind::kColumn;
-  type_.prints_value_digits = type_.prints_value_digits && kind != ExpressionKind::kOther;
+  type_.traits.prints_value_digits =
+      type_.traits.prints_value_digits && kind != ExpressionKind::kOther;
   std::uint64_t node_count = 1;
   for (const ExpressionPtr& argument : arguments_) {
     volatility_ = std::max(volatility_, argument->volatility_);

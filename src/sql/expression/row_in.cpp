@@ -21,10 +21,10 @@ ExpressionPtr try_make_sorted_list(const ExpressionFactory& factory, const Expre
   std::vector<const Collation*> collations;
   for (std::size_t column = 0; column < left.size(); ++column) {
     // "=" removes the quotes of a JSON_EXTRACT result, and EqualityMatcher does not.
-    if (left[column]->type().is_extracted_json) return nullptr;
+    if (left[column]->type().traits.is_extracted_json) return nullptr;
     ExpressionList values = {left[column]};
     for (const ExpressionList& row : rows) {
-      if (!row[column]->is_statement_constant() || row[column]->type().is_extracted_json)
+      if (!row[column]->is_statement_constant() || row[column]->type().traits.is_extracted_json)
         return nullptr;
       values.push_back(row[column]);
     }

@@ -443,8 +443,8 @@ Type get_sum_type(const Call& call) {
 
 Type get_extremum_type(const Call& call) {
   Type type = make_nullable(call.get_type(0));
-  type.is_zerofill = type.is_hex_literal = type.is_extracted_json = false;
-  type.is_temporal_text = type.prints_value_digits = false;
+  type.is_zerofill = type.traits.is_hex_literal = type.traits.is_extracted_json = false;
+  type.traits.is_temporal_text = type.traits.prints_value_digits = false;
   return type;
 }
 

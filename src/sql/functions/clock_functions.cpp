@@ -21,7 +21,7 @@ ExpressionPtr build_current(const Call& call) {
   const bool is_utc = call.name.starts_with("utc_");
   const bool reads_clock = call.name == "sysdate";
   Type type = get_temporal_result(Id, static_cast<int>(*scale));
-  type.is_current_time = Id == TypeId::kDatetime && !is_utc && !reads_clock;
+  type.traits.is_current_time = Id == TypeId::kDatetime && !is_utc && !reads_clock;
   return make_function(
       type, {},
       [is_utc, reads_clock](const Arguments& arguments) {
@@ -58,7 +58,7 @@ ExpressionPtr build_unix_timestamp(const Call& call) {
 }
 
 Value convert_from_unix_time(const Arguments& arguments) {
-  const Decimal seconds = arguments.get_decimal(0);
+  const Decimal seconds = get_seconds(arguments, 0);
   const __int128 instant = to_microseconds(seconds);
   if (seconds.is_negative() || !is_timestamp_range(instant)) {
     arguments.context.warn(
@@ -74,7 +74,7 @@ Value convert_from_unix_time(const Arguments& arguments) {
 ExpressionPtr build_from_unix_time(const Call& call) {
   const int scale = get_numeric_scale(call.get_type(0));
   Type type = get_temporal_result(TypeId::kDatetime, scale);
-  type.hides_zero_fraction = scale == kFloatingScale;
+  type.traits.hides_zero_fraction = scale == kFloatingScale;
   // As in MariaDB, a negative zero with fractional digits precedes the epoch.
   const bool keeps_sign = call.get_type(0).id == TypeId::kDecimal && scale > 0 &&
                           !call.factory.options().has_legacy_rules;

@@ -93,10 +93,16 @@ ExpressionPtr mark_unchecked_if(bool condition, const ExpressionPtr& date) {
 Type unify_argument_types(const Call& call) {
   const std::vector<Type> types = call.get_types();
   Type type = unify_types(types, call.name);
-  type.is_json_type_name = has_json_type_collation(call.arguments);
-  type.is_hex_literal = type.is_string() && std::ranges::all_of(types, [](const Type& argument) {
-                          return argument.is_hex_literal || argument.id == TypeId::kNull;
-                        });
+  type.traits.is_json_type_name = has_json_type_collation(call.arguments);
+  for (const Type& argument : types) {
+    if (type.id == TypeId::kDecimal)
+      type.traits.extended_scale =
+          std::max(type.traits.extended_scale, argument.traits.extended_scale);
+  }
+  type.traits.is_hex_literal =
+      type.is_string() && std::ranges::all_of(types, [](const Type& argument) {
+        return argument.traits.is_hex_literal || argument.id == TypeId::kNull;
+      });
   return type;
 }
 
@@ -114,8 +120,18 @@ Type unify_results(const ExpressionFactory& factory, ExpressionList& results,
   return type;
 }
 
+// Unlike in CASE, a result beside a NULL literal keeps its scale in arithmetic.
 ExpressionPtr build_if(const Call& call) {
-  return call.factory.make_case(nullptr, {call.arguments[0], call.arguments[1]}, call.arguments[2]);
+  ExpressionPtr choice =
+      call.factory.make_case(nullptr, {call.arguments[0], call.arguments[1]}, call.arguments[2]);
+  for (const std::size_t index : {1, 2}) {
+    const auto scale = call.get_type(index).traits.arithmetic_scale;
+    if (!scale || call.get_type(3 - index).id != TypeId::kNull) continue;
+    Type type = choice->type();
+    type.traits.arithmetic_scale = scale;
+    return std::make_shared<CaseExpression>(std::move(type), choice->arguments(), 1, std::nullopt);
+  }
+  return choice;
 }
 
 ExpressionPtr build_nvl2(const Call& call) {
@@ -125,8 +141,8 @@ ExpressionPtr build_nvl2(const Call& call) {
 
 ExpressionPtr build_nullif(const Call& call) {
   const ExpressionPtr condition = call.factory.make_call("=", call.arguments);
-  return call.factory.make_case(nullptr, {condition, call.factory.make_literal({})},
-                                call.arguments[0]);
+  return call.factory.make_call("if",
+                                {condition, call.factory.make_literal({}), call.arguments[0]});
 }
 
 ExpressionPtr build_coalesce(const Call& call) {
@@ -184,7 +200,7 @@ ExpressionPtr build_extremum(const Call& call) {
   }
   const int direction = call.name == "greatest" ? 1 : -1;
   const Collation* collation =
-      type.is_json_type_name ? &get_default_collation(type.get_charset()) : type.collation;
+      type.traits.is_json_type_name ? &get_default_collation(type.get_charset()) : type.collation;
   const auto find_extremum = [direction, collation](const Arguments& arguments) {
     Value result = arguments.values[0];
     for (const Value value : arguments.values.subspan(1)) {

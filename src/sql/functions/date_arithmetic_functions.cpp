@@ -32,8 +32,17 @@ std::optional<CivilTime> add_months(CivilTime time, __int128 amount) {
 
 Type get_temporal_text_result(const Call& call) {
   Type type = call.get_ascii_result(26);
-  type.is_temporal_text = true;
+  type.traits.is_temporal_text = true;
   return type;
+}
+
+// The fractional digits of DATE_ADD's date. Nullopt for a constant other than a literal, since
+// inspecting a parameter would restrict the plan to its value.
+std::optional<int> find_date_scale(const Call& call) {
+  const Expression& date = *call.arguments[0];
+  if (date.type().traits.arithmetic_scale) return date.type().traits.arithmetic_scale;
+  if (date.is_statement_constant() && date.kind() != ExpressionKind::kLiteral) return std::nullopt;
+  return inspect_temporal_scale(call, 0, false);
 }
 
 // A string argument gives a string result, whose form follows the argument's.
@@ -219,7 +228,7 @@ ExpressionPtr build_make_time(const Call& call) {
   return call.build(make_nullable(type), [](const Arguments& arguments) {
     const __int128 hour = arguments.get_integer(0);
     const std::int64_t minute = arguments.get_integer(1);
-    const Decimal seconds = arguments.get_decimal(2);
+    const Decimal seconds = get_seconds(arguments, 2);
     const __int128 microseconds = to_microseconds(seconds);
     if (minute < 0 || minute > 59 || seconds.is_negative() ||
         microseconds / kMicrosecondsPerSecond > 59) {
@@ -234,7 +243,7 @@ ExpressionPtr build_make_time(const Call& call) {
 ExpressionPtr build_seconds_to_time(const Call& call) {
   const Type type = get_temporal_result(TypeId::kTime, get_numeric_scale(call.get_type(0)));
   return call.build(type, [](const Arguments& arguments) {
-    return make_time_value(to_microseconds(arguments.get_decimal(0)), arguments);
+    return make_time_value(to_microseconds(get_seconds(arguments, 0)), arguments);
   });
 }
 
@@ -292,12 +301,14 @@ ExpressionPtr ExpressionFactory::make_date_add(ExpressionPtr date, ExpressionPtr
     scale = std::min(get_numeric_scale(call.get_type(1)), kMaxFractionDigits);
   }
   Type type = get_temporal_text_result(call);
-  type.text_fraction = scale == 0 ? TextFraction::kOfArguments : TextFraction::kPossible;
+  type.traits.text_fraction = scale == 0 ? TextFraction::kOfArguments : TextFraction::kPossible;
   if (source.is_temporal()) {
     const bool keeps_type = source.id == TypeId::kTime ||
                             (source.id == TypeId::kDate && fields.last <= IntervalFields::kDay);
     type = get_temporal_result(keeps_type ? source.id : TypeId::kDatetime,
                                std::max<int>(source.scale, scale));
+  } else if (const std::optional<int> date_scale = find_date_scale(call)) {
+    type.traits.arithmetic_scale = std::max(*date_scale, scale);
   }
   return call.build(make_nullable(type),
                     [unit, sign = is_subtraction ? -1 : 1, scale](const Arguments& arguments) {

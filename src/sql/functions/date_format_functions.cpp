@@ -134,7 +134,7 @@ ExpressionPtr build_format(const Call& call) {
           : std::nullopt;
   if (!constant_format || constant_format->is_null() ||
       constant_format->as_string().find("%f") == std::string_view::npos) {
-    type.text_fraction = TextFraction::kNone;
+    type.traits.text_fraction = TextFraction::kNone;
   }
   const bool is_time = !is_date || call.get_type(0).id == TypeId::kTime;
   return convert_temporal_arguments(call, is_time ? TypeId::kTime : TypeId::kDatetime)

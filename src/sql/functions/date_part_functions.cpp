@@ -84,7 +84,7 @@ constexpr std::uint64_t kMaxNameLength = 18;
 
 Type get_name_result(const Call& call) {
   Type type = call.get_ascii_result(kMaxNameLength);
-  type.text_fraction = TextFraction::kNone;
+  type.traits.text_fraction = TextFraction::kNone;
   return type;
 }
 
@@ -134,19 +134,35 @@ bool is_day_interval(Value value) {
   return digit_count < kMinDateDigitCount && (text.starts_with(' ') || text.starts_with(':'));
 }
 
-// Concatenates the fields' digits.
-Value extract_fields(const Arguments& arguments, const IntervalFields& fields, bool ignores_date) {
+// As in MariaDB, a number is a duration if it can be one. Otherwise its date is not checked.
+std::optional<ParsedTemporal> read_numeric_duration(const Arguments& arguments) {
+  const auto duration = restore_excess_hours(parse_duration(get_seconds(arguments, 0)));
+  if (!duration) {
+    arguments.context.warn(ErrorNumber::kTruncatedWrongValue,
+                           fmt::format("Incorrect interval value: '{}'", arguments.get_bytes(0)));
+  }
+  return duration;
+}
+
+std::optional<ParsedTemporal> read_extract_operand(const Arguments& arguments,
+                                                   const IntervalFields& fields) {
   const Value value = arguments.values[0];
   const Type& type = arguments.get_type(0);
-  ConversionContext context = arguments.context;
-  if (ignores_date) context.sql_mode.flags |= SqlMode::kAllowInvalidDates;
+  const ConversionContext& context = arguments.context;
+  if (fields.first >= IntervalFields::kDay && type.is_numeric() && type.id != TypeId::kYear)
+    return read_numeric_duration(arguments);
   // Text such as '90 05:00:00' is an interval of days, although it also parses as a date.
   const bool prefers_time =
       (fields.first > IntervalFields::kDay &&
        !(type.is_string() && starts_with_delimited_date(value.as_string()))) ||
       (fields.first == IntervalFields::kDay &&
        (is_day_interval(value) || !read_temporal(value, type, false, context)));
-  const auto temporal = read_unclamped_temporal(value, type, prefers_time, context);
+  return read_unclamped_temporal(value, type, prefers_time, context);
+}
+
+// Concatenates the fields' digits.
+Value extract_fields(const Arguments& arguments, const IntervalFields& fields) {
+  const auto temporal = read_extract_operand(arguments, fields);
   if (!temporal) return {};
   const CivilTime& time = temporal->time;
   const int parts[] = {time.year,   time.month,  time.day + time.hour / 24, time.hour % 24,
@@ -189,13 +205,9 @@ ExpressionPtr ExpressionFactory::make_extract(IntervalUnit unit, ExpressionPtr d
     return build_extracted_week({*this, "extract", {std::move(date)}});
   if (unit == IntervalUnit::kQuarter) return make_call("quarter", {std::move(date)});
   const IntervalFields fields = get_interval_fields(unit);
-  // As in MariaDB, a number's day and time are read without checking its date.
-  const bool ignores_date = fields.first >= IntervalFields::kDay && date->type().is_numeric() &&
-                            !options_.has_legacy_rules;
-  return make_function(make_nullable(get_integer_result(18)), {std::move(date)},
-                       [fields, ignores_date](const Arguments& arguments) {
-                         return extract_fields(arguments, fields, ignores_date);
-                       });
+  return make_function(
+      make_nullable(get_integer_result(18)), {std::move(date)},
+      [fields](const Arguments& arguments) { return extract_fields(arguments, fields); });
 }
 
 FunctionTable get_date_part_functions() {

@@ -52,7 +52,7 @@ Value make_characters(const Arguments& arguments) {
 
 ExpressionPtr build_char(const Call& call) {
   Type type = get_binary_result(4 * call.size());
-  type.is_character_codes = call.name == "char using";
+  type.traits.is_character_codes = call.name == "char using";
   return call.build(type, make_characters, {.accepts_null = true});
 }
 
@@ -135,7 +135,7 @@ Value convert_base(const Arguments& arguments, std::int64_t from_base, std::int6
   __int128 number = has_overflowed ? kMaxUnsigned : magnitude;
   if (is_negative && (from_base < 0 || !has_overflowed)) number = -number;
   if (from_base < 0) number = std::clamp(number, kMinSigned, kMaxSigned);
-  if (arguments.get_type(0).id == TypeId::kBit || arguments.get_type(0).is_hex_literal) {
+  if (arguments.get_type(0).id == TypeId::kBit || arguments.get_type(0).traits.is_hex_literal) {
     number = arguments.get_bits(0);
   }
   char buffer[66];

@@ -319,7 +319,7 @@ void append_as_json(std::string& output, Value value, const Type& type,
                     const ConversionContext& context) {
   if (value.is_null()) {
     output += "null";
-  } else if (type.is_boolean) {
+  } else if (type.traits.is_boolean) {
     output += value.as_integer() != 0 ? "true" : "false";
   } else if (type.id == TypeId::kBit) {
     output += std::to_string(value.as_unsigned());

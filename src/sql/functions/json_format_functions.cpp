@@ -67,7 +67,7 @@ Value cast_to_json(const Arguments& arguments) {
 
 ExpressionPtr build_json_cast(const Call& call) {
   Type type = make_json_type();
-  type.is_extracted_json = true;
+  type.traits.is_extracted_json = true;
   return call.build(type, cast_to_json, {.charset = Charset::kUtf8mb4});
 }
 

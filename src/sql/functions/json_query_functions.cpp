@@ -279,7 +279,7 @@ Value search_strings(const Arguments& arguments) {
 template <Evaluate Function, TypeId Id = TypeId::kJson>
 ExpressionPtr build_text(const Call& call) {
   Type type = get_json_result(call, 1, Id);
-  type.is_extracted_json = call.name == "json_extract";
+  type.traits.is_extracted_json = call.name == "json_extract";
   return build_json_function(call, type, Function);
 }
 
@@ -297,9 +297,9 @@ ExpressionPtr build_unquote(const Call& call) {
 
 ExpressionPtr build_kind_name(const Call& call) {
   Type type = call.get_ascii_result(12);
-  type.is_json_type_name = !call.factory.options().has_legacy_rules;
+  type.traits.is_json_type_name = !call.factory.options().has_legacy_rules;
   // MariaDB's collation for it yields to every binary collation, and so conflicts with none.
-  if (type.is_json_type_name &&
+  if (type.traits.is_json_type_name &&
       (type.get_charset() == Charset::kBinary ||
        (type.get_charset() == Charset::kUtf8mb4 && type.collation->weights == nullptr)))
     type.collation = &get_default_collation(Charset::kUtf8mb4);

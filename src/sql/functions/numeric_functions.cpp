@@ -2,6 +2,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "sql/expression/arithmetic.h"
 #include "sql/expression/expression_states.h"
 #include "sql/expression/function_tables.h"
 #include "sql/types/numeric.h"
@@ -29,7 +30,7 @@ ExpressionPtr build_abs(const Call& call) {
     case NumericClass::kDouble:
       break;
   }
-  return call.build(get_double_result(get_numeric_scale(operand)), [](const Arguments& arguments) {
+  return call.build(get_double_result(get_operand_scale(call, 0)), [](const Arguments& arguments) {
     return Value::from_double(std::abs(arguments.get_double(0)));
   });
 }
@@ -56,7 +57,7 @@ void refuse_temporal_rounding(const Call& call) {
 
 // As in MariaDB, a rounded condition is still true or false in JSON.
 bool rounds_condition(const Call& call) {
-  return call.get_type(0).is_boolean && !call.factory.options().has_legacy_rules &&
+  return call.get_type(0).traits.is_boolean && !call.factory.options().has_legacy_rules &&
          (call.size() == 1 || call.inspect_integer(1) >= 0);
 }
 

@@ -73,7 +73,7 @@ bool select_all(std::size_t) {
 Type get_concatenation_result(const Call& call, std::uint64_t length) {
   Type type = call.get_string_result(length);
   if (std::ranges::all_of(call.arguments, &Expression::is_statement_constant)) {
-    type.text_fraction = TextFraction::kOfArguments;
+    type.traits.text_fraction = TextFraction::kOfArguments;
   }
   return type;
 }

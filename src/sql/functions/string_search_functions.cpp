@@ -30,7 +30,7 @@ ExpressionPtr build_collated(const Call& call) {
   // MariaDB's LOCATE starts from the collation of its second argument.
   Call ordered = call;
   if ((call.name == "locate" || call.name == "position") &&
-      (call.get_type(0).is_json_type_name || call.get_type(1).is_json_type_name))
+      (call.get_type(0).traits.is_json_type_name || call.get_type(1).traits.is_json_type_name))
     std::swap(ordered.arguments[0], ordered.arguments[1]);
   const Collation* collation = &ordered.get_comparison_collation(0, 2);
   return call.build(
@@ -123,7 +123,7 @@ Value replace_text(const Arguments& arguments) {
   if (needle.empty()) return Value::from_string(text);
   if (arguments.is_null(2)) {
     const bool searches_first =
-        !arguments.node.type().is_json_type_name &&
+        !arguments.node.type().traits.is_json_type_name &&
         (!is_multibyte(arguments.charset) || arguments.node.type().collation->weights == nullptr);
     return searches_first && find_bytes(text, needle, 0, arguments) == kNotFound
                ? Value::from_string(text)

@@ -72,11 +72,11 @@ bool may_have_fraction(const Expression& operand) {
            constant->as_string().find_first_of(".%") != std::string_view::npos;
   }
   // MariaDB evaluates a constant to count its digits. A function of text adds no decimal point.
-  const bool follows_arguments = type.text_fraction == TextFraction::kOfArguments ||
-                                 (type.text_fraction == TextFraction::kUnknown &&
+  const bool follows_arguments = type.traits.text_fraction == TextFraction::kOfArguments ||
+                                 (type.traits.text_fraction == TextFraction::kUnknown &&
                                   operand.is_statement_constant() && has_temporal_literal(operand));
   if (!follows_arguments || operand.arguments().empty()) {
-    return type.text_fraction != TextFraction::kNone;
+    return type.traits.text_fraction != TextFraction::kNone;
   }
   return std::ranges::any_of(operand.arguments(), [](const ExpressionPtr& argument) {
     return may_have_fraction(*argument);
@@ -105,6 +105,10 @@ std::optional<ParsedTemporal> read_unclamped_temporal(Value value, const Type& t
   if (!temporal || temporal->has_trailing_text || temporal->exceeds_intervals) {
     temporal = read_temporal_or_warn(value, type, prefers_time, context);
   }
+  return restore_excess_hours(temporal);
+}
+
+std::optional<ParsedTemporal> restore_excess_hours(std::optional<ParsedTemporal> temporal) {
   if (temporal && temporal->exceeds_intervals) return std::nullopt;
   if (temporal && temporal->is_clamped) {
     temporal->time = unpack_time((kMaxTime + temporal->excess_microseconds) *
@@ -128,6 +132,11 @@ Value make_time_value(__int128 microseconds, const Arguments& arguments) {
                            "Truncated incorrect time value: the limit is 838:59:59");
   }
   return Value::from_time(truncate_fraction(clamped, arguments.node.type().scale));
+}
+
+Decimal get_seconds(const Arguments& arguments, std::size_t index) {
+  return to_decimal_seconds(arguments.get_original(index), arguments.get_original_type(index),
+                            arguments.context);
 }
 
 __int128 to_microseconds(const Decimal& seconds) {

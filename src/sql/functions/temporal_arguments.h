@@ -25,10 +25,15 @@ std::optional<ParsedTemporal> read_unclamped_temporal(Value value, const Type& t
                                                       bool prefers_time,
                                                       const ConversionContext& context);
 
+// Undoes the clamping of a time. Nullopt if it is longer than the range of dates.
+std::optional<ParsedTemporal> restore_excess_hours(std::optional<ParsedTemporal> temporal);
+
 void warn_incorrect_date(const CivilTime& time, const ConversionContext& context);
 // Warns and clamps when `microseconds` exceeds the range of TIME.
 Value make_time_value(__int128 microseconds, const Arguments& arguments);
 
+// Converts the argument with to_decimal_seconds.
+Decimal get_seconds(const Arguments& arguments, std::size_t index);
 // The microseconds in a number of seconds; further digits are dropped.
 __int128 to_microseconds(const Decimal& seconds);
 // An integer or a decimal, by the function's type.

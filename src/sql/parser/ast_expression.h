@@ -187,7 +187,7 @@ struct Window {
 //   EXTRACT(UNIT FROM a)                  "extract"(UNIT, a)
 //   TIMESTAMPADD, TIMESTAMPDIFF, GET_FORMAT  the first argument is a kKeyword literal
 //   TRIM([BOTH|LEADING|TRAILING] r FROM a)   "trim", "ltrim" or "rtrim"(a[, r])
-//   SUBSTRING(a FROM b FOR c); POSITION(a IN b)   "substring"(a, b, c); "locate"(a, b)
+//   SUBSTRING(a FROM b FOR c); POSITION(a IN b)   "substr"(a, b, c); "locate"(a, b)
 //   CURRENT_TIMESTAMP, CURRENT_USER, ...  a call of that name, with or without parentheses
 //   a->b; a->>b                           "json_extract"(a, b); "json_unquote" of that
 //   VALUES(column), VALUE(column)         "values"(Column)

@@ -55,6 +55,9 @@ enum class QueryKind : std::uint8_t { kSelect, kSetOperation, kNested, kValues }
 
 // The clauses that every form of query can have.
 struct Query : Node<QueryKind> {
+  // In parentheses, or an INTERSECT after UNION or EXCEPT. Such an operand has its own column
+  // types.
+  bool is_grouped_operand = false;
   List<CommonTable> common_tables;
   bool is_recursive = false;
   List<OrderItem> order_by;

@@ -3,6 +3,7 @@
 
 #include "sql/error.h"
 #include "sql/parser/tree_printer.h"
+#include "sql/types/ascii.h"
 #include "sql/types/format.h"
 
 namespace tenantdb::sql {
@@ -24,6 +25,10 @@ bool is_predicate(const ast::Call& call) {
          call.name == "regexp" || (is_truth_test(call.name) && call.arguments.size() == 1);
 }
 
+bool is_date_arithmetic(const ast::Call& call) {
+  return call.name == "date_add" || call.name == "date_sub";
+}
+
 Precedence get_precedence(const ast::Expression& expression) {
   if (const auto* subquery = expression.try_as<ast::Subquery>()) {
     return subquery->operand != nullptr ? Precedence::kComparison : Precedence::kPrimary;
@@ -37,6 +42,9 @@ Precedence get_precedence(const ast::Expression& expression) {
   }
   if (call->name == "negate" || call->name == "~") {
     return Precedence::kUnary;
+  }
+  if (is_date_arithmetic(*call)) {
+    return Precedence::kAdditive;
   }
   return is_predicate(*call)
              ? Precedence::kComparison
@@ -235,6 +243,11 @@ bool TreePrinter::try_write_operator(const ast::Call& call) {
     write_expression(*call.arguments[0], Precedence::kPrimary);
   } else if (precedence == Precedence::kPrimary) {
     return false;
+  } else if (is_date_arithmetic(call)) {
+    write_expression(*call.arguments[0], precedence);
+    text_ += call.name == "date_add" ? " + interval " : " - interval ";
+    write_expression(*call.arguments[1]);
+    text_ += ' ' + ascii::to_lower(call.arguments[2]->as<ast::Literal>().value);
   } else if (!try_write_predicate(call, false)) {
     write_expression(*call.arguments[0], precedence);
     for (const ast::Expression* operand : call.arguments.subspan(1)) {
@@ -272,11 +285,7 @@ bool TreePrinter::try_write_keyword_call(const ast::Call& call) {
     text_ += prefix;
     write_expression(*call.arguments[index]);
   };
-  if (call.name == "date_add" || call.name == "date_sub") {
-    write_argument(fmt::format("{}(", call.name), 0);
-    write_argument(",interval ", 1);
-    write_argument(" ", 2);
-  } else if (call.name == "extract") {
+  if (call.name == "extract") {
     write_argument("extract(", 0);
     write_argument(" from ", 1);
   } else if (call.arguments.size() == 2 &&

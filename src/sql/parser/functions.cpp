@@ -153,9 +153,9 @@ const Expression* parse_substring(TokenStream& tokens, const char* start, std::s
   }
   const Expression* position = parse_expression(tokens);
   if (tokens.accept(has_keywords ? "FOR" : ",")) {
-    return finish_call(tokens, start, "substring", {text, position, parse_expression(tokens)});
+    return finish_call(tokens, start, "substr", {text, position, parse_expression(tokens)});
   }
-  return finish_call(tokens, start, "substring", {text, position});
+  return finish_call(tokens, start, "substr", {text, position});
 }
 
 const Expression* parse_trim(TokenStream& tokens, const char* start, std::string_view name) {
@@ -249,9 +249,36 @@ void parse_concatenation_clauses(TokenStream& tokens, ast::Call& call) {
   call.limit = parse_limit(tokens);
 }
 
+// The name under which MariaDB prints a function, which schema comparison tools match.
+std::string_view get_canonical_name(std::string_view name) {
+  using Synonym = std::pair<std::string_view, std::string_view>;
+  static constexpr auto kSynonyms = std::to_array<Synonym>({
+      {"ceil", "ceiling"},
+      {"character_length", "char_length"},
+      {"current_date", "curdate"},
+      {"current_time", "curtime"},
+      {"day", "dayofmonth"},
+      {"json_merge", "json_merge_preserve"},
+      {"length", "octet_length"},
+      {"localtime", "current_timestamp"},
+      {"localtimestamp", "current_timestamp"},
+      {"lower", "lcase"},
+      {"now", "current_timestamp"},
+      {"nvl", "ifnull"},
+      {"power", "pow"},
+      {"schema", "database"},
+      {"session_user", "user"},
+      {"sha1", "sha"},
+      {"system_user", "user"},
+      {"upper", "ucase"},
+  });
+  const auto synonym = std::ranges::find(kSynonyms, name, &Synonym::first);
+  return synonym != kSynonyms.end() ? synonym->second : name;
+}
+
 const Expression* parse_plain_call(TokenStream& tokens, const char* start, std::string_view name) {
   auto& call = tokens.create<ast::Call>();
-  call.name = name;
+  call.name = get_canonical_name(name);
   const bool is_aggregate = accepts_quantifier(name);
   if (is_aggregate && !tokens.accept("ALL")) {
     call.is_distinct = tokens.accept_any({"DISTINCT", "DISTINCTROW"});
@@ -400,7 +427,7 @@ const Expression* try_parse_function(TokenStream& tokens) {
                         "UTC_TIMESTAMP"})) {
     const std::string_view name = tokens.to_lower_case(tokens.read_contents());
     return tokens.accept("(") ? parse_plain_call(tokens, start, name)
-                              : make_call(tokens, start, name, {});
+                              : make_call(tokens, start, get_canonical_name(name), {});
   }
   const Production production =
       tokens.peek_token().matches("(") ? find_production(tokens.get_token()) : nullptr;

@@ -153,11 +153,17 @@ void parse_lock_clause(TokenStream& tokens, Query* query) {
   static_cast<ast::Select*>(query)->lock = lock;
 }
 
+Query* group_operand(const Query* query) {
+  Query* operand = to_mutable(query);
+  operand->is_grouped_operand = true;
+  return operand;
+}
+
 Query* parse_query_primary(TokenStream& tokens, IntoVariables* into) {
   if (tokens.accept("(")) {
     const Query* query = parse_query(tokens);
     tokens.expect(")");
-    return to_mutable(query);
+    return group_operand(query);
   }
   if (tokens.accept("VALUES")) {
     auto& values = tokens.create<ast::Values>();
@@ -211,7 +217,8 @@ Query* parse_operator_run(TokenStream& tokens, const Query* first) {
   do {
     operations.push_back(
         &parse_set_operator(tokens, operations.empty() ? first : operations.back()));
-    operations.back()->right = parse_intersections(tokens, parse_query_primary(tokens, nullptr));
+    operations.back()->right =
+        group_operand(parse_intersections(tokens, parse_query_primary(tokens, nullptr)));
   } while (operations.back()->type == ast::SetOperation::Type::kUnion && tokens.is_at("UNION") &&
            tokens.is_at("UNION", "ALL") != operations.back()->is_distinct);
   tokens.record_height(tokens.get_height() + std::bit_width(operations.size()));
@@ -325,7 +332,7 @@ const Query* parse_query(TokenStream& tokens) {
 }
 
 const Query* parse_query_continuation(TokenStream& tokens, const Query* first) {
-  return parse_query_tail(tokens, to_mutable(first), nullptr);
+  return parse_query_tail(tokens, group_operand(first), nullptr);
 }
 
 ast::Statement& parse_select_statement(TokenStream& tokens) {

@@ -41,14 +41,6 @@ bool has_only_unused_item(const ast::Select& select) {
          select.having == nullptr && select.order_by.empty();
 }
 
-// Whether all operators of `query` outside parentheses are UNION with this quantifier.
-bool is_union_run(const ast::Query& query, bool is_distinct) {
-  const auto* operation = query.try_as<ast::SetOperation>();
-  return operation == nullptr ||
-         (operation->type == ast::SetOperation::Type::kUnion &&
-          operation->is_distinct == is_distinct && is_union_run(*operation->left, is_distinct));
-}
-
 }  // namespace
 
 void TreePrinter::write_names(ast::List<std::string_view> names) {
@@ -194,10 +186,9 @@ void TreePrinter::write_set_operation(const ast::SetOperation& operation,
                                       std::span<const std::string> column_names) {
   static constexpr std::array kKeywords{" union ", " intersect ", " except "};
   const auto write_operand = [&](const ast::Query& operand, bool is_left) {
-    const auto* inner = operand.try_as<ast::SetOperation>();
-    const bool continues_run = inner != nullptr && inner->type == operation.type &&
-                               (is_left || is_union_run(*inner, operation.is_distinct));
-    const bool needs_parentheses = operand.has_clauses() || (inner != nullptr && !continues_run);
+    const bool needs_parentheses =
+        operand.has_clauses() ||
+        (operand.kind == ast::QueryKind::kSetOperation && operand.is_grouped_operand);
     text_ += needs_parentheses ? "(" : "";
     write_query(operand, is_left ? column_names : std::span<const std::string>());
     text_ += needs_parentheses ? ")" : "";

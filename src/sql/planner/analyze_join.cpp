@@ -2,6 +2,7 @@
 
 #include "sql/planner/access_paths.h"
 #include "sql/planner/analyzer.h"
+#include "sql/planner/contradictions.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
 
@@ -28,6 +29,22 @@ const FulltextSearch* find_required_match(const Expression& condition) {
   return is_zero ? find_required_match(*condition.arguments()[0]) : nullptr;
 }
 
+void disable_zero_date_tests(const Expression& condition) {
+  if (const auto* zero = dynamic_cast<const ZeroDateNode*>(&condition)) zero->set_null();
+  for (const ExpressionPtr& argument : condition.arguments()) disable_zero_date_tests(*argument);
+}
+
+void disable_zero_date_tests(const Join& join, const JoinNest& nest) {
+  for (const JoinCondition& condition : nest.conditions)
+    disable_zero_date_tests(*condition.expression);
+  for (const JoinNest& inner : nest.outer_joins) disable_zero_date_tests(join, inner);
+  for (const std::uint32_t index : nest.sources) {
+    if (!join.sources[index].is_merged_by_mariadb) continue;
+    const Join& merged = static_cast<const QueryBlock&>(*join.sources[index].query).join;
+    disable_zero_date_tests(merged, merged.nest);
+  }
+}
+
 class JoinAnalyzer {
  public:
   JoinAnalyzer(Join& join, const ExpressionFactory& factory) : join_(join), factory_(factory) {}
@@ -41,6 +58,7 @@ class JoinAnalyzer {
     }
     collect_sources(join_.nest);
     simplify_outer_joins(join_.nest);
+    for (const JoinNest& inner : join_.nest.outer_joins) disable_zero_date_tests(join_, inner);
     analyze_nest(join_.nest);
     sort_and_deduplicate(used_slots_);
 
@@ -48,6 +66,7 @@ class JoinAnalyzer {
     join_.is_always_ordered = order.empty() || join_.sources.empty();
     for (Source& source : join_.sources) list_indexes(source, order);
     if (remove_unused_outer_joins(result_slots)) return analyze(result_slots);
+    join_.may_have_contradiction = may_have_contradiction(join_);
     join_.fixed_order = find_fixed_order(join_);
   }
 

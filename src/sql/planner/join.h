@@ -113,8 +113,9 @@ struct Source {
   std::uint32_t table = 0;  // An index into Plan::tables.
   const TableDefinition* definition = nullptr;
   IndexHints hints;
-  std::shared_ptr<Query> query;  // Of kDerived.
-  bool is_volatile = false;      // `query` is, or a derived table within it.
+  std::shared_ptr<Query> query;       // Of kDerived.
+  bool is_volatile = false;           // `query` is, or a derived table within it.
+  bool is_merged_by_mariadb = false;  // There, the conditions of `query` are those of this join.
   StateId working_table = 0;
   SlotList outer_slots;  // Those of enclosing queries that its rows depend on.
   Slot first_slot = 0;
@@ -240,6 +241,7 @@ struct Join {
 
   // Set by the analyzer.
   bool is_always_ordered = false;
+  bool may_have_contradiction = false;
   // The order, when no statistics or parameters could change it.
   std::optional<JoinOrder> fixed_order;
 };

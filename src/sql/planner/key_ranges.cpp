@@ -35,13 +35,6 @@ const Type& get_part_type(const Source& source, const KeyPart& part) {
   return source.definition->columns[part.column_index].type;
 }
 
-// As in MariaDB, a bad constant in an index condition, such as id = '', does not fail a write.
-Value evaluate_operand(const Predicate& leaf, PlanContext& context) {
-  if (leaf.operand == nullptr) return {};
-  const ScopedValue tolerates_warnings(context.are_warnings_errors, false);
-  return leaf.operand->evaluate(context);
-}
-
 // Appends the key of the column values that equal `operand`. False if there can be none.
 bool append_equal_key(std::string& key, Value operand, bool is_null_safe, const Type& type,
                       const KeyPart& part, Arena& arena) {
@@ -249,6 +242,12 @@ class RangeBuilder {
 };
 
 }  // namespace
+
+Value evaluate_operand(const Predicate& leaf, PlanContext& context) {
+  if (leaf.operand == nullptr) return {};
+  const ScopedValue tolerates_warnings(context.are_warnings_errors, false);
+  return leaf.operand->evaluate(context);
+}
 
 void build_index_ranges(const Source& source, const IndexOption& index, const Predicate& predicate,
                         Availability availability, PlanContext& context, IndexRangeList& ranges) {

@@ -26,6 +26,9 @@ struct Availability {
   }
 };
 
+// As in MariaDB, a bad constant in an index condition, such as id = '', does not fail a write.
+Value evaluate_operand(const Predicate& leaf, PlanContext& context);
+
 // Evaluates the predicate's operands and replaces `ranges` with disjoint, ascending ranges of
 // `index` that hold every row that satisfies it. Their bounds are allocated from `context.arena`.
 void build_index_ranges(const Source& source, const IndexOption& index, const Predicate& predicate,

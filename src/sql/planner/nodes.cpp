@@ -4,6 +4,36 @@
 #include <limits>
 
 namespace tenantdb::sql {
+namespace {
+
+class QuotientNode final : public Expression {
+ public:
+  QuotientNode(const ExpressionPtr& slot, int guard_digit_count)
+      : Expression(ExpressionKind::kOther, slot->type(), {slot}),
+        guard_digit_count_(guard_digit_count) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    const Value value = arguments().front()->evaluate(context);
+    if (guard_digit_count_ == 0 || value.kind() != ValueKind::kDecimal) return value;
+    const Decimal quotient = value.as_decimal();
+    if (quotient.is_zero()) return value;
+    int scale = quotient.scale() - guard_digit_count_;
+    // A quotient of the maximum length may lack guard digits. MariaDB keeps words of nine digits.
+    if (quotient.count_integer_digits() + quotient.scale() >= Decimal::kMaxDigits)
+      scale = std::min(quotient.scale(), (type().scale + 8) / 9 * 9);
+    return Value::from_decimal(quotient.round(scale, Rounding::kTowardZero), *context.arena);
+  }
+  ExpressionPtr get_precise_form() const override { return arguments().front(); }
+
+ private:
+  int guard_digit_count_;
+};
+
+}  // namespace
+
+ExpressionPtr make_quotient_node(const ExpressionPtr& slot, int guard_digit_count) {
+  return std::make_shared<QuotientNode>(slot, guard_digit_count);
+}
 
 void visit_slots(const Expression& expression, absl::FunctionRef<void(Slot)> visit) {
   switch (expression.kind()) {
@@ -31,6 +61,11 @@ SlotList list_slots(const Expression& expression) {
   visit_slots(expression, [&](Slot slot) { slots.push_back(slot); });
   sort_and_deduplicate(slots);
   return slots;
+}
+
+bool reads_rollup_key(const Expression& expression, const QueryBlock& block) {
+  const SlotList slots = list_slots(expression);
+  return std::ranges::find_first_of(slots, block.rollup_slots) != slots.end();
 }
 
 void sort_and_deduplicate(SlotList& slots) {

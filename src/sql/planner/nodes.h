@@ -148,6 +148,25 @@ class MatchNode final : public Expression {
   FulltextSearch search_;
 };
 
+// The zero date with which IS NULL compares a NOT NULL column. The analyzer makes it NULL within
+// the ON clause of an outer join, where MariaDB does not apply that rule.
+class ZeroDateNode final : public Expression {
+ public:
+  explicit ZeroDateNode(const Type& type)
+      : Expression(ExpressionKind::kLiteral, type.with_nullable(true)) {}
+
+  Value evaluate(EvaluationContext&) const override { return value_; }
+  // Requires: the plan is not complete yet.
+  void set_null() const { value_ = {}; }
+
+ private:
+  mutable Value value_ = Value::from_datetime(0);
+};
+
+// Reads a slot whose decimal has not been rounded to its type, as a column's would be. Only the
+// node's precise form has the last `guard_digit_count` digits.
+ExpressionPtr make_quotient_node(const ExpressionPtr& slot, int guard_digit_count = 0);
+
 // The slot that `expression` is, if it is nothing more.
 inline std::optional<Slot> get_slot(const Expression& expression) {
   if (expression.kind() != ExpressionKind::kColumn) return std::nullopt;
@@ -157,6 +176,7 @@ inline std::optional<Slot> get_slot(const Expression& expression) {
 // Calls `visit` with each slot that `expression` reads from outside itself, perhaps repeatedly.
 void visit_slots(const Expression& expression, absl::FunctionRef<void(Slot)> visit);
 SlotList list_slots(const Expression& expression);
+bool reads_rollup_key(const Expression& expression, const QueryBlock& block);
 void sort_and_deduplicate(SlotList& slots);
 
 // The type that an assignment of `value` passes to a user variable. As in MariaDB, a computed NULL

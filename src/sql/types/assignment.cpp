@@ -22,7 +22,7 @@ class Assignment {
       : value_(value), from_(from), to_(to), target_(target), context_(context) {}
 
   Value convert() const {
-    if (from_.is_hex_literal && to_.is_numeric() && to_.id != TypeId::kBit &&
+    if (from_.traits.is_hex_literal && to_.is_numeric() && to_.id != TypeId::kBit &&
         value_.as_string().size() > sizeof(std::uint64_t))
       return clamp_hex_literal();
     if (to_.is_integer()) return convert_to_integer();
@@ -79,7 +79,7 @@ class Assignment {
                    to_.id == TypeId::kTimestamp ? "datetime" : get_type_name(to_));
   }
 
-  bool is_text() const { return from_.is_string() && !from_.is_hex_literal; }
+  bool is_text() const { return from_.is_string() && !from_.traits.is_hex_literal; }
 
   // Checks that a number which took `length` bytes is all of the source string.
   void check_consumed(std::size_t length, std::string_view type_name) const {
@@ -222,7 +222,10 @@ class Assignment {
   }
 
   Value convert_to_time() const {
-    const auto temporal = read_temporal(value_, from_, true, context_);
+    // As in MariaDB, the date of a number is discarded without a check of its day.
+    ConversionContext context = context_;
+    if (from_.is_numeric()) context.sql_mode.flags |= SqlMode::kAllowInvalidDates;
+    const auto temporal = read_temporal(value_, from_, true, context);
     if (!temporal || temporal->has_trailing_text || temporal->is_clamped) warn_invalid_temporal();
     if (!temporal) return Value::from_time(0);
     if (temporal->id != TypeId::kTime && temporal->time.month != 0) note_truncated();
@@ -240,7 +243,7 @@ class Assignment {
       warn_invalid_temporal();
       return Value::from_datetime(0);
     }
-    if (from_.is_current_time && to_.id == TypeId::kTimestamp) {
+    if (from_.traits.is_current_time && to_.id == TypeId::kTimestamp) {
       return Value::from_datetime(truncate_fraction(from_unix_microseconds(context_.start_time),
                                                     std::min(from_.scale, to_.scale)));
     }
@@ -329,7 +332,7 @@ class Assignment {
 
   // Whether the text ignores the number of digits with which the source's type is displayed.
   bool is_formatted_as_plain_double() const {
-    if (from_.is_variable_text) return false;
+    if (from_.traits.is_variable_text) return false;
     const bool is_computed = from_.coercibility == Coercibility::kNumeric;
     const bool has_display_digits = from_.id == TypeId::kFloat ||
                                     (from_.id == TypeId::kDouble && from_.scale != kFloatingScale);
@@ -393,11 +396,17 @@ class Assignment {
         round_to_integer(std::trunc(to_double(value_, from_, context_))));
   }
 
+  // ALTER TABLE rounds an ordinal or a mask, and other statements truncate it.
+  std::uint64_t read_member_number() const {
+    return target_.is_type_change ? static_cast<std::uint64_t>(to_integer(value_, from_, context_))
+                                  : read_truncated_bits();
+  }
+
   Value convert_to_enum() const {
     if (from_.id == TypeId::kEnum && value_.as_unsigned() == 0) return value_;
     std::uint64_t ordinal = 0;
     if (from_.is_numeric()) {
-      ordinal = read_truncated_bits();
+      ordinal = read_member_number();
     } else {
       std::string_view text = read_member_text();
       if (to_.get_charset() != Charset::kBinary) text = ascii::trim_padding(text);
@@ -417,7 +426,7 @@ class Assignment {
       if (mask > all_members) warn_truncated();
       return Value::from_unsigned(mask & all_members);
     };
-    if (from_.is_numeric()) return convert_mask(read_truncated_bits());
+    if (from_.is_numeric()) return convert_mask(read_member_number());
     const std::string_view text = read_member_text();
     std::uint64_t mask = 0;
     bool has_unknown_member = false;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 
 #include "sql/types/ascii.h"
 #include "sql/types/format.h"
@@ -21,7 +22,7 @@ void warn_truncated(std::string_view target, Value value, const Type& type,
 // Warns unless a number, which took `length` bytes, and white space are all of the string.
 void check_consumed(std::string_view target, std::size_t length, Value value, const Type& type,
                     const ConversionContext& context) {
-  if (type.is_variable_text) {
+  if (type.traits.is_variable_text) {
     if (length == 0 && target == "DECIMAL") {
       context.warn(ErrorNumber::kBadData,
                    fmt::format("Encountered illegal value '{}' when converting to DECIMAL",
@@ -33,12 +34,12 @@ void check_consumed(std::string_view target, std::size_t length, Value value, co
 }
 
 bool is_numeric_text(Value value, const Type& type) {
-  return value.kind() == ValueKind::kString && !type.is_hex_literal;
+  return value.kind() == ValueKind::kString && !type.traits.is_hex_literal;
 }
 
 // The string that a numeric context reads.
 Value get_numeric_text(Value value, const Type& type) {
-  if (!type.is_extracted_json) return value;
+  if (!type.traits.is_extracted_json) return value;
   const std::string_view json = value.as_string();
   if (json.starts_with('"')) return Value::from_string(json.substr(1, json.size() - 2));
   if (json.starts_with('-') || ascii::count_leading_digits(json) > 0) return value;
@@ -47,7 +48,7 @@ Value get_numeric_text(Value value, const Type& type) {
 
 // The same for a double or a decimal, which reads 2021-01-24 from DATE_ADD as 20210124.
 Value get_fractional_text(Value value, const Type& type, Arena& arena) {
-  if (!type.is_temporal_text) return get_numeric_text(value, type);
+  if (!type.traits.is_temporal_text) return get_numeric_text(value, type);
   std::string digits(value.as_string().starts_with('-') ? "-" : "");
   std::ranges::copy_if(value.as_string(), std::back_inserter(digits),
                        [](char byte) { return byte != '-' && byte != ':' && byte != ' '; });
@@ -148,6 +149,18 @@ Decimal to_decimal(Value value, const Type& type, const ConversionContext& conte
   return parsed.number;
 }
 
+Decimal to_decimal_seconds(Value value, const Type& type, const ConversionContext& context) {
+  constexpr int kScale = 9;
+  double whole = 0;
+  const double fraction =
+      value.kind() == ValueKind::kDouble ? std::modf(value.as_double(), &whole) : 0;
+  if (fraction == 0) return to_decimal(value, type, context);
+  const __int128 nanoseconds = static_cast<__int128>(whole) * kPowersOfTen[kScale] +
+                               static_cast<std::int64_t>(fraction * 1e9);
+  // A negative number stays negative, however small.
+  return Decimal::from_integer(nanoseconds == 0 && fraction < 0 ? -1 : nanoseconds, kScale);
+}
+
 bool to_boolean(Value value, const Type& type, const ConversionContext& context) {
   if (value.kind() == ValueKind::kDecimal) return !value.as_decimal().is_zero();
   if (type.is_uuid()) return value.as_string() != kNilUuid;
@@ -188,10 +201,11 @@ std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool 
     result = ParsedTemporal{TypeId::kDate, {.year = static_cast<int>(value.as_integer())}};
   } else if (type.has_collation()) {
     const std::string_view text = to_text(value, type, context);
-    const bool is_time = type.is_temporal_text ? text.find('-', 1) == text.npos : prefers_time;
+    const bool is_time =
+        type.traits.is_temporal_text ? text.find('-', 1) == text.npos : prefers_time;
     result = is_time ? parse_time(text) : parse_datetime(text);
   } else {
-    const Decimal number = to_decimal(value, type, context);
+    const Decimal number = to_decimal_seconds(value, type, context);
     result = prefers_time ? parse_time(number) : parse_datetime(number);
   }
   if (result && is_forbidden_day(result->time, context.sql_mode)) return std::nullopt;

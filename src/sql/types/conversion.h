@@ -35,6 +35,8 @@ struct ConversionContext {
 __int128 to_integer(Value value, const Type& type, const ConversionContext& context);
 double to_double(Value value, const Type& type, const ConversionContext& context);
 Decimal to_decimal(Value value, const Type& type, const ConversionContext& context);
+// As to_decimal, but truncates the binary fraction of a double to nanoseconds.
+Decimal to_decimal_seconds(Value value, const Type& type, const ConversionContext& context);
 bool to_boolean(Value value, const Type& type, const ConversionContext& context);
 // The text is in the type's character set, or ASCII when it has none.
 std::string_view to_text(Value value, const Type& type, const ConversionContext& context);
@@ -79,8 +81,8 @@ Value convert_value(Value value, const Type& from, const Type& to,
 struct AssignmentTarget {
   std::string_view column_name;
   std::uint64_t row_number = 1;
-  bool is_type_change =
-      false;  // ALTER TABLE, which converts FLOAT to text and text to BIT differently.
+  // ALTER TABLE, which converts FLOAT to text, text to BIT and fractions to members differently.
+  bool is_type_change = false;
 };
 
 // Converts a value for storage in a column of type `to`: rounds, clamps, truncates, pads and

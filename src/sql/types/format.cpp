@@ -15,7 +15,7 @@ void append_integer(std::string& output, Integer number) {
 }
 
 void append_unsigned(std::string& output, std::uint64_t number, const Type& type) {
-  if (type.id == TypeId::kBit && !type.prints_value_digits) {
+  if (type.id == TypeId::kBit && !type.traits.prints_value_digits) {
     for (std::uint32_t index = (type.length + 7) / 8; index-- > 0;) {
       output += static_cast<char>(number >> (8 * index));
     }
@@ -54,7 +54,8 @@ void append_text(std::string& output, Value value, const Type& type, const TimeZ
       break;
     case ValueKind::kDecimal:
       output +=
-          (type.prints_value_digits ? value.as_decimal() : value.as_decimal().round(type.scale))
+          (type.traits.prints_value_digits ? value.as_decimal()
+                                           : value.as_decimal().round(type.get_display_scale()))
               .to_string();
       break;
     case ValueKind::kDouble:
@@ -63,8 +64,8 @@ void append_text(std::string& output, Value value, const Type& type, const TimeZ
     case ValueKind::kDatetime: {
       const CivilTime time = get_civil_time(value, type, time_zone);
       if (type.id == TypeId::kDate) return append_date(output, time);
-      return append_datetime(output, time,
-                             type.hides_zero_fraction && time.microsecond == 0 ? 0 : type.scale);
+      return append_datetime(
+          output, time, type.traits.hides_zero_fraction && time.microsecond == 0 ? 0 : type.scale);
     }
     case ValueKind::kTime:
       return append_time(output, unpack_time(value.as_integer()), type.scale);

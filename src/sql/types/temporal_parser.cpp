@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kDateFieldCount = 3;
 constexpr std::size_t kMinDatetimeLength = 12;  // YYMMDDhhmmss
+constexpr std::int64_t kMaxIntervalHours = 87'649'415;
 
 // Year, month, day, hour, minute and second, as far as the input has them.
 struct DatetimeFields {
@@ -130,7 +131,6 @@ std::optional<ParsedTemporal> make_time(std::int64_t hour, std::int64_t minute, 
   const bool is_negative = result.time.is_negative;
   result.id = TypeId::kTime;
   result.is_clamped = hour > unpack_time(kMaxTime).hour;
-  constexpr std::int64_t kMaxIntervalHours = 87'649'415;
   result.exceeds_intervals = hour > kMaxIntervalHours;
   const std::int64_t interval =
       ((std::min(hour, kMaxIntervalHours) * 60 + minute) * 60 + second) * kMicrosecondsPerSecond +
@@ -152,6 +152,22 @@ int get_microseconds(const Decimal& number) {
   const Decimal fraction = Decimal::get_remainder(number.get_absolute(), Decimal::from_integer(1));
   return static_cast<int>(
       *fraction.round(kMaxFractionDigits, Rounding::kTowardZero).get_small_coefficient());
+}
+
+// Reads hhmmss, which is clamped above `max_time`, or a date from `min_date` on.
+std::optional<ParsedTemporal> parse_time_number(const Decimal& number, std::int64_t max_time,
+                                                std::int64_t min_date) {
+  const auto digits = static_cast<std::int64_t>(
+      std::min<__int128>(number.get_absolute().to_integer(Rounding::kTowardZero), kMaxSigned));
+  if (digits >= min_date && digits < kPowersOfTen[14] && !number.is_negative()) {
+    return parse_datetime(number);
+  }
+  ParsedTemporal result;
+  result.time.is_negative = number.is_negative();
+  result.time.microsecond = get_microseconds(number);
+  result.scale = std::min(number.scale(), kMaxFractionDigits);
+  if (digits > max_time) return make_time(digits, 0, 0, result);
+  return make_time(digits / 10'000, digits / 100 % 100, digits % 100, result);
 }
 
 }  // namespace
@@ -227,18 +243,11 @@ std::optional<ParsedTemporal> parse_time(std::string_view text) {
 }
 
 std::optional<ParsedTemporal> parse_time(const Decimal& number) {
-  constexpr std::int64_t kMaxTimeNumber = 9'999'999;
-  const auto digits = static_cast<std::int64_t>(
-      std::min<__int128>(number.get_absolute().to_integer(Rounding::kTowardZero), kMaxSigned));
-  if (digits > kMaxTimeNumber && digits < kPowersOfTen[14] && !number.is_negative()) {
-    return parse_datetime(number);
-  }
-  ParsedTemporal result;
-  result.time.is_negative = number.is_negative();
-  result.time.microsecond = get_microseconds(number);
-  result.scale = std::min(number.scale(), kMaxFractionDigits);
-  if (digits > 8'385'959) return make_time(digits, 0, 0, result);
-  return make_time(digits / 10'000, digits / 100 % 100, digits % 100, result);
+  return parse_time_number(number, 8'385'959, 10'000'000);
+}
+
+std::optional<ParsedTemporal> parse_duration(const Decimal& number) {
+  return parse_time_number(number, kMaxIntervalHours * 10'000 + 5959, kPowersOfTen[12]);
 }
 
 bool starts_with_delimited_date(std::string_view text) {

@@ -26,6 +26,8 @@ std::optional<ParsedTemporal> parse_datetime(const Decimal& number);
 // These also accept a whole datetime, and return it as such.
 std::optional<ParsedTemporal> parse_time(std::string_view text);
 std::optional<ParsedTemporal> parse_time(const Decimal& number);
+// As parse_time, but a number of up to 12 digits is hours, minutes and seconds, and never a date.
+std::optional<ParsedTemporal> parse_duration(const Decimal& number);
 
 // Whether `text` starts with three delimited numbers that are no time of day.
 bool starts_with_delimited_date(std::string_view text);

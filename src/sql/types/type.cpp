@@ -143,7 +143,7 @@ Type Type::get_column_type() const {
           .is_zerofill = is_zerofill,
           .is_nullable = is_nullable,
           .scale = scale,
-          .length = column_width != 0 ? column_width : length,
+          .length = traits.column_width != 0 ? traits.column_width : length,
           .collation = collation,
           .members = members};
 }
@@ -221,7 +221,7 @@ Type make_uuid_type() {
 
 Type Type::with_full_width() const {
   Type type = *this;
-  type.column_width = 0;
+  type.traits.column_width = 0;
   if (id == TypeId::kTinyInt && !is_zerofill)
     type.length = std::max(length, make_integer_type(id, is_unsigned).length);
   return type;
@@ -276,7 +276,8 @@ Type get_literal_type(Value value, const Collation& collation) {
     const Decimal number = value.as_decimal();
     const int scale = std::min(number.scale(), Decimal::kMaxScale);
     type = make_decimal_type(std::max(number.count_integer_digits(), 1) + scale, scale);
-    type.prints_value_digits = number.scale() > scale;
+    if (number.scale() > scale)
+      type.traits.extended_scale = static_cast<std::uint8_t>(number.scale());
   } else if (value.kind() == ValueKind::kDouble) {
     type = make_floating_type();
   } else if (value.get_hint() == ParameterHint::kUuid) {
@@ -390,11 +391,15 @@ ColumnMetadata get_column_metadata(const Type& type, const Collation* result_col
   if (type.get_charset() != Charset::kBinary) {
     collation = result_collation != nullptr ? result_collation : type.collation;
   }
-  const std::uint64_t length =
-      std::uint64_t{type.get_display_length()} * get_max_character_bytes(collation->charset);
+  // The limit of a TEXT type is in bytes, each of which a conversion can make a character.
+  const bool is_byte_count = type.is_large_object() && result_collation == nullptr;
+  const std::uint64_t length = std::uint64_t{type.get_display_length()} *
+                               (is_byte_count ? 1 : get_max_character_bytes(collation->charset));
+  constexpr std::uint8_t kProtocolFloatingScale = 31;
   return {get_traits(type.id).protocol_type, get_protocol_id(*collation),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(length, ~0U)),
-          get_protocol_flags(type), type.scale};
+          get_protocol_flags(type),
+          type.is_floating() ? std::min(type.scale, kProtocolFloatingScale) : type.scale};
 }
 
 }  // namespace tenantdb::sql

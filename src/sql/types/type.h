@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/types/collation.h"
+#include "sql/types/expression_traits.h"
 #include "sql/types/value.h"
 
 namespace tenantdb::sql {
@@ -55,38 +56,19 @@ enum class Coercibility : std::uint8_t {
 // The scale of FLOAT and DOUBLE without (M,D).
 inline constexpr std::uint8_t kFloatingScale = 39;
 
-// Whether a computed string can have fractional seconds when it is read as a time. kUnknown means
-// kOfArguments for a constant and kPossible otherwise.
-enum class TextFraction : std::uint8_t { kUnknown, kPossible, kNone, kOfArguments };
-
 struct Type {
   TypeId id = TypeId::kNull;
   bool is_unsigned = false;
   bool is_zerofill = false;
   bool is_nullable = true;
-  bool is_hex_literal = false;  // 0x41: a binary string that is an integer where one is expected.
-  bool is_boolean = false;      // A condition, which JSON functions write as true or false.
-  bool is_extracted_json = false;    // JSON_EXTRACT, which compares and converts without quotes.
-  bool is_temporal_text = false;     // DATE_ADD of a string, which is a date or time as a number.
-  bool hides_zero_fraction = false;  // A DATETIME(6) that is printed without ".000000".
-  // A DECIMAL that is printed with each value's own scale, or a BIT that is printed as a number.
-  bool prints_value_digits = false;
-  bool has_json_check = false;  // A text column with CHECK (JSON_VALID(column)).
-  bool is_indexed = false;      // A BIT or DECIMAL column that is part of an index.
-  bool is_variable_text =
-      false;  // A user variable, whose numeric prefix is read without a warning.
-  bool is_character_codes = false;  // The bytes of CHAR(... USING), before their cast.
-  bool is_current_time = false;     // NOW(), whose instant is known even if its local time repeats.
-  bool is_json_type_name = false;  // JSON_TYPE, which ignores case as a comparison's first operand.
-  TextFraction text_fraction = TextFraction::kUnknown;
   Coercibility coercibility = Coercibility::kImplicit;
-  std::uint8_t scale = 0;         // Fractional digits of a number or of seconds.
-  std::uint8_t column_width = 0;  // If not 0, the display width of a column made from this result.
+  std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.
   // Display width of integers, FLOAT and DOUBLE; precision of DECIMAL; bits of BIT; characters of
   // other strings than TEXT, whose limit is in bytes.
   std::uint32_t length = 0;
   const Collation* collation = nullptr;                     // Set exactly when has_collation().
   std::shared_ptr<const std::vector<std::string>> members;  // ENUM and SET, in the type's charset.
+  ExpressionTraits traits;  // The defaults in a column's definition.
 
   bool is_integer() const { return id >= TypeId::kTinyInt && id <= TypeId::kBigInt; }
   bool is_floating() const { return id == TypeId::kFloat || id == TypeId::kDouble; }
@@ -94,7 +76,7 @@ struct Type {
   bool is_temporal() const { return id >= TypeId::kDate && id <= TypeId::kTimestamp; }
   bool is_string() const { return id >= TypeId::kChar && id <= TypeId::kJson; }
   bool is_large_object() const { return id >= TypeId::kTinyText && id <= TypeId::kJson; }
-  bool is_json() const { return id == TypeId::kJson || has_json_check; }
+  bool is_json() const { return id == TypeId::kJson || traits.has_json_check; }
   bool is_uuid() const { return collation != nullptr && collation->is_uuid; }
   bool has_members() const { return id >= TypeId::kEnum; }
   bool has_collation() const { return id >= TypeId::kChar; }
@@ -104,6 +86,10 @@ struct Type {
   ValueKind get_value_kind() const;
   // The maximum number of characters in a value's text form.
   std::uint32_t get_display_length() const;
+  // The fractional digits in the text of a DECIMAL.
+  int get_display_scale() const {
+    return traits.extended_scale != 0 ? traits.extended_scale : scale;
+  }
   // The maximum number of decimal digits of a value in a numeric context.
   int get_precision() const;
 

@@ -112,9 +112,9 @@ Type unify_strings(std::span<const Type> types, std::string_view operation) {
     result = make_string_type(is_json ? TypeId::kJson : id, *unified.collation);
   }
   result.coercibility = unified.coercibility;
-  result.is_json_type_name = types.front().is_json_type_name && !is_binary &&
-                             unified.coercibility == Coercibility::kLiteral;
-  result.has_json_check = std::ranges::all_of(types, &Type::is_json);
+  result.traits.is_json_type_name = types.front().traits.is_json_type_name && !is_binary &&
+                                    unified.coercibility == Coercibility::kLiteral;
+  result.traits.has_json_check = std::ranges::all_of(types, &Type::is_json);
   return result;
 }
 
@@ -136,7 +136,8 @@ Type unify_non_null_types(std::span<const Type> types, std::string_view operatio
     return unify_strings(types, operation);
   }
   result.coercibility = Coercibility::kNumeric;
-  result.is_boolean = std::ranges::all_of(types, &Type::is_boolean);
+  result.traits.is_boolean =
+      std::ranges::all_of(types, &ExpressionTraits::is_boolean, &Type::traits);
   return result;
 }
 

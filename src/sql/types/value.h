@@ -21,7 +21,15 @@ enum class ValueKind : std::uint8_t {
 };
 
 // The type of a parameter, where the kind of its value does not determine it.
-enum class ParameterHint : std::uint8_t { kNone, kBlob, kUuid, kDate };
+enum class ParameterHint : std::uint8_t {
+  kNone,
+  kBlob,
+  kUuid,
+  kDate,
+  // A zero that replaces a value with a field out of range.
+  kInvalidDate,
+  kInvalidTimeOrDatetime,
+};
 
 // A trivially copyable SQL value of 16 bytes, interpreted through a Type. Strings and decimals of
 // more than 18 digits refer to memory that the value does not own.
@@ -62,6 +70,12 @@ class Value {
     value.hint_ = ParameterHint::kDate;
     return value;
   }
+  // The replacement for a temporal parameter with a field out of range, given its type's `zero`.
+  static Value from_invalid_temporal(Value zero) {
+    zero.hint_ =
+        zero.is_date() ? ParameterHint::kInvalidDate : ParameterHint::kInvalidTimeOrDatetime;
+    return zero;
+  }
   static Value from_small_decimal(std::int64_t coefficient, int scale) {
     Value value(ValueKind::kDecimal, coefficient);
     value.scale_ = static_cast<std::uint8_t>(scale);
@@ -74,7 +88,10 @@ class Value {
   bool is_integral() const { return kind_ == ValueKind::kInteger || kind_ == ValueKind::kUnsigned; }
   ParameterHint get_hint() const { return hint_; }
   bool is_blob() const { return hint_ == ParameterHint::kBlob; }
-  bool is_date() const { return hint_ == ParameterHint::kDate; }
+  bool is_date() const {
+    return hint_ == ParameterHint::kDate || hint_ == ParameterHint::kInvalidDate;
+  }
+  bool is_invalid_temporal() const { return hint_ >= ParameterHint::kInvalidDate; }
   bool is_small_decimal() const { return kind_ == ValueKind::kDecimal && size_ == 0; }
 
   // The accessors do not convert (see conversion.h). The first two reinterpret the 64 bits of an

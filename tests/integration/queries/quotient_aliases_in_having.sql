@@ -1,0 +1,10 @@
+CREATE TABLE topics (id INT PRIMARY KEY, forum INT);
+INSERT INTO topics VALUES (1, 1), (2, 2);
+CREATE TABLE votes (topic INT, points INT);
+INSERT INTO votes VALUES (1, 1), (1, 1), (1, 1), (2, 1), (2, 0), (2, 0);
+SELECT SUM(1 / 3) * 300 GROUP BY 'a';
+SELECT AVG(points) AS share FROM votes GROUP BY topic WITH ROLLUP HAVING share BETWEEN 0 AND 0.3333;
+SELECT AVG(points) AS share FROM votes GROUP BY topic WITH ROLLUP HAVING AVG(points) BETWEEN 0 AND 0.3333;
+SELECT SUM(points)/3 AS share FROM votes GROUP BY topic WITH ROLLUP HAVING share*3 > 0.9999;
+SELECT topic/3 AS share FROM votes GROUP BY topic WITH ROLLUP HAVING share*3 > 0.9999;
+SELECT AVG(points) AS share FROM votes GROUP BY topic HAVING share BETWEEN 0 AND 0.3333;
