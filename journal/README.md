@@ -12,5 +12,5 @@ Figures here belong to the commit and machine that the entry names. The current 
 | Cluster | [Cutover](cutover.md), [the one-message hand-over](one-message-handover.md), [large transactions and old snapshots in a move](carried-state.md), [the stall of a move](move-stall.md), [history after the switch](history-after-switch.md), [latency tails](tail-latency.md), [convergence](convergence.md), [leases and failover](leases-and-failover.md), [replacing a damaged copy](copy-replacement.md), [reads without a clock](read-confirmation.md), [fast takeover](fast-takeover.md), [etcd client](directory-client.md), [rebuilding the directory](directory-rebuild.md), [routes](routing.md), [verification](verification.md), [fleet](fleet.md) |
 | Serving | [Execution model](execution-model.md), [CPU cost of a statement](statement-cost.md), [steady-state throughput](steady-state.md), [an abusive tenant](abusive-tenant.md), [resource isolation](resource-isolation.md), [session hand-over](session-handover.md), [sessions after a failover](session-recovery.md), [statements during a move](running-statements.md), [writes behind a table replacement](table-replacement-order.md) |
 | SQL | [Values](values.md), [variables, instants and frames](late-bound-values.md), [planner and executor](query-planner.md), [plan cache](plan-cache.md), [online DDL](online-ddl.md), [engines, cascades and definers](schema-semantics.md), [verdicts on the differences from MariaDB](mariadb-differences.md), [default variables](account-defaults.md), [application compatibility](application-compatibility.md) |
-| Operations | [Limits, failing disks, certificates and installation](operations.md), [importing from MariaDB](import.md), [restoring in place](in-place-restore.md), [documented limits](documented-limits.md) |
+| Operations | [Limits, failing disks, certificates and installation](operations.md), [importing from MariaDB](import.md), [the archive](archive.md), [restoring in place](in-place-restore.md), [documented limits](documented-limits.md) |
 | Testing | [Simulator](simulator.md), [black-box faults](fault-testing.md), [soak](soak.md), [differential testing](differential-testing.md), [fuzzing and sanitizers](fuzzing-and-sanitizers.md), [audit of the promises](promise-audit.md) and [that of the first release](promise-audit-first-release.md), [assumptions about storage](assumptions-storage.md) and about [etcd and the MySQL protocol](assumptions-etcd-mysql.md) |

@@ -84,3 +84,8 @@ groups:
         expr: tenantdb_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.setting }} of {{ $labels.instance }} expires within 21 days"}
+      - alert: TenantdbArchiveIsBehind
+        expr: tenantdb_archive_lag_seconds > 60 or tenantdb_archive_problems > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The archive lacks commits of {{ $labels.instance }}; see `tenantdb archive status`"}

@@ -46,6 +46,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_drain_commands(root);
   add_rebalance_command(root);
   add_log_commands(root);
+  add_archive_commands(root);
   add_backup_commands(root);
   add_verify_command(root);
   add_directory_commands(root);

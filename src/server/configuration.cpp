@@ -138,6 +138,23 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
       "committing; 0 removes the limit. It rises as far as their latency allows.");
 }
 
+void bind_archive_settings(Settings& settings, archive::ArchiveOptions& options) {
+  settings.add_text("archive.url", options.store.url,
+                    "Where all servers archive their commits: file:///PATH or s3://BUCKET/PREFIX.");
+  settings.add_path("archive.encryption_key_file", options.encryption_key_file,
+                    "A file with a secret of at least 32 bytes, which encrypts the archive.");
+  settings.add_duration("archive.upload_interval", options.upload_interval, 10ms,
+                        "How often a server uploads its new commits, as one pack.");
+  settings.add_duration(
+      "archive.check_interval", options.check_interval, 100ms,
+      "How often an owner reads an account's newest snapshot and the log after it.");
+  settings.add_duration("archive.pack_age", options.pack_age, 100ms,
+                        "How long an account's commits may be only in packs.");
+  settings.add_duration(
+      "archive.snapshot_interval", options.snapshot_interval, 0s,
+      "The least time between snapshots of an account whose log outgrows its tables.");
+}
+
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
   settings.add_path("storage.wal_directory", options.wal_directory,
                     "An existing directory for the WAL, on a device of its own with 2 GiB free. "
@@ -317,6 +334,7 @@ Settings bind_settings(Configuration& configuration) {
   bind_account_defaults(settings, configuration.account_defaults);
   bind_limit_settings(settings, configuration);
   bind_storage_settings(settings, configuration.store);
+  bind_archive_settings(settings, configuration.archive);
   bind_cluster_settings(settings, configuration.cluster);
   settings.add_duration("moves.latency_allowance", configuration.store.io_latency_allowance, 0s,
                         "Copies, compactions, flushes and file removal slow down while WAL syncs "

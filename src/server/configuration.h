@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/options.h"
 #include "cluster/options.h"
 #include "mysql/options.h"
 #include "net/tls.h"
@@ -48,6 +49,7 @@ struct Configuration {
   sql::NewAccountDefaults account_defaults;
   sql::SqlOptions sql;
   txn::StoreOptions store;
+  archive::ArchiveOptions archive;
   cluster::ClusterOptions cluster;
 };
 

@@ -154,6 +154,19 @@ std::string format_directory_metrics(const cluster::DirectoryHealth& health, boo
   return metrics.format();
 }
 
+std::string format_archive_metrics(const archive::ArchiveStatus& status) {
+  MetricList metrics;
+  const auto problem_count = std::ranges::count_if(
+      status.accounts, [](const auto& account) { return !account.problem.empty(); });
+  metrics.add_gauge("tenantdb_archive_lag_seconds",
+                    "The age of the oldest commit that the archive lacks.", to_seconds(status.lag));
+  metrics.add_gauge("tenantdb_archive_problems", "The problems that `archive status` lists.",
+                    static_cast<double>(problem_count + (status.problem.empty() ? 0 : 1)));
+  metrics.add_counter("tenantdb_archive_uploaded_bytes_total", "Bytes written to the archive.",
+                      status.uploaded_bytes);
+  return metrics.format();
+}
+
 std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
   MetricList metrics;
   metrics.add_counter("tenantdb_commits_total", "Commits.", statistics.commit_count);

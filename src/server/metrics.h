@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/archiver.h"
 #include "base/resources/resource_governor.h"
 #include "cluster/directory/checked_directory.h"
 #include "cluster/status.h"
@@ -21,6 +22,7 @@ std::string format_isolation_metrics(const ResourceStatistics& statistics);
 std::string format_sql_metrics(const mysql::ServerStatistics& statistics);
 std::string format_directory_metrics(const cluster::DirectoryHealth& health, bool is_available,
                                      std::size_t unexplained_copy_count);
+std::string format_archive_metrics(const archive::ArchiveStatus& status);
 std::string format_storage_metrics(const txn::StoreStatistics& statistics);
 std::string format_cluster_metrics(const CopySummary& copies,
                                    const std::vector<cluster::MoveStatus>& moves,

@@ -82,6 +82,9 @@ Service::~Service() {
   if (directory_monitor_) {
     directory_monitor_->stop();
   }
+  if (archiver_) {
+    archiver_->request_stop();
+  }
   if (space_collector_) {
     space_collector_->request_stop();
   }
@@ -116,6 +119,13 @@ Result<void> Service::open() {
   rpc_ = std::make_unique<net::RpcNode>(runtime_, access_->get_tls_network());
   if (kind_ == ProcessKind::kServer) {
     TDB_TRY(open_storage());
+    const archive::ArchiveOptions& options = configuration_.archive;
+    parts_->directory = &access_->get_directory();
+    parts_->archive_options = &options;
+    if (!options.store.url.empty()) {
+      TDB_ASSIGN(archive_, archive::Repository::open(runtime_, get_posix_file_system(),
+                                                     options.store, options.encryption_key_file));
+    }
     cluster::etcd::register_read_proxy(runtime_, *rpc_, access_->get_directory().get_store());
   } else {
     gateway_router_ = cluster::make_gateway_router(runtime_, access_->get_directory(), *rpc_);
@@ -132,6 +142,12 @@ Result<void> Service::start() {
     directory_monitor_->wait_for_access_control();
     TDB_TRY(node_->start(kNoDeadline));
     space_collector_.emplace(runtime_, *store_);
+    if (archive_) {
+      archiver_ = std::make_unique<archive::Archiver>(
+          archive::Archiver::Dependencies{*archive_, *store_, *node_, access_->get_directory()},
+          configuration_.archive, configuration_.name, configuration_.store.directory);
+      parts_->archiver = archiver_.get();
+    }
   }
   TDB_TRY(mysql_server_->start());
   state_ = State::kReady;
@@ -320,6 +336,8 @@ std::string Service::format_metrics() const {
                      format_isolation_metrics(mysql_server_->get_governor().get_statistics()) +
                      format_sql_metrics(mysql_server_->get_statistics());
   text += format_certificate_metrics(certificate_expiries_);
+  text += format_archive_metrics(state_ == State::kReady && archiver_ ? archiver_->get_status()
+                                                                      : archive::ArchiveStatus());
   text += format_directory_metrics(
       access_->get_directory().get_health(), describe_directory_problem().empty(),
       node_ ? node_->get_membership().list_unexplained_copies().size() : 0);

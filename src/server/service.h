@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "archive/archiver.h"
 #include "base/system_runtime.h"
 #include "mysql/server.h"
 #include "server/admin/operations.h"
@@ -63,6 +64,8 @@ class Service {
   std::optional<CrashReporter> crash_reporter_;           // Empty in a gateway.
   std::optional<ServerParts> parts_;                      // Empty in a gateway.
   std::optional<PendingSpaceCollector> space_collector_;  // Empty in a gateway.
+  std::unique_ptr<archive::Repository> archive_;          // Both are null without an archive.
+  std::unique_ptr<archive::Archiver> archiver_;
   std::vector<std::unique_ptr<net::HttpServer>> http_servers_;
 };
 

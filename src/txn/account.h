@@ -127,6 +127,7 @@ class FileSnapshot {
   virtual const AccountContents& get_contents() const = 0;
   virtual const std::vector<SnapshotFile>& get_files() const = 0;
   virtual const std::string& get_directory() const = 0;
+  virtual void unpin_history() = 0;
 };
 
 enum class SnapshotScope : std::uint8_t {

@@ -17,6 +17,8 @@ struct SnapshotOptions {
 };
 
 struct RestoreOptions {
+  bool restores_all = false;
+  std::string archive_url;
   std::string name;
   std::string snapshot_path;
   std::string source_name;
@@ -223,6 +225,13 @@ Result<void> restore_in_place(Context& context, const RestoreOptions& options,
 }
 
 Result<void> run_restore(Context& context, const RestoreOptions& options) {
+  if (options.restores_all != options.name.empty() ||
+      options.restores_all == options.archive_url.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "either ACCOUNT or --all --archive URL is required"};
+  }
+  if (options.restores_all) {
+    return restore_all_accounts(context, options.archive_url, options.time);
+  }
   TDB_TRY(cluster::validate_name("account", options.name));
   TDB_TRY(validate_password_option(options.password));
   TDB_ASSIGN(const json::value time, encode_target_time(context, options));
@@ -291,9 +300,8 @@ void add_backup_commands(Command root) {
   Command restore = root.add_subcommand(
       "restore", "Restore an account's earlier state, in place or as a new account");
   RestoreOptions& options = restore.set_action(run_restore);
-  restore
-      .add_parameter("ACCOUNT", options.name, "A new account, or with --in-place an existing one")
-      .set_required();
+  restore.add_parameter("ACCOUNT", options.name,
+                        "A new account, or with --in-place an existing one");
   restore.add_parameter("--snapshot", options.snapshot_path, "A file from `snapshot create`");
   restore
       .add_parameter("--from-account", options.source_name,
@@ -320,6 +328,15 @@ void add_backup_commands(Command root) {
       .exclude_option("--password");
   restore.add_parameter("--database", options.database_name,
                         "With --in-place: restore only this database");
+  restore.add_parameter("--archive", options.archive_url, "With --all: the archive's URL");
+  restore.add_flag("--all", options.restores_all, "Fill an empty cluster from an archive")
+      .exclude_option("--snapshot")
+      .exclude_option("--from-account")
+      .exclude_option("--to-sequence")
+      .exclude_option("--no-replay")
+      .exclude_option("--password")
+      .exclude_option("--in-place")
+      .exclude_option("--database");
 }
 
 }  // namespace tenantdb::cli

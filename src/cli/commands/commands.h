@@ -21,6 +21,9 @@ void add_drain_commands(Command root);
 void add_directory_commands(Command root);
 void add_rebalance_command(Command root);
 void add_log_commands(Command root);
+void add_archive_commands(Command root);
+Result<void> restore_all_accounts(Context& context, const std::string& url,
+                                  const std::optional<std::string>& time);
 void add_backup_commands(Command root);
 void add_verify_command(Command root);
 

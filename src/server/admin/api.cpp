@@ -37,6 +37,8 @@ constexpr Operation kOperations[] = {
     {"account/show", show_account},
     {"account/suspend", suspend_account, true},
     {"account/verify", verify_copy, true, true},
+    {"archive/restore", restore_from_archive, true},
+    {"archive/status", get_archive_status},
     {"copies/list", list_copies},
     {"directory/rejoin", rejoin_cluster, true},
     {"directory/survey", survey_disk, true},

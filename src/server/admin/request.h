@@ -14,6 +14,11 @@ namespace tenantdb {
 class ResourceGovernor;
 }
 
+namespace tenantdb::archive {
+class Archiver;
+struct ArchiveOptions;
+}  // namespace tenantdb::archive
+
 namespace tenantdb::mysql {
 class SessionRegistry;
 }
@@ -33,9 +38,12 @@ struct ServerParts {
   std::unique_ptr<Semaphore> verification_permits;
   std::unique_ptr<Semaphore> large_row_output_permits;
   sql::NewAccountDefaults account_defaults;
-  // Both are set before the first request.
+  // These are set before the first request.
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;
+  cluster::Directory* directory = nullptr;
+  const archive::ArchiveOptions* archive_options = nullptr;
+  const archive::Archiver* archiver = nullptr;  // Null without an archive.
 };
 
 struct LocalCopy {

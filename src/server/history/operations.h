@@ -14,6 +14,10 @@ OperationResult export_change_log(const ServerParts& server, Request& request);
 // Removes the owner's retained history, so that a damaged change log no longer prevents a copy.
 // With "is_standby", it removes that copy's history, and only if that is known to be damaged.
 OperationResult discard_change_logs(const ServerParts& server, Request& request);
+// Both return "accounts" and "problems".
+OperationResult get_archive_status(const ServerParts& server, Request& request);
+// Creates the archived accounts whose names hash to one shard. Idempotent.
+OperationResult restore_from_archive(const ServerParts& server, Request& request);
 // Streams a snapshot archive.
 OperationResult export_snapshot(const ServerParts& server, Request& request);
 // Creates an account from an attached snapshot archive, a local account's change logs, or both.

@@ -207,11 +207,12 @@ class LinkedSnapshot final : public FileSnapshot {
   const AccountContents& get_contents() const override { return linked_.contents; }
   const std::vector<SnapshotFile>& get_files() const override { return linked_.files; }
   const std::string& get_directory() const override { return *directory_; }
+  void unpin_history() override { pin_.reset(); }
 
  private:
   const ScratchSpace::Path directory_;
   const AccountStorage::LinkedFiles linked_;
-  const std::unique_ptr<RetentionPin> pin_;
+  std::unique_ptr<RetentionPin> pin_;
 };
 
 Error make_beyond_end_error(Sequence sequence, Head end) {

@@ -1,0 +1,68 @@
+#include "archive/cluster_marker.h"
+
+#include "base/hash.h"
+
+namespace tenantdb::archive {
+namespace {
+
+constexpr Duration kDirectoryTimeout = 2s;
+// Precedes the identifier in the directory until the marker has been written.
+constexpr std::string_view kPendingPrefix = "pending ";
+
+std::string make_directory_key(const std::string& url) {
+  return fmt::format("archives/{:016x}", compute_hash64(url));
+}
+
+// Returns the key's value, which is `value` unless the key existed.
+Result<std::string> create_entry(Runtime& runtime, cluster::Directory& directory,
+                                 const std::string& key, const std::string& value) {
+  TDB_ASSIGN(const cluster::DirectoryOutcome outcome,
+             directory.commit({.conditions = {{key}}, .writes = {{key, value}}},
+                              runtime.now() + kDirectoryTimeout));
+  return outcome.applied ? value : outcome.current_entries.front().value;
+}
+
+}  // namespace
+
+Result<std::string> join_archive(Repository& repository, cluster::Directory& directory,
+                                 const std::string& url) {
+  Runtime& runtime = repository.get_runtime();
+  const std::string key = make_directory_key(url);
+  TDB_ASSIGN(std::string cluster_id,
+             create_entry(runtime, directory, key,
+                          fmt::format("{}{:016x}", kPendingPrefix, runtime.generate_random())));
+  if (cluster_id.starts_with(kPendingPrefix)) {
+    cluster_id.erase(0, kPendingPrefix.size());
+    if (repository.read_object(kMarkerKey).has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(repository.put_object(kMarkerKey, repository.encode_block(cluster_id, kMarkerKey)));
+    }
+    TDB_TRY(check_marker(repository, cluster_id));
+    TDB_TRY(directory.commit({.writes = {{key, cluster_id}}}, runtime.now() + kDirectoryTimeout));
+  }
+  TDB_TRY(check_marker(repository, cluster_id));
+  return cluster_id;
+}
+
+Result<void> check_marker(Repository& repository, const std::string& cluster_id) {
+  const Result<std::string> marker = repository.read_object(kMarkerKey);
+  if (marker.has_error(ErrorCode::kNotFound)) {
+    return Error{ErrorCode::kUnavailable,
+                 "the archive lacks this cluster's marker: it is not mounted, not shared between "
+                 "the servers, or lost"};
+  }
+  TDB_TRY(marker);
+  if (*marker != cluster_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the archive belongs to another cluster: cluster_id={} expected={}", *marker,
+                      cluster_id);
+  }
+  return {};
+}
+
+Result<void> publish_cluster_id(Runtime& runtime, cluster::Directory& directory,
+                                const std::string& url, const std::string& cluster_id) {
+  TDB_TRY(create_entry(runtime, directory, make_directory_key(url), cluster_id));
+  return {};
+}
+
+}  // namespace tenantdb::archive

@@ -1,0 +1,183 @@
+#include "archive/layout.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace tenantdb::archive {
+namespace {
+
+std::optional<Extent> parse_segment_key(AccountId account, const std::string& key) {
+  const auto parsed = parse_name(key, "log", 11);
+  if (!parsed) {
+    return std::nullopt;
+  }
+  const std::vector<std::uint64_t>& fields = *parsed;
+  return Extent{.origin = {account, Timeline{fields[0]}, Epoch{fields[1]}},
+                .after = {Sequence{fields[2]}, fields[3]},
+                .through = {Sequence{fields[4]}, fields[5]},
+                .first_time = decode_time(fields[6]),
+                .last_time = decode_time(fields[7]),
+                .key = key,
+                .block = {fields[8], fields[9]}};
+}
+
+std::optional<Snapshot> parse_snapshot_key(AccountId account, const std::string& key) {
+  const auto parsed = parse_name(key, "snapshot", 9);
+  if (!parsed) {
+    return std::nullopt;
+  }
+  const std::vector<std::uint64_t>& fields = *parsed;
+  return Snapshot{.origin = {account, Timeline{fields[0]}, Epoch{fields[1]}},
+                  .head = {Sequence{fields[2]}, fields[3]},
+                  .time = decode_time(fields[4]),
+                  .upload_time = decode_time(fields[5]),
+                  .id = fields[6],
+                  .part_count = fields[7],
+                  .part_bytes = fields[8]};
+}
+
+}  // namespace
+
+std::string Extent::get_label() const {
+  return format_name("records", {to_number(origin.account), to_number(after.sequence), after.hash,
+                                 to_number(through.sequence), through.hash});
+}
+
+std::string Snapshot::get_key() const {
+  return get_account_prefix(origin.account) +
+         format_name("snapshot", {to_number(origin.timeline), to_number(origin.epoch),
+                                  to_number(head.sequence), head.hash, encode_time(time),
+                                  encode_time(upload_time), id, part_count, part_bytes});
+}
+
+std::string Snapshot::get_part_key(std::uint64_t index) const {
+  return get_account_prefix(origin.account) +
+         format_name("part", {to_number(origin.timeline), to_number(head.sequence), id, index});
+}
+
+Sequence AccountListing::get_floor(Timeline timeline) const {
+  Sequence floor{};
+  for (auto [entry, end] = floors.equal_range(timeline); entry != end; ++entry) {
+    floor = std::max(floor, entry->second);
+  }
+  return floor;
+}
+
+AccountListing parse_listing(AccountId account, const std::vector<ObjectInfo>& objects) {
+  AccountListing listing;
+  std::map<std::uint64_t, std::uint64_t> part_bytes;
+  // In key order, parts precede snapshots.
+  for (const auto& [key, size] : objects) {
+    const bool is_marked =
+        std::ranges::binary_search(objects, make_damage_key(account, key), {}, &ObjectInfo::key);
+    if (std::optional<Extent> extent = parse_segment_key(account, key)) {
+      const bool is_intact = !is_marked && size == extent->block.offset + extent->block.size;
+      (is_intact ? listing.extents : listing.damaged_extents).push_back(std::move(*extent));
+    } else if (const std::optional<Snapshot> snapshot = parse_snapshot_key(account, key)) {
+      const bool is_intact = !is_marked && part_bytes[snapshot->id] == snapshot->part_bytes;
+      (is_intact ? listing.snapshots : listing.damaged_snapshots).push_back(*snapshot);
+    } else if (const auto part = parse_name(key, "part", 4)) {
+      part_bytes[(*part)[2]] += size;
+    } else if (const auto floor = parse_name(key, "floor", 2)) {
+      listing.floors.emplace(Timeline{(*floor)[0]}, Sequence{(*floor)[1]});
+    } else if (const auto drop = parse_name(key, "dropped", 1)) {
+      listing.tombstone_keys.push_back(key);
+      listing.drop_time =
+          std::min(listing.drop_time.value_or(WallTime::max()), decode_time(drop->front()));
+    }
+  }
+  return listing;
+}
+
+Tip find_tip(const AccountListing& listing) {
+  Tip tip;
+  const auto add_head = [&](const Origin& origin, Head head) {
+    if (std::pair(origin.timeline, head.sequence) > std::pair(tip.timeline, tip.head.sequence)) {
+      tip.timeline = origin.timeline;
+      tip.head = head;
+    }
+    tip.max_epoch = std::max(tip.max_epoch, origin.epoch);
+  };
+  for (const Extent& extent : listing.extents) {
+    add_head(extent.origin, extent.through);
+  }
+  for (const Snapshot& snapshot : listing.snapshots) {
+    add_head(snapshot.origin, snapshot.head);
+  }
+  for (const Extent& extent : listing.damaged_extents) {
+    add_head(extent.origin, extent.through);
+  }
+  for (const Snapshot& snapshot : listing.damaged_snapshots) {
+    add_head(snapshot.origin, snapshot.head);
+  }
+  return tip;
+}
+
+std::string get_account_prefix(AccountId account) {
+  return fmt::format("{}{:016x}/", kAccountPrefix, to_number(account));
+}
+
+std::string get_pack_prefix(std::string_view server) {
+  return fmt::format("{}{}/", kPackPrefix, server);
+}
+
+std::string make_segment_key(const Extent& extent, std::uint64_t nonce) {
+  return get_account_prefix(extent.origin.account) +
+         format_name("log", {to_number(extent.origin.timeline), to_number(extent.origin.epoch),
+                             to_number(extent.after.sequence), extent.after.hash,
+                             to_number(extent.through.sequence), extent.through.hash,
+                             encode_time(extent.first_time), encode_time(extent.last_time),
+                             extent.block.offset, extent.block.size, nonce});
+}
+
+std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor) {
+  return get_account_prefix(account) +
+         format_name("floor", {to_number(timeline), to_number(floor)});
+}
+
+std::string make_damage_key(AccountId account, std::string_view damaged_key) {
+  return get_account_prefix(account) + format_name("damaged", {compute_hash64(damaged_key)});
+}
+
+std::string make_tombstone_key(AccountId account, WallTime time) {
+  return get_account_prefix(account) + format_name("dropped", {encode_time(time)});
+}
+
+std::string format_name(std::string_view kind, std::initializer_list<std::uint64_t> fields) {
+  return fmt::format("{}-{:x}", kind, fmt::join(fields, "-"));
+}
+
+std::optional<std::vector<std::uint64_t>> parse_name(std::string_view key, std::string_view kind,
+                                                     std::size_t field_count) {
+  const std::string_view name = key.substr(key.rfind('/') + 1);
+  if (!name.starts_with(kind)) {
+    return std::nullopt;
+  }
+  const std::vector<absl::string_view> words =
+      absl::StrSplit(absl::string_view(name.data(), name.size()), '-');
+  if (words.size() != field_count + 1 || words.front().size() != kind.size()) {
+    return std::nullopt;
+  }
+  std::vector<std::uint64_t> fields(field_count);
+  for (std::size_t index = 0; index < field_count; ++index) {
+    if (!absl::SimpleHexAtoi(words[index + 1], &fields[index])) {
+      return std::nullopt;
+    }
+  }
+  return fields;
+}
+
+std::uint64_t encode_time(WallTime time) {
+  return static_cast<std::uint64_t>(time.time_since_epoch().count());
+}
+
+WallTime decode_time(std::uint64_t microseconds) {
+  return WallTime(WallTime::duration(static_cast<std::int64_t>(microseconds)));
+}
+
+}  // namespace tenantdb::archive

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <initializer_list>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "archive/object_store.h"
+#include "changelog/record.h"
+
+// The keys of the archive's objects, which also serve as its index. See docs/archive.md.
+namespace tenantdb::archive {
+
+using changelog::Head;
+
+// Within one timeline of an account, a sequence identifies a commit. A higher one begins when the
+// account gives up commits.
+enum class Timeline : std::uint64_t {};
+
+inline constexpr const char* kMarkerKey = "cluster";
+inline constexpr const char* kPackPrefix = "packs/";
+inline constexpr const char* kAccountPrefix = "accounts/";
+
+// The owner that wrote an object.
+struct Origin {
+  AccountId account{};
+  Timeline timeline{};
+  Epoch epoch{};
+};
+
+// Consecutive whole commits in one block of a segment or a pack.
+struct Extent {
+  Origin origin;
+  Head after;
+  Head through;
+  WallTime first_time;
+  WallTime last_time;  // The latest of all its commits.
+  std::string key;
+  ByteRange block;  // A segment's index precedes it.
+
+  std::string get_label() const;
+  std::string get_index_label() const { return "index of " + get_label(); }
+};
+
+struct Snapshot {
+  Origin origin;
+  Head head;
+  WallTime time;  // Of its last commit.
+  WallTime upload_time;
+  std::uint64_t id = 0;
+  std::uint64_t part_count = 0;
+  std::uint64_t part_bytes = 0;  // In total, as stored.
+
+  std::string get_key() const;
+  std::string get_part_key(std::uint64_t index) const;
+};
+
+// What the keys under one account's prefix say.
+struct AccountListing {
+  // Both omit objects that are incomplete or marked as damaged.
+  std::vector<Extent> extents;
+  std::vector<Snapshot> snapshots;
+  std::vector<Extent> damaged_extents;
+  std::vector<Snapshot> damaged_snapshots;
+  // The commits through each floor were deleted on purpose, or never archived.
+  std::multimap<Timeline, Sequence> floors;
+  std::optional<WallTime> drop_time;
+  std::vector<std::string> tombstone_keys;
+
+  Sequence get_floor(Timeline timeline) const;
+};
+
+// The newest commit of the highest timeline.
+struct Tip {
+  Timeline timeline{};
+  Head head;
+  Epoch max_epoch{};  // Of all objects.
+};
+
+AccountListing parse_listing(AccountId account, const std::vector<ObjectInfo>& objects);
+Tip find_tip(const AccountListing& listing);
+
+std::string get_account_prefix(AccountId account);
+std::string get_pack_prefix(std::string_view server);
+// `nonce` distinguishes a replacement from a damaged segment of the same range.
+std::string make_segment_key(const Extent& extent, std::uint64_t nonce);
+std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor);
+std::string make_damage_key(AccountId account, std::string_view damaged_key);
+std::string make_tombstone_key(AccountId account, WallTime time);
+
+// A key's last component is a kind, and hexadecimal numbers that each follow a '-'.
+std::string format_name(std::string_view kind, std::initializer_list<std::uint64_t> fields);
+// nullopt unless the last component of `key` has that kind and number of fields.
+std::optional<std::vector<std::uint64_t>> parse_name(std::string_view key, std::string_view kind,
+                                                     std::size_t field_count);
+std::uint64_t encode_time(WallTime time);
+WallTime decode_time(std::uint64_t microseconds);
+
+}  // namespace tenantdb::archive

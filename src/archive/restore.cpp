@@ -1,0 +1,149 @@
+#include "archive/restore.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+#include "archive/packs.h"
+#include "archive/segments.h"
+
+namespace tenantdb::archive {
+namespace {
+
+constexpr std::size_t kAppendBytes = std::size_t{1} << 20;
+
+Result<void> add_account(Repository& repository, AccountListing listing,
+                         const std::vector<PackEntry>& packed, WallTime time, RestorePlan& plan) {
+  if (listing.drop_time && *listing.drop_time <= time) {
+    return {};
+  }
+  std::map<std::string, std::string> names_by_pack;
+  for (const PackEntry& entry : packed) {
+    listing.extents.push_back(entry.extent);
+    names_by_pack[entry.extent.key] = entry.account_name;
+  }
+  const Tip tip = find_tip(listing);
+  ArchivedAccount account;
+  TDB_ASSIGN(account.chain, find_chain(repository, listing, tip.head, tip.timeline));
+  for (const Snapshot& snapshot : account.chain.snapshots) {
+    if (snapshot.time <= time && snapshot.upload_time <= time &&
+        (!account.base || snapshot.head != account.base->head ||
+         snapshot.upload_time > account.base->upload_time)) {
+      account.base = snapshot;
+    }
+  }
+  const Extent* last = nullptr;
+  for (const Chain::Link& link : account.chain.links) {
+    if (link.extent.first_time <= time &&
+        link.extent.after.sequence >= account.get_base_head().sequence) {
+      last = &link.extent;
+    }
+  }
+  std::string name;
+  if (account.base) {  // Every change of the name has a snapshot.
+    TDB_ASSIGN(const SnapshotManifest manifest, read_manifest(repository, *account.base));
+    name = manifest.account_name;
+  } else if (last == nullptr) {
+    return account.chain.get_contiguous_start() == Sequence{0}
+               ? Result<void>()
+               : Error{ErrorCode::kNotFound, "the archived history begins later"};
+  } else if (names_by_pack.contains(last->key)) {
+    name = names_by_pack[last->key];
+  } else {
+    TDB_ASSIGN(name, read_account_name(repository, *last));
+  }
+  account.name_time = last != nullptr ? last->first_time : account.base->upload_time;
+  // The drop of a name's earlier holder may be within the archive's lag.
+  if (name == remove_drop_suffix(name) && account.name_time >= plan.accounts[name].name_time) {
+    plan.accounts[name] = std::move(account);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
+  TDB_TRY(repository.read_object(kMarkerKey));
+  // Packs come first: one that is deleted meanwhile has its commits in segments.
+  TDB_ASSIGN(PackCatalog catalog, read_pack_catalog(repository));
+  TDB_ASSIGN(auto objects, repository.list_objects(kAccountPrefix));
+  std::map<AccountId, std::vector<ObjectInfo>> account_objects;
+  for (ObjectInfo& object : objects) {
+    if (std::uint64_t id = 0;
+        absl::SimpleHexAtoi(object.key.substr(object.key.find('/') + 1, 2 * sizeof id), &id)) {
+      account_objects[AccountId{id}].push_back(std::move(object));
+      catalog.accounts.try_emplace(AccountId{id});
+    }
+  }
+  RestorePlan plan{.errors = std::move(catalog.damage)};
+  for (const auto& [id, packed] : catalog.accounts) {
+    const Result<void> result =
+        add_account(repository, parse_listing(id, account_objects[id]), packed, time, plan);
+    if (!result.ok()) {
+      plan.errors.push_back(make_error(result.error().code, "account_id={:016x}: {}", to_number(id),
+                                       result.error().message));
+    }
+    yield_if_due();
+  }
+  return plan;
+}
+
+Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
+                                 WallTime time) {
+  Head target = source.get_base_head();
+  WallTime latest_time = source.base ? source.base->upload_time : WallTime();
+  const auto reader = open_chain_reader(repository, source.chain, target.sequence);
+  while (true) {
+    const auto record = reader->read_next();
+    if (record.has_error(ErrorCode::kCorruption) && target != Head{}) {
+      if (latest_time == time) {
+        return target;
+      }
+      return make_error(ErrorCode::kCorruption,
+                        "{}; the commits before them can be restored with --to-time {}",
+                        record.error().message,
+                        absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(latest_time),
+                                         absl::UTCTimeZone()));
+    }
+    TDB_TRY(record);
+    if (!*record || (*record)->header.time > time) {
+      return target;
+    }
+    if (const changelog::RecordHeader& header = (*record)->header; header.ends_commit()) {
+      target = {header.sequence, header.hash};
+      latest_time = std::max(latest_time, header.time);
+    }
+  }
+}
+
+Result<void> fill_copy(Repository& repository, const ArchivedAccount& source, Sequence target,
+                       txn::Store& store, txn::Account& copy,
+                       const CancellationCheck& check_cancelled) {
+  if (source.base) {
+    TDB_ASSIGN(const auto reservation,
+               store.reserve_disk(source.base->part_bytes, /*file_count=*/1));
+    TDB_TRY(download_snapshot(
+        repository, *source.base,
+        [&](const std::string& name) { return copy.open_snapshot_file(name); }, check_cancelled));
+    // The snapshot lists change log files that it does not have.
+    TDB_TRY(copy.install_snapshot(/*tolerates_log_damage=*/true));
+    TDB_TRY(copy.discard_history());
+  }
+  const auto reader = open_chain_reader(repository, source.chain, source.get_base_head().sequence);
+  std::string records;
+  for (Sequence sequence = source.get_base_head().sequence; sequence < target;) {
+    TDB_ASSIGN(const std::optional<changelog::Record> record, reader->read_next());
+    TDB_CHECK(record.has_value(), "sequence={} target={}", to_number(sequence), to_number(target));
+    records.append(record->bytes);
+    sequence = record->header.is_last_part() ? record->header.sequence : sequence;
+    if (records.size() >= kAppendBytes || sequence == target) {
+      TDB_TRY(check_cancelled());
+      TDB_TRY(store.reserve_disk(records.size(), /*file_count=*/1));
+      TDB_TRY(copy.append_records(std::exchange(records, {})));
+      copy.commit_through(sequence);
+      TDB_TRY(copy.wait_until_applied(sequence, kNoDeadline));
+    }
+  }
+  return {};
+}
+
+}  // namespace tenantdb::archive

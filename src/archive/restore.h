@@ -1,0 +1,33 @@
+#pragma once
+
+#include "archive/chain.h"
+#include "archive/snapshots.h"
+#include "txn/store.h"
+
+// Rebuilds accounts from an archive alone, which it only reads.
+namespace tenantdb::archive {
+
+struct ArchivedAccount {
+  Chain chain;
+  std::optional<Snapshot> base;  // Otherwise the history begins with the empty account.
+  WallTime name_time;            // When it was last known to have its name.
+
+  Head get_base_head() const { return base ? base->head : Head{}; }
+};
+
+struct RestorePlan {
+  std::map<std::string, ArchivedAccount> accounts;  // By name.
+  std::vector<Error> errors;                        // Those that no account name is known for.
+};
+
+// Finds the accounts that existed at `time`, which is WallTime::max() for the latest state.
+Result<RestorePlan> plan_restore(Repository& repository, WallTime time);
+// Returns the commit before the first one after `time`. Reads and checks the log up to it.
+Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
+                                 WallTime time);
+// Requires: `copy` is a new replica that starts at the base's head.
+Result<void> fill_copy(Repository& repository, const ArchivedAccount& source, Sequence target,
+                       txn::Store& store, txn::Account& copy,
+                       const CancellationCheck& check_cancelled);
+
+}  // namespace tenantdb::archive

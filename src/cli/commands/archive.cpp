@@ -1,0 +1,112 @@
+#include <set>
+
+#include "base/task_group.h"
+#include "cli/commands/commands.h"
+#include "cli/context.h"
+#include "cli/output.h"
+
+namespace tenantdb::cli {
+namespace {
+
+constexpr double kMaxLagSeconds = 60;
+
+struct StatusOptions {
+  bool is_check = false;
+};
+
+// The servers' responses, merged.
+struct Report {
+  json::array accounts;
+  std::set<std::string> problems;
+};
+
+Report merge_responses(const std::vector<cluster::ServerRecord>& servers,
+                       const std::vector<Result<json::object>>& responses) {
+  Report report;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const Result<json::object>& response = responses[index];
+    if (!response.ok()) {
+      report.problems.insert(
+          fmt::format("server={}: {}", servers[index].identity.name, response.error().message));
+      continue;
+    }
+    const json::array& accounts = response->at("accounts").as_array();
+    report.accounts.insert(report.accounts.end(), accounts.begin(), accounts.end());
+    for (const json::value& problem : response->at("problems").as_array()) {
+      report.problems.emplace(problem.as_string());
+    }
+  }
+  return report;
+}
+
+void print_report(Context& context, const Report& report, const Column& column,
+                  json::object fields) {
+  if (context.prints_json) {
+    fields["accounts"] = report.accounts;
+    fields["problems"] = json::array(report.problems.begin(), report.problems.end());
+    print_json(fields);
+    return;
+  }
+  print_table({{"ACCOUNT", "name"}, {"SERVER", "server"}, column}, report.accounts);
+  for (const std::string& problem : report.problems) {
+    print_line(problem);
+  }
+}
+
+Result<void> check_report(const Report& report) {
+  if (report.problems.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "{} (problem_count={})",
+                    *report.problems.begin(), report.problems.size());
+}
+
+Result<void> run_status(Context& context, const StatusOptions& options) {
+  TDB_ASSIGN(const ClusterClient* client, context.open_cluster());
+  TDB_ASSIGN(const auto servers, client->list_servers());
+  Report report = merge_responses(servers, client->call_servers(servers, {"archive/status"}));
+  double lag_seconds = 0;
+  for (const json::value& account : report.accounts) {
+    lag_seconds = std::max(lag_seconds, account.at("lag_seconds").to_number<double>());
+  }
+  if (lag_seconds > kMaxLagSeconds) {
+    report.problems.insert(fmt::format("the archive is behind: lag_seconds={:.0f}", lag_seconds));
+  }
+  if (!context.prints_json) {
+    print_line(fmt::format("Lag: {:.1f} s", lag_seconds));
+  }
+  print_report(context, report, {"LAG SECONDS", "lag_seconds"}, {{"lag_seconds", lag_seconds}});
+  return options.is_check ? check_report(report) : Result<void>();
+}
+
+}  // namespace
+
+Result<void> restore_all_accounts(Context& context, const std::string& url,
+                                  const std::optional<std::string>& time) {
+  TDB_ASSIGN(const ClusterClient* client, context.open_cluster());
+  TDB_ASSIGN(const auto servers, client->list_servers());
+  if (servers.empty()) {
+    return Error{ErrorCode::kFailedPrecondition, "the cluster has no server"};
+  }
+  std::vector<Result<json::object>> responses(servers.size(), json::object());
+  run_in_parallel(client->get_runtime(), servers.size(), servers.size(), [&](std::size_t index) {
+    json::object parameters{{"url", url}, {"shard_index", index}, {"shard_count", servers.size()}};
+    if (time) {
+      parameters["to_time"] = *time;
+    }
+    responses[index] =
+        client->call_server(servers[index].identity.name, {"archive/restore", parameters});
+  });
+  const Report report = merge_responses(servers, responses);
+  print_report(context, report, {"STATE", "state"}, {});
+  return check_report(report);
+}
+
+void add_archive_commands(Command root) {
+  Command status = root.add_subcommand("archive", "Inspect the archive")
+                       .add_subcommand("status", "Show the archive's lag and problems");
+  StatusOptions& options = status.set_action(run_status);
+  status.add_flag("--check", options.is_check, "Fail if there is a problem");
+}
+
+}  // namespace tenantdb::cli

@@ -1,0 +1,118 @@
+#include "archive/archiver.h"
+#include "archive/restore.h"
+#include "base/hash.h"
+#include "cluster/directory/registry.h"
+#include "server/history/operations.h"
+#include "server/history/restore_point.h"
+#include "server/units.h"
+
+namespace tenantdb::server {
+namespace {
+
+constexpr std::size_t kRestoreConcurrency = 8;
+
+// Returns the account's row of the report, which is empty if another server handles the account.
+OperationResult restore_archived_account(const ServerParts& server, const Request& request,
+                                         archive::Repository& repository, const std::string& name,
+                                         const archive::ArchivedAccount& source, WallTime time,
+                                         bool is_assigned) {
+  const auto existing = cluster::Registry(*server.directory)
+                            .get_account(name, server.runtime.now() + kOperationTimeout);
+  if (!existing.has_error(ErrorCode::kNotFound)) {
+    TDB_TRY(existing);
+  }
+  if (existing.ok() ? existing->owner.server != server.name : !is_assigned) {
+    return json::object();
+  }
+  TDB_TRY(request.check_connected());
+  TDB_ASSIGN(const changelog::Head target, archive::find_restore_target(repository, source, time));
+  if (existing.ok()) {
+    TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
+    if (!check_history_continues(*copy.account, target).ok()) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "the cluster has an account of this name without the archived sequence={}",
+                        to_number(target.sequence));
+    }
+  } else {
+    cluster::AccountSeed seed{.fill = [&](txn::Account& copy) {
+      return archive::fill_copy(repository, source, target.sequence, server.store, copy,
+                                [&] { return request.check_connected(); });
+    }};
+    if (source.base) {
+      seed.snapshot_head = source.base->head;
+    }
+    TDB_TRY(server.node.create_account(
+        name, [](const auto&) { return Result<void>(); }, server.runtime.now() + 24h, seed));
+  }
+  TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
+  return json::object{{"name", name},
+                      {"server", server.name},
+                      {"sequence", to_number(target.sequence)},
+                      {"state", existing.ok() ? "already_restored" : "restored"}};
+}
+
+}  // namespace
+
+OperationResult get_archive_status(const ServerParts& server, Request& /*request*/) {
+  if (server.archiver == nullptr) {
+    return Error{ErrorCode::kFailedPrecondition, "archive.url is not set"};
+  }
+  const archive::ArchiveStatus status = server.archiver->get_status();
+  json::array accounts;
+  json::array problems;
+  if (!status.problem.empty()) {
+    problems.emplace_back(fmt::format("server={}: {}", server.name, status.problem));
+  }
+  for (const auto& [name, lag, problem] : status.accounts) {
+    accounts.push_back({{"name", name}, {"server", server.name}, {"lag_seconds", to_seconds(lag)}});
+    if (!problem.empty()) {
+      problems.emplace_back(fmt::format("account={}: {}", name, problem));
+    }
+  }
+  return json::object{{"accounts", std::move(accounts)}, {"problems", std::move(problems)}};
+}
+
+OperationResult restore_from_archive(const ServerParts& server, Request& request) {
+  const json::object& parameters = request.get_parameters();
+  WallTime time = WallTime::max();
+  if (const auto text = find_text(parameters, "to_time")) {
+    TDB_ASSIGN(time, parse_time(*text));
+  }
+  const std::uint64_t shard_index = get_number(parameters, "shard_index");
+  const std::uint64_t shard_count =
+      std::max<std::uint64_t>(1, get_number(parameters, "shard_count"));
+  archive::ObjectStoreOptions options = server.archive_options->store;
+  options.url = get_text(parameters, "url");
+  TDB_ASSIGN(const auto repository,
+             archive::Repository::open(server.runtime, server.file_system, options,
+                                       server.archive_options->encryption_key_file));
+  TDB_ASSIGN(const archive::RestorePlan plan, archive::plan_restore(*repository, time));
+  std::vector<std::string> names;
+  names.reserve(plan.accounts.size());
+  for (const auto& [name, source] : plan.accounts) {
+    names.push_back(name);
+  }
+  std::vector<OperationResult> results(names.size(), json::object());
+  run_in_parallel(server.runtime, names.size(), kRestoreConcurrency, [&](std::size_t index) {
+    const std::string& name = names[index];
+    results[index] =
+        restore_archived_account(server, request, *repository, name, plan.accounts.at(name), time,
+                                 compute_hash64(name) % shard_count == shard_index);
+  });
+  json::array accounts;
+  json::array problems;
+  for (const Error& error : plan.errors) {
+    problems.emplace_back(error.message);
+  }
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (!results[index].ok()) {
+      problems.emplace_back(
+          fmt::format("account={}: {}", names[index], results[index].error().message));
+    } else if (!results[index]->empty()) {
+      accounts.push_back(*results[index]);
+    }
+  }
+  return json::object{{"accounts", std::move(accounts)}, {"problems", std::move(problems)}};
+}
+
+}  // namespace tenantdb::server

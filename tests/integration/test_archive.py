@@ -1,0 +1,269 @@
+"""The archive restores a cluster whose servers and directory are all lost."""
+
+import re
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+import pymysql
+import pytest
+
+from harness import CommandError, query_rows, wait_until
+from harness.s3_server import S3Server
+
+
+@pytest.fixture
+def directory(tmp_path):
+    (tmp_path / "archive").mkdir()
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def url(request, directory, tmp_path, monkeypatch):
+    if getattr(request, "param", "directory") == "directory":
+        yield f"file://{directory}"
+        return
+    with closing(S3Server(directory)) as server:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        yield server.url
+
+
+@pytest.fixture
+def make_source(make_cluster, url):
+    return lambda server_count=2, **settings: make_cluster(
+        server_count=server_count,
+        settings={"archive.url": url, "archive.upload_interval": "100ms"} | settings)
+
+
+def create_shop(cluster, name, server=None):
+    account = cluster.create_account(name, server)
+    account.execute("CREATE DATABASE shop",
+                    "CREATE TABLE shop.t (id INT PRIMARY KEY, v LONGTEXT)")
+    return account
+
+
+def insert_row(account, row_id, size=1):
+    account.execute(f"INSERT INTO shop.t VALUES ({row_id}, REPEAT('x', {size}))")
+
+
+def read_ids(cluster, login, table="shop.t"):
+    with pymysql.connect(host="127.0.0.1", port=cluster.servers[0].sql_port, user=login,
+                         password="test-password") as connection:
+        return [row[0] for row in query_rows(connection, f"SELECT id FROM {table} ORDER BY id")]
+
+
+def wait_until_archived(cluster):
+    wait_until(lambda: cluster.run_json("archive", "status") == {
+        "lag_seconds": 0, "accounts": [], "problems": []})
+
+
+def read_problems(cluster):
+    return "\n".join(cluster.run_json("archive", "status")["problems"])
+
+
+def restore_all(cluster, url, *arguments):
+    report = cluster.run_json("restore", "--all", "--archive", url, *arguments)
+    return {account["name"]: account["state"] for account in report["accounts"]}
+
+
+def destroy_cluster(cluster):
+    for member in [*cluster.servers, *cluster.etcd_members]:
+        member.kill()
+    for server in cluster.servers:
+        shutil.rmtree(server.data_directory)
+
+
+def read_objects(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def damage_object(path):
+    contents = bytearray(path.read_bytes())
+    contents[-1] ^= 1
+    path.write_bytes(contents)
+
+
+def write_until_disconnected(account, commit_times):
+    deadline = time.monotonic() + 60
+    with suppress(pymysql.OperationalError), account.connect() as connection:
+        while time.monotonic() < deadline:
+            connection.begin()
+            for table in ("shop.t", "ledger.t"):
+                connection.query(f"INSERT INTO {table} (id) VALUES ({len(commit_times)})")
+            connection.commit()
+            commit_times.append(time.monotonic())
+
+
+@pytest.mark.parametrize("url", ["directory", "s3"], indirect=True)
+def test_cluster_destroyed_under_load_is_restored_up_to_the_lag(make_source, make_cluster, url):
+    source = make_source(3, **{"archive.pack_age": "1s"})
+    accounts = [create_shop(source, f"shop{index}", f"s{index}") for index in range(3)]
+    commit_times = {account.name: [] for account in accounts}
+    for account in accounts:
+        account.execute("CREATE DATABASE ledger", "CREATE TABLE ledger.t LIKE shop.t",
+                        f"CREATE USER {account.name}_app IDENTIFIED BY 'test-password'",
+                        f"GRANT SELECT ON shop.* TO {account.name}_app")
+    source.run("account", "limits", "shop1", "--connections", 17)
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(write_until_disconnected, account, commit_times[account.name])
+                   for account in accounts]
+        accounts[0].move_to("s2")
+        time.sleep(3)
+        archived_time = time.monotonic() - source.run_json("archive", "status")["lag_seconds"]
+        destroy_cluster(source)
+        for writer in writers:
+            writer.result()
+
+    target = make_cluster(server_count=2)
+    assert restore_all(target, url) == dict.fromkeys(commit_times, "restored")
+    for name, times in commit_times.items():
+        ids = read_ids(target, f"{name}_app")
+        assert ids == read_ids(target, name, "ledger.t") == list(range(len(ids)))
+        assert len(ids) >= sum(commit_time < archived_time for commit_time in times) > 0
+        target.run("verify", name)
+    assert target.run_json("account", "limits", "shop1")["connections"] == 17
+    assert restore_all(target, url) == dict.fromkeys(commit_times, "already_restored")
+
+
+def test_recreated_name_is_restored_as_of_the_chosen_time(
+        make_source, make_cluster, url, directory):
+    source = make_source()
+    create_shop(source, "dropped")
+    account = create_shop(source, "acme")
+    insert_row(account, 1, size=5 << 20)
+    insert_row(account, 2)
+    insert_row(account, 3)
+    commit_time = account.read_change_log("shop")[-2]["time"]
+    wait_until_archived(source)
+    for name in ("acme", "dropped"):
+        source.run("account", "drop", name)
+    insert_row(create_shop(source, "acme"), 9)
+    wait_until_archived(source)
+    source.stop()
+    objects = read_objects(directory)
+
+    latest, earlier = make_cluster(server_count=1), make_cluster(server_count=1)
+    assert restore_all(latest, url) == {"acme": "restored"}
+    assert read_ids(latest, "acme") == [9]
+    assert set(restore_all(earlier, url, "--to-time", commit_time)) == {"acme", "dropped"}
+    assert read_ids(earlier, "acme") == [1, 2]
+    with pytest.raises(CommandError, match="has an account of this name"):
+        restore_all(earlier, url)
+    assert read_objects(directory) == objects
+
+
+def test_account_without_its_early_history_is_restored_from_a_snapshot(make_cluster, url):
+    source = make_cluster(server_count=1)
+    account = create_shop(source, "acme")
+    insert_row(account, 1)
+    source.run("log", "discard", "acme", "--accept-history-loss")
+    source.servers[0].configure({"archive.url": url, "archive.upload_interval": "100ms"})
+    source.servers[0].restart()
+    wait_until_archived(source)
+    insert_row(account, 2, size=5 << 20)
+    wait_until_archived(source)
+    destroy_cluster(source)
+
+    target = make_cluster(server_count=2)
+    restore_all(target, url)
+    assert read_ids(target, "acme") == [1, 2]
+    target.run("verify", "acme")
+
+
+def test_wrong_key_and_damaged_pack_create_no_account(
+        make_source, make_cluster, url, directory, tmp_path):
+    key_file = tmp_path / "key"
+    key_file.write_text("1" * 64 + "\n")
+    settings = {"archive.encryption_key_file": str(key_file)}
+    source = make_source(1, **settings)
+    account = create_shop(source, "acme")
+    for row_id in (1, 2):
+        insert_row(account, row_id)
+        wait_until_archived(source)
+    destroy_cluster(source)
+    assert not any(b"acme" in contents for contents in read_objects(directory).values())
+
+    target = make_cluster(server_count=1, settings=settings)
+    key_file.write_text("2" * 64)
+    with pytest.raises(CommandError, match="encrypted with another key"):
+        restore_all(target, url)
+    key_file.write_text("1" * 64 + "\r\n")
+    damage_object(max(directory.glob("packs/s0/*")))
+    with pytest.raises(CommandError, match=r"lacks sequences \d+ to \d+.*damaged") as error:
+        restore_all(target, url)
+    with pytest.raises(CommandError):
+        target.run("account", "show", "acme")
+    restore_all(target, url, *re.search(r"--to-time \S+Z", str(error.value))[0].split())
+    assert read_ids(target, "acme") == [1]
+
+
+def test_empty_mount_point_is_reported_and_delays_no_commit_or_move(
+        make_source, make_cluster, url, directory):
+    source = make_source()
+    account = create_shop(source, "acme", "s0")
+    wait_until_archived(source)
+    volume = directory.rename(directory.with_name("volume"))
+    directory.mkdir()
+    wait_until(lambda: read_problems(source).count("lacks this cluster's marker") == 2)
+    insert_row(account, 1)
+    account.move_to("s1")
+    with pytest.raises(CommandError, match="marker"):
+        source.run("archive", "status", "--check")
+    assert source.servers[1].read_metrics()["tenantdb_archive_lag_seconds"] > 0
+    directory.rmdir()
+    volume.rename(directory)
+    wait_until_archived(source)
+    destroy_cluster(source)
+
+    objects = read_objects(directory)
+    target = make_source(1)
+    wait_until(lambda: "belongs to another cluster" in read_problems(target))
+    restore_all(target, url)
+    assert read_ids(target, "acme") == [1]
+    assert read_objects(directory) == objects
+
+
+def test_periodic_check_replaces_damaged_and_missing_segments(
+        make_source, make_cluster, url, directory):
+    source = make_source(1, **{"archive.pack_age": "100ms", "archive.check_interval": "2s"})
+    insert_row(create_shop(source, "acme"), 1)
+    wait_until_archived(source)
+    wait_until(lambda: not any(directory.glob("packs/s0/*")))
+    damage_object(min(directory.glob("accounts/*/log-*")))
+    wait_until(lambda: "found damage in sequences 1 to" in read_problems(source))
+    wait_until_archived(source)
+    source.run("log", "discard", "acme", "--accept-history-loss")
+    for path in directory.glob("accounts/*/log-0-*-0-0-*"):
+        path.unlink()
+    wait_until(lambda: any(directory.glob("accounts/*/snapshot-*")))
+    destroy_cluster(source)
+
+    target = make_cluster(server_count=1)
+    restore_all(target, url)
+    assert read_ids(target, "acme") == [1]
+
+
+def test_commits_that_a_recovery_gave_up_are_not_restored(make_source, make_cluster, url, tmp_path):
+    source = make_source(1, **{"archive.pack_age": "100ms"})
+    account, server = create_shop(source, "acme"), source.servers[0]
+    insert_row(account, 1)
+    server.kill()
+    shutil.copytree(server.data_directory, tmp_path / "image")
+    server.start()
+    for row_id in range(10, 20):
+        insert_row(account, row_id)
+    wait_until_archived(source)
+    server.kill()
+    shutil.rmtree(server.data_directory)
+    shutil.move(tmp_path / "image", server.data_directory)
+    server.start()
+    source.run("account", "recover", "acme", "--server", "s0", "--accept-data-loss")
+    insert_row(account, 2)
+    wait_until_archived(source)
+    destroy_cluster(source)
+
+    target = make_cluster(server_count=1)
+    restore_all(target, url)
+    assert read_ids(target, "acme") == [1, 2]
