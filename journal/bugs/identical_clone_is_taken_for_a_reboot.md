@@ -18,6 +18,8 @@
   | The start | No account with one copy would recover from a power failure by itself |
   | The original's commits, once a lease in etcd has expired | Every outage or rebuild of etcd would stop all accounts with one copy, which are promised to keep committing. A suspended machine's clock also stops, so its lease would not expire. |
   | Each commit, until another machine has confirmed it | That is `replication.copies = 2`, the default |
+
+  A lease that other servers renew too [would fix most cases](../server-identity.md), at the cost of slower reboots.
 - Test: `tests/integration/test_replaced_servers.py::test_clone_with_the_same_path_and_address_is_refused`, whose case
   `identical_machine` is expected to fail.
 - Cost: After a crash, a machine whose network interfaces have all been replaced needs `remove-server --force`.

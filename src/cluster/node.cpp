@@ -301,7 +301,7 @@ void Node::Implementation::stop() {
   if (const Result<void> result = registration.record_stop(); !result.ok()) {
     log_warning("could not note the stop on the disk: {}", result.error().message);
   }
-  writer.end_incarnation();
+  writer.suspend_requests();
 }
 
 void Node::Implementation::wake_controllers() {
@@ -375,7 +375,11 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
   }));
   const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
   const AccountRecord draft{
-      .name = name, .id = key.account, .epoch = Epoch{1}, .owner = {identity.name, key.copy}};
+      .name = name,
+      .id = key.account,
+      .epoch = Epoch{1},
+      .owner = {
+          .server = identity.name, .copy_id = key.copy, .incarnation = writer.get_incarnation()}};
   membership.begin_creation(key.account);
   const absl::Cleanup end_creation = [&] { membership.end_creation(key.account); };
   TDB_ASSIGN(const auto account,

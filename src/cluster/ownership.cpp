@@ -11,7 +11,7 @@ bool is_on_server(const std::optional<CopyLocation>& location, const std::string
 }
 
 AccountRecord raise_epoch(AccountRecord record) {
-  record.epoch = get_successor(record.epoch);
+  record.epoch = advance_epoch(record.epoch, {.change_count = 1});
   return record;
 }
 
@@ -76,6 +76,7 @@ AccountRecord promote_standby(AccountRecord record) {
   if (record.move) {
     record = cancel_move(std::move(record));
   }
+  record.owner.incarnation = {};
   record.candidates.push_back(std::exchange(record.owner, record.standby.value()));
   record.standby.reset();
   return raise_epoch(std::move(record));
@@ -131,13 +132,14 @@ AccountRecord cancel_move(AccountRecord record) {
 AccountRecord hand_over(AccountRecord record) {
   TDB_CHECK(allows_handover(record) && record.is_stored, "account={}", record.name);
   record.is_stored = false;
+  record.owner.incarnation = {};
   std::swap(record.owner, record.standby.value());
   record.move.reset();
   return raise_epoch(std::move(record));
 }
 
 AccountRecord force_owner(AccountRecord record, CopyLocation owner) {
-  record.epoch = Epoch{to_number(record.epoch) + kRecoveryEpochStep};
+  record.epoch = advance_epoch(record.epoch, {.recovery_count = 1});
   record.owner = std::move(owner);
   record.needs_recovery = false;
   return retire_replicas(std::move(record));

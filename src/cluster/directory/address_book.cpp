@@ -27,17 +27,17 @@ void AddressBook::suggest_address(const std::string& server, const std::string& 
 }
 
 Result<void> AddressBook::admit_process(const std::string& server, const std::string& address,
-                                        Revision start_revision) {
+                                        Incarnation incarnation) {
   const std::lock_guard guard(mutex_);
   Entry& entry = entries_[server];
-  if (start_revision < entry.start_revision) {
+  if (incarnation < entry.incarnation) {
     TDB_PROBE("cluster.replaced_process_refused");
     return make_error(ErrorCode::kUnavailable,
                       "the process has been replaced or removed: server={} rpc_address={}", server,
                       address);
   }
-  if (start_revision > entry.start_revision || !entry.is_verified) {
-    entry = {address, start_revision, /*is_verified=*/true};
+  if (incarnation > entry.incarnation || !entry.is_verified) {
+    entry = {address, incarnation, /*is_verified=*/true};
   }
   return {};
 }
@@ -91,20 +91,19 @@ Result<void> AddressBook::refresh_addresses(const std::vector<std::string>& serv
 
 Result<std::string> AddressBook::apply_entries(const std::string& server,
                                                const DirectoryEntry& registration,
-                                               const DirectoryEntry& incarnation) {
+                                               const DirectoryEntry& holder) {
   const Result<ServerRecord> record = decode_server(registration);
-  if (!record.ok() && incarnation.revision == kAbsent) {
+  if (!record.ok() && holder.revision == kAbsent) {
     return record.error();
   }
-  const Revision start_revision = decode_start_revision(incarnation);
+  const Incarnation incarnation = decode_incarnation(holder);
   const std::lock_guard guard(mutex_);
   Entry& entry = entries_[server];
-  // An answer may be older than the cache. But start revisions are not ordered across a loss of the
-  // directory's data, and an earlier release writes none.
-  if (start_revision >= entry.start_revision ||
-      (start_revision == kAbsent && incarnation.revision > entry.start_revision) ||
-      get_generation(incarnation.revision) > get_generation(entry.start_revision)) {
-    entry = {record.ok() ? record->identity.peer_address : entry.address, start_revision,
+  // An answer may be older than the cache. But incarnations are not ordered across a loss of the
+  // directory's data.
+  if (incarnation >= entry.incarnation ||
+      get_generation(holder.revision) > get_generation(get_start_revision(entry.incarnation))) {
+    entry = {record.ok() ? record->identity.peer_address : entry.address, incarnation,
              entry.is_verified || record.ok()};
   }
   TDB_TRY(record);

@@ -11,9 +11,8 @@
 
 namespace tenantdb::cluster {
 
-// Caches the peer address and the start revision (see make_incarnation_key()) of the latest process
-// that is known under each server's name. The start revision kAbsent stands for an unknown one.
-// Thread-safe.
+// Caches the peer address and the incarnation of the latest process that is known under each
+// server's name. Thread-safe.
 class AddressBook {
  public:
   explicit AddressBook(Directory& directory) : directory_(directory) {}
@@ -25,7 +24,7 @@ class AddressBook {
   void suggest_address(const std::string& server, const std::string& address);
   // For a process that presents itself as `server`. Fails if a later one is known.
   Result<void> admit_process(const std::string& server, const std::string& address,
-                             Revision start_revision);
+                             Incarnation incarnation);
 
   // Reads the directory unless the address is cached.
   Result<std::string> resolve_address(const std::string& server, TimePoint deadline);
@@ -38,13 +37,13 @@ class AddressBook {
  private:
   struct Entry {
     std::string address;  // Empty if only the server's removal is known.
-    Revision start_revision = kAbsent;
+    Incarnation incarnation{};
     bool is_verified = false;
   };
 
   // Returns the registered address.
   Result<std::string> apply_entries(const std::string& server, const DirectoryEntry& registration,
-                                    const DirectoryEntry& incarnation);
+                                    const DirectoryEntry& holder);
 
   Directory& directory_;
   mutable std::mutex mutex_;

@@ -266,7 +266,7 @@ Result<void> CopyInventory::adopt_copy(const std::string& name) {
                                 existing ? existing->epoch : Epoch{}});
   AccountRecord record{.name = name,
                        .id = best->account_id,
-                       .epoch = Epoch{to_number(epoch) + kRecoveryEpochStep},
+                       .epoch = advance_epoch(epoch, {.recovery_count = 1}),
                        .owner = best->location};
   if (!is_undecided) {
     TDB_TRY(claim_account(writer_, record));

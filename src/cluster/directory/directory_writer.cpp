@@ -38,15 +38,15 @@ DirectoryWriter::DirectoryWriter(Runtime& runtime, Directory& directory, std::st
                      std::bind_front(&DirectoryWriter::write_accounts, this, Priority::kUrgent)) {}
 
 Result<void> DirectoryWriter::check_replacement(const DirectoryEntry& entry) {
-  const Revision incarnation = latest_incarnation_;
-  const Revision holder = decode_start_revision(entry);
+  const Revision key_revision = latest_key_revision_;
+  const Incarnation holder = decode_incarnation(entry);
   // A rebuild raises the revision of every key, also of one that a restored backup brought back.
-  const bool is_rewritten =
-      get_generation(entry.revision) == get_generation(incarnation) && entry.revision > incarnation;
-  if (incarnation != kAbsent && holder != start_revision_ &&
-      (holder > incarnation || is_rewritten)) {
+  const bool is_rewritten = get_generation(entry.revision) == get_generation(key_revision) &&
+                            entry.revision > key_revision;
+  if (key_revision != kAbsent && holder != incarnation_ &&
+      (get_start_revision(holder) > key_revision || is_rewritten)) {
     is_replaced_ = true;
-    end_incarnation();
+    suspend_requests();
   }
   if (is_replaced_) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -56,25 +56,24 @@ Result<void> DirectoryWriter::check_replacement(const DirectoryEntry& entry) {
   return {};
 }
 
-Result<void> DirectoryWriter::begin_incarnation(const DirectoryEntry& entry) {
-  if (latest_incarnation_ == kAbsent) {
-    start_revision_ = get_successor(entry.read_revision);
+Result<void> DirectoryWriter::acquire_name(const DirectoryEntry& entry) {
+  if (latest_key_revision_ == kAbsent) {
+    incarnation_ = make_incarnation(entry.read_revision);
   }
-  const DirectoryTransaction transaction{
-      .conditions = {{entry.key, entry.revision}},
-      .writes = {{entry.key, encode_start_revision(start_revision_)}}};
+  const DirectoryTransaction transaction{.conditions = {{entry.key, entry.revision}},
+                                         .writes = {{entry.key, encode_incarnation(incarnation_)}}};
   TDB_ASSIGN(const auto outcome, directory_.commit(transaction, make_deadline()));
   if (!outcome.applied) {
     return make_error(ErrorCode::kAborted, "concurrent registration: server={}", server_);
   }
   const std::lock_guard guard(incarnation_mutex_);
-  incarnation_ = latest_incarnation_ = outcome.revision;
+  key_revision_ = latest_key_revision_ = outcome.revision;
   return {};
 }
 
-void DirectoryWriter::end_incarnation() {
+void DirectoryWriter::suspend_requests() {
   const std::lock_guard guard(incarnation_mutex_);
-  incarnation_ = kAbsent;
+  key_revision_ = kAbsent;
 }
 
 Error DirectoryWriter::make_unregistered_error(ErrorCode code) const {
@@ -82,19 +81,19 @@ Error DirectoryWriter::make_unregistered_error(ErrorCode code) const {
 }
 
 Result<DirectoryOutcome> DirectoryWriter::commit(DirectoryTransaction transaction) {
-  const Revision incarnation = incarnation_;
-  if (incarnation == kAbsent) {
+  const Revision key_revision = key_revision_;
+  if (key_revision == kAbsent) {
     return make_unregistered_error(ErrorCode::kUnavailable);
   }
-  transaction.conditions.push_back({make_incarnation_key(server_), incarnation});
+  transaction.conditions.push_back({make_incarnation_key(server_), key_revision});
   TDB_ASSIGN(DirectoryOutcome outcome, directory_.commit(transaction, make_deadline()));
   if (outcome.applied) {
     return outcome;
   }
-  if (outcome.current_entries.back().revision != incarnation) {
+  if (outcome.current_entries.back().revision != key_revision) {
     std::ignore = check_replacement(outcome.current_entries.back());
-    if (const std::lock_guard guard(incarnation_mutex_); incarnation_ == incarnation) {
-      incarnation_ = kAbsent;
+    if (const std::lock_guard guard(incarnation_mutex_); key_revision_ == key_revision) {
+      key_revision_ = kAbsent;
     }
     return make_unregistered_error(ErrorCode::kOutcomeUnknown);
   }
@@ -118,14 +117,14 @@ Result<bool> DirectoryWriter::read_tombstone(AccountId id) {
 
 Result<std::optional<AccountRecord>> DirectoryWriter::read_account(const std::string& name,
                                                                    AccountId id) {
-  const Revision incarnation = incarnation_;
+  const Revision key_revision = key_revision_;
   TDB_ASSIGN(const DirectoryEntry entry, read_entry(make_account_key(name)));
   TDB_ASSIGN(std::optional<AccountRecord> record, decode_optional_account(entry));
-  return accept_record(std::move(record), id, incarnation);
+  return accept_record(std::move(record), id, key_revision);
 }
 
 Result<std::optional<AccountRecord>> DirectoryWriter::accept_record(
-    std::optional<AccountRecord> record, AccountId id, Revision incarnation) {
+    std::optional<AccountRecord> record, AccountId id, Revision key_revision) {
   if (!record || record->id != id || record->is_undecided) {
     TDB_ASSIGN(const bool is_dropped, read_tombstone(id));
     if (is_dropped) {
@@ -137,7 +136,7 @@ Result<std::optional<AccountRecord>> DirectoryWriter::accept_record(
   }
   // A rebuild relies on the server acting on no record that its survey has not reported.
   const std::lock_guard guard(incarnation_mutex_);
-  if (incarnation == kAbsent || incarnation != incarnation_) {
+  if (key_revision == kAbsent || key_revision != key_revision_) {
     return make_unregistered_error(ErrorCode::kUnavailable);
   }
   if (observer_ != nullptr) {
@@ -151,7 +150,7 @@ Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(const Acc
   if (after != nullptr && observer_ != nullptr) {
     TDB_TRY(observer_->prepare_write(before, *after));
   }
-  const Revision incarnation = incarnation_;
+  const Revision key_revision = key_revision_;
   AccountWrite write{
       .before = before, .after = after, .key_writes = make_account_writes(&before, after)};
   auto& writes =
@@ -164,7 +163,7 @@ Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(const Acc
     return result.error();
   }
   TDB_ASSIGN(AccountOutcome outcome, std::move(*write.outcome));
-  auto record = accept_record(std::move(outcome.record), before.id, incarnation);
+  auto record = accept_record(std::move(outcome.record), before.id, key_revision);
   if (!record.ok()) {
     return Error{ErrorCode::kOutcomeUnknown, record.error().message};
   }
@@ -182,9 +181,9 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
     return make_unregistered_error(ErrorCode::kUnavailable);
   }
   if (const std::lock_guard guard(incarnation_mutex_);
-      get_generation(current_entries.back().revision) == get_generation(incarnation_) &&
-      current_entries.back().revision > incarnation_) {
-    incarnation_ = kAbsent;
+      get_generation(current_entries.back().revision) == get_generation(key_revision_) &&
+      current_entries.back().revision > key_revision_) {
+    key_revision_ = kAbsent;
   }
   for (std::size_t index = 0; index < entries.size(); ++index) {
     *entries[index] = std::move(current_entries[index]);

@@ -41,17 +41,18 @@ class DirectoryWriter {
                   RecordObserver* observer = nullptr);
 
   // Replaces `entry`, which is the incarnation key's. Call it before any write.
-  Result<void> begin_incarnation(const DirectoryEntry& entry);
+  Result<void> acquire_name(const DirectoryEntry& entry);
   // Fails with kFailedPrecondition, for good, once an `entry` of the incarnation key has shown that
   // another process has taken the server's name or that an operator has removed it.
   Result<void> check_replacement(const DirectoryEntry& entry);
   bool is_replaced() const { return is_replaced_; }
-  // See make_incarnation_key(). Constant from the first incarnation on.
-  Revision get_start_revision() const { return start_revision_; }
-  // Until the next incarnation, no write is sent and no account's record is returned, not even by
-  // a request that is already running. It also happens when the incarnation key has been replaced.
-  void end_incarnation();
-  bool has_incarnation() const { return incarnation_ != kAbsent; }
+  // Constant from the first acquire_name() on.
+  Incarnation get_incarnation() const { return incarnation_; }
+  // Until the next acquire_name(), no write is sent and no account's record is returned, not even
+  // by a request that is already running. It also happens when the incarnation key has been
+  // replaced.
+  void suspend_requests();
+  bool is_registered() const { return key_revision_ != kAbsent; }
 
   // For one request that starts now.
   TimePoint make_deadline() const { return runtime_.now() + directory_.get_timeout(timeout_); }
@@ -76,9 +77,10 @@ class DirectoryWriter {
     std::optional<Result<AccountOutcome>> outcome;
   };
 
-  // `record` is what the directory holds under the account's name, read during `incarnation`.
+  // `record` is what the directory holds under the account's name, read while `key_revision_` was
+  // `key_revision`.
   Result<std::optional<AccountRecord>> accept_record(std::optional<AccountRecord> record,
-                                                     AccountId id, Revision incarnation);
+                                                     AccountId id, Revision key_revision);
   Error make_unregistered_error(ErrorCode code) const;
   Result<void> read_entries(const std::vector<DirectoryEntry*>& entries);
   Result<void> write_accounts(Priority priority, const std::vector<AccountWrite*>& writes);
@@ -93,10 +95,10 @@ class DirectoryWriter {
   const Duration timeout_;
   RecordObserver* const observer_;
   std::mutex
-      incarnation_mutex_;  // Held to change `incarnation_`, and to show `observer_` a record.
-  std::atomic<Revision> incarnation_ = kAbsent;
-  std::atomic<Revision> latest_incarnation_ = kAbsent;  // Stays after the incarnation has ended.
-  std::atomic<Revision> start_revision_ = kAbsent;
+      incarnation_mutex_;  // Held to change `key_revision_`, and to show `observer_` a record.
+  std::atomic<Revision> key_revision_ = kAbsent;         // Of the incarnation key.
+  std::atomic<Revision> latest_key_revision_ = kAbsent;  // Stays after suspend_requests().
+  std::atomic<Incarnation> incarnation_{};
   std::atomic<bool> is_replaced_ = false;
   Batcher<DirectoryEntry> reads_;
   Batcher<AccountWrite> normal_writes_;

@@ -243,7 +243,7 @@ Decision decide_account(AccountId id, const Evidence& evidence, const Fleet& fle
                              copy->label.record ? copy->label.record->epoch : Epoch{}});
   }
   record.epoch =
-      Epoch{to_number(record.epoch) + count_epoch_steps(evidence, generation) * kRebuildEpochStep};
+      advance_epoch(record.epoch, {.rebuild_count = count_epoch_steps(evidence, generation)});
   const Result<void> result = place_account(evidence, fleet, record);
   record.is_undecided = !result.ok();
   return {

@@ -10,9 +10,6 @@
 // The contents of a rebuilt directory, as a pure decision. docs/directory.md states the rules.
 namespace tenantdb::cluster {
 
-// A rebuild raises each epoch by more than an absent server can have raised it.
-inline constexpr std::uint64_t kRebuildEpochStep = 1'000'000;
-
 // The typed contents of a whole directory.
 struct DirectoryContents {
   Generation generation{};

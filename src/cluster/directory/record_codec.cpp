@@ -88,13 +88,13 @@ Result<AccountId> decode_tombstone(const DirectoryEntry& entry) {
   return AccountId{id};
 }
 
-std::string encode_start_revision(Revision start_revision) {
-  return std::to_string(to_number(start_revision));
+std::string encode_incarnation(Incarnation incarnation) {
+  return std::to_string(to_number(incarnation));
 }
 
-Revision decode_start_revision(const DirectoryEntry& entry) {
+Incarnation decode_incarnation(const DirectoryEntry& entry) {
   std::int64_t number = 0;
-  return absl::SimpleAtoi(entry.value, &number) ? Revision{number} : kAbsent;
+  return absl::SimpleAtoi(entry.value, &number) ? Incarnation{number} : Incarnation{};
 }
 
 std::string make_log_index_key(Generation generation) {
@@ -127,6 +127,10 @@ std::string encode_record(const AccountRecord& record) {
   message.set_id(to_number(record.id));
   message.set_epoch(to_number(record.epoch));
   encode_location(record.owner, *message.mutable_owner());
+  if (record.owner.incarnation != Incarnation{}) {
+    message.set_owner_incarnation(to_number(record.owner.incarnation));
+    message.set_owner_incarnation_epoch(message.epoch());
+  }
   if (record.standby) {
     encode_location(*record.standby, *message.mutable_standby());
   }
@@ -152,6 +156,9 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
                        .is_undecided = message.is_undecided(),
                        .unknown_fields = get_unknown_fields(message),
                        .revision = entry.revision};
+  if (message.owner_incarnation_epoch() == message.epoch()) {
+    record.owner.incarnation = Incarnation{message.owner_incarnation()};
+  }
   if (message.has_standby()) {
     record.standby = decode_location(message.standby());
   }
@@ -210,14 +217,14 @@ std::string encode_record(const ServerRecord& record) {
   message.set_store_id(record.disk.store_id);
   message.set_wal_watermark(to_number(record.disk.wal_watermark));
   message.set_disk_rolled_back(record.disk.is_rolled_back);
-  message.set_disk_start_revision(to_number(record.disk.start_revision));
+  message.set_disk_incarnation(to_number(record.disk.incarnation));
   message.set_disk_confirmation_time_us(record.disk.confirmation_time.time_since_epoch().count());
   for (const DiskRecord& disk : record.former_disks) {
     wire::Disk& element = *message.add_former_disks();
     element.set_store_id(disk.store_id);
     element.set_wal_watermark(to_number(disk.wal_watermark));
     element.set_is_rolled_back(disk.is_rolled_back);
-    element.set_start_revision(to_number(disk.start_revision));
+    element.set_incarnation(to_number(disk.incarnation));
     element.set_confirmation_time_us(disk.confirmation_time.time_since_epoch().count());
     element.MergeFromString(disk.unknown_fields);
   }
@@ -229,7 +236,7 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
   std::vector<DiskRecord> former_disks;
   for (const wire::Disk& disk : message.former_disks()) {
     former_disks.push_back({disk.store_id(), Lsn{disk.wal_watermark()}, disk.is_rolled_back(),
-                            Revision{disk.start_revision()},
+                            Incarnation{disk.incarnation()},
                             WallTime(std::chrono::microseconds(disk.confirmation_time_us())),
                             get_unknown_fields(disk)});
   }
@@ -254,7 +261,7 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
       .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
       .directory_term = message.directory_term(),
       .disk = {message.store_id(), Lsn{message.wal_watermark()}, message.disk_rolled_back(),
-               Revision{message.disk_start_revision()},
+               Incarnation{message.disk_incarnation()},
                WallTime(std::chrono::microseconds(message.disk_confirmation_time_us()))},
       .former_disks = std::move(former_disks),
       .unknown_fields = get_unknown_fields(message)};

@@ -30,8 +30,7 @@ std::string make_login_key(std::string_view login);
 // Starts with a hash of the name, so that key order is the order of the hash ring.
 std::string make_server_key(std::string_view name);
 // Rewritten by each start of the server. Every write by that server is conditional on its revision.
-// Its value is the start revision of the process that holds the name: a revision of the directory
-// from when that process registered, and so higher than those of the processes that it replaces.
+// Its value is the Incarnation that holds the name.
 std::string make_incarnation_key(std::string_view server);
 // One of 4,096 keys. Creating the account `name` rewrites it and is conditional on its revision:
 // the absence of the account's own key would let a delayed request apply after a later drop.
@@ -51,7 +50,7 @@ std::string encode_record(const AccountRecord& record);
 std::string encode_record(const LoginRecord& record);
 std::string encode_record(const ServerRecord& record);
 std::string encode_record(const GenerationRecord& record);
-std::string encode_start_revision(Revision start_revision);
+std::string encode_incarnation(Incarnation incarnation);
 void encode_location(const CopyLocation& location, wire::CopyLocation& message);
 CopyLocation decode_location(const wire::CopyLocation& message);
 
@@ -60,8 +59,8 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry);
 Result<LoginRecord> decode_login(const DirectoryEntry& entry);
 Result<ServerRecord> decode_server(const DirectoryEntry& entry);
 Result<AccountId> decode_tombstone(const DirectoryEntry& entry);
-// Of an incarnation key. kAbsent if the entry is absent, or an earlier release wrote it.
-Revision decode_start_revision(const DirectoryEntry& entry);
+// Of an incarnation key. 0 if the entry is absent, or release 0.2.0 has stored it.
+Incarnation decode_incarnation(const DirectoryEntry& entry);
 // An absent entry is generation 0.
 Result<GenerationRecord> decode_generation(const DirectoryEntry& entry);
 // Returns nullopt for an absent entry.

@@ -33,6 +33,14 @@ bool is_dropped(const AccountRecord& record, const DroppedAccounts& dropped_acco
   return drop != dropped_accounts.end() && drop->second >= get_generation(record.revision);
 }
 
+const DiskRecord* find_disk(const ServerRecord& server, std::uint64_t store_id) {
+  if (server.disk.store_id == store_id) {
+    return &server.disk;
+  }
+  const auto disk = std::ranges::find(server.former_disks, store_id, &DiskRecord::store_id);
+  return disk == server.former_disks.end() ? nullptr : &*disk;
+}
+
 Result<void> validate_name(std::string_view kind, std::string_view name) {
   const auto is_allowed = [](unsigned char character) {
     return absl::ascii_isalnum(character) || character == '_' || character == '-' ||

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "cluster/directory/directory.h"
+#include "cluster/epoch.h"
 
 // The typed contents of the directory. docs/directory.md lists the keys. Each `unknown_fields`
 // holds the encoded fields of a later version, which a rewrite of the record keeps.
@@ -20,17 +21,25 @@ namespace tenantdb::cluster {
 enum class MoveId : std::uint64_t {};
 
 inline constexpr std::size_t kMaxNameBytes = 64;
-// `account recover` raises the epoch by this much. Only it chooses an owner that may lack commits,
-// so a smaller difference between two epochs shows that none were given up between them.
-inline constexpr std::uint64_t kRecoveryEpochStep = 1'000'000'000;
-constexpr bool is_recovered_between(Epoch earlier, Epoch later) {
-  return to_number(earlier) + kRecoveryEpochStep <= to_number(later);
+
+// Identifies one process among those of a server. It is a revision of the directory from when that
+// process registered, and so higher than those of the processes that it replaces. 0 if unknown.
+enum class Incarnation : std::int64_t {};
+
+// For a process that has read its server's incarnation key at `read_revision`.
+constexpr Incarnation make_incarnation(Revision read_revision) {
+  return Incarnation{to_number(read_revision) + 1};
+}
+constexpr Revision get_start_revision(Incarnation incarnation) {
+  return Revision{to_number(incarnation)};
 }
 
 struct CopyLocation {
   std::string server;
   CopyId copy_id{};
   std::string unknown_fields;
+  // Only of the owner: the last process that has written the record in that role, if one has.
+  Incarnation incarnation{};
 
   bool operator==(const CopyLocation& other) const {
     return server == other.server && copy_id == other.copy_id;
@@ -131,7 +140,7 @@ struct DiskRecord {
   bool is_rolled_back = false;
   // Of the last process that has noted its start on the disk. An image without that note is older,
   // however long its WAL is.
-  Revision start_revision = kAbsent;
+  Incarnation incarnation{};
   // The disk has taken the place of another, and until then counts as a possible mount point of a
   // missing volume.
   WallTime confirmation_time{};
@@ -150,6 +159,9 @@ struct ServerRecord {
   std::vector<DiskRecord> former_disks;
   std::string unknown_fields;
 };
+
+// Searches the current disk and the former ones. nullptr if none has `store_id`.
+const DiskRecord* find_disk(const ServerRecord& server, std::uint64_t store_id);
 
 // Account and server names have 1 to kMaxNameBytes ASCII letters, digits, '_', '-' or '.', and
 // start with a letter, a digit or '_'. `kind` names the parameter in the kInvalidArgument error.

@@ -1,7 +1,5 @@
 #include "cluster/directory/registration.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 
 #include "base/log.h"
@@ -18,32 +16,11 @@ constexpr char kIdentifyMethod[] = "cluster.v1.identify";
 constexpr Duration kIdentifyTimeout = 2s;
 // While the WAL grows. An older image of the disk than this is detected.
 constexpr Duration kWatermarkInterval = 5s;
-constexpr std::size_t kMaxFormerDiskCount = 16;
-// A missing volume is expected to be noticed within this time.
-constexpr auto kDiskConfirmationDelay = 24h;
 
-const DiskRecord* find_disk(const ServerRecord& server, std::uint64_t store_id) {
-  if (server.disk.store_id == store_id) {
-    return &server.disk;
-  }
-  const auto disk = std::ranges::find(server.former_disks, store_id, &DiskRecord::store_id);
-  return disk == server.former_disks.end() ? nullptr : &*disk;
-}
-
-// The clone of a virtual machine may keep its machine identifier, but gets new network interfaces.
-bool is_same_machine(const ServerIdentity& previous, const ServerIdentity& current) {
-  const std::vector<std::string>& addresses = previous.hardware_addresses;
-  return previous.machine_id == current.machine_id &&
-         (addresses.empty() || current.hardware_addresses.empty() ||
-          std::ranges::find_first_of(addresses, current.hardware_addresses) != addresses.end());
-}
-
-// Whether two processes cannot run at once, since both need one file lock or one listening socket.
-bool are_mutually_exclusive(const ServerIdentity& previous, const ServerIdentity& current) {
-  return is_same_machine(previous, current) &&
-         (previous.data_directory == current.data_directory ||
-          previous.peer_listen_address == current.peer_listen_address);
-}
+constexpr char kRevisionFile[] = "directory_revision";  // See DiskFacts for these three.
+constexpr char kStartFile[] = "last_start";
+constexpr char kStopFile[] = "last_stop";
+constexpr char kGenerationFile[] = "directory_generation";
 
 }  // namespace
 
@@ -51,7 +28,7 @@ Registration::Registration(Runtime& runtime, FileSystem& file_system, CheckedDir
                            DirectoryWriter& writer, net::RpcNode& rpc, txn::Store& store,
                            ServerIdentity identity)
     : runtime_(runtime),
-      file_system_(file_system),
+      files_{runtime, file_system, identity.data_directory},
       directory_(directory),
       writer_(writer),
       rpc_(rpc),
@@ -59,9 +36,6 @@ Registration::Registration(Runtime& runtime, FileSystem& file_system, CheckedDir
       identity_(std::move(identity)),
       process_id_(std::to_string(runtime.generate_random())),
       key_(make_server_key(identity_.name)),
-      revision_path_(identity_.data_directory + "/directory_revision"),
-      start_path_(identity_.data_directory + "/last_start"),
-      stop_path_(identity_.data_directory + "/last_stop"),
       record_{.identity = identity_, .disk = {.store_id = store.get_identity().store_id}} {
   rpc.register_call_handler(kIdentifyMethod, [this](std::string_view name) -> Result<std::string> {
     return name == identity_.name ? process_id_ : "";
@@ -78,21 +52,22 @@ Result<ServerRecord> Registration::register_server() {
                ? await_rebuild(DataLoss::kSuspected, entries.error().message)
                : entries.error();
   }
-  const DirectoryEntry& entry = entries->front();
   TDB_TRY(writer_.check_replacement(entries->back()));
-  TDB_ASSIGN(const std::int64_t start_revision, read_number(start_path_));
-  record_.disk.start_revision = Revision{start_revision};
-  ServerRecord previous;
-  if (entry.revision != kAbsent) {
-    TDB_ASSIGN(previous, decode_server(entry));
-    TDB_TRY(check_name_is_free(previous, decode_start_revision(entries->back())));
+  TDB_ASSIGN(RegistrationFacts facts, collect_facts(entries->front(), entries->back()));
+  TDB_TRY(apply_policy(facts));
+  TDB_TRY(writer_.acquire_name(entries->back()));
+  const ServerRecord record = make_registration(
+      facts, has_registered_ ? std::optional(record_) : std::nullopt, runtime_.get_wall_time());
+  const DiskRecord* disk =
+      facts.registration ? find_disk(*facts.registration, facts.disk.store_id) : nullptr;
+  if (disk != nullptr && record.disk.is_rolled_back && !has_registered_) {
+    TDB_PROBE("cluster.disk_rolled_back");
+    log_warning("the disk is older than the last registration: recovered_lsn={} wal_watermark={}",
+                to_number(facts.disk.recovered_lsn), to_number(disk->wal_watermark));
   }
-  TDB_TRY(check_directory_age(entry, previous, entries->back().revision));
-  TDB_TRY(writer_.begin_incarnation(entries->back()));
-  const ServerRecord record = make_successor(entry, previous);
-  revision_ = entry.revision;
+  revision_ = facts.registration_revision;
   if (const Result<void> result = write_record(record); !result.ok()) {
-    writer_.end_incarnation();
+    writer_.suspend_requests();
     return result.error();
   }
   if (!std::exchange(has_registered_, true)) {
@@ -112,10 +87,10 @@ Result<ServerRecord> Registration::register_server() {
 // The disk comes first, so that the directory never expects more than the disk has. A server with
 // a full disk must start too, and report_load() repeats a failed write of the record.
 void Registration::record_start() {
-  const Revision start_revision = writer_.get_start_revision();
-  if (record_.disk.start_revision != start_revision &&
-      write_number(start_path_, to_number(start_revision)).ok()) {
-    record_.disk.start_revision = start_revision;
+  const Incarnation incarnation = writer_.get_incarnation();
+  if (record_.disk.incarnation != incarnation &&
+      files_.write_number(kStartFile, to_number(incarnation)).ok()) {
+    record_.disk.incarnation = incarnation;
     std::ignore = write_record(record_);
   }
 }
@@ -128,10 +103,10 @@ Result<void> Registration::check_disk_confirmation() const {
 }
 
 Result<void> Registration::record_stop() {
-  if (!writer_.has_incarnation()) {
+  if (!writer_.is_registered()) {
     return {};
   }
-  Result<void> result = write_number(stop_path_, to_number(writer_.get_start_revision()));
+  Result<void> result = files_.write_number(kStopFile, to_number(writer_.get_incarnation()));
   const std::lock_guard guard(mutex_);
   // A server must stop without the directory too.
   if (store_.get_durable_lsn() != record_.disk.wal_watermark && !directory_.get_health().error) {
@@ -140,143 +115,79 @@ Result<void> Registration::record_stop() {
   return result;
 }
 
-// A silent server may be paused or cut off, and needs no directory to go on serving. So its name
-// passes to another address or machine only with evidence that its process has ended.
-Result<void> Registration::check_name_is_free(const ServerRecord& previous, Revision holder) {
-  const std::string& address = previous.identity.peer_address;
-  const bool is_same_address = address == identity_.peer_address;
-  const Result<std::string> answer = identify_process(previous.identity);
-  if (answer.ok() && !answer->empty() && *answer != process_id_) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "another server is running under this name: server={} rpc_address={}",
-                      identity_.name, address);
+Result<RegistrationFacts> Registration::collect_facts(const DirectoryEntry& registration,
+                                                      const DirectoryEntry& holder) {
+  const txn::StoreIdentity store = store_.get_identity();
+  TDB_ASSIGN(const std::int64_t last_start, files_.read_number(kStartFile));
+  const Result<std::int64_t> last_stop = files_.read_number(kStopFile);
+  record_.disk.incarnation = Incarnation{last_start};  // A rebuild may ask for it.
+  RegistrationFacts facts{.identity = identity_,
+                          .disk = {.store_id = store.store_id,
+                                   .copy_count = store_.list_copies().size(),
+                                   .recovered_lsn = store.recovered_lsn,
+                                   .may_lack_commits = store.may_lack_commits,
+                                   .last_start = Incarnation{last_start},
+                                   .last_stop = Incarnation{last_stop.ok() ? *last_stop : 0},
+                                   .saved_revision = saved_revision_},
+                          .own_revision = revision_,
+                          .read_revision = registration.read_revision,
+                          .registration_revision = registration.revision,
+                          .holder = decode_incarnation(holder),
+                          .incarnation_revision = holder.revision};
+  if (registration.revision == kAbsent) {
+    return facts;
   }
-  const DiskRecord* disk = find_disk(previous, record_.disk.store_id);
-  // Such a disk serves none of the previous process's accounts without `account recover`.
-  const bool is_new_or_outdated =
-      disk == nullptr || disk->start_revision > record_.disk.start_revision;
-  if (is_same_address &&
-      (is_new_or_outdated || are_mutually_exclusive(previous.identity, identity_))) {
-    return {};
+  TDB_ASSIGN(facts.registration, decode_server(registration));
+  using enum AddressState;
+  if (const auto answer = identify_process(facts.registration->identity); !answer.ok()) {
+    facts.address = net::is_connection_refused(answer.error()) ? kRefused : kSilent;
+    facts.address_error = answer.error().message;
+  } else if (answer->empty()) {
+    facts.address = kOtherServer;
+  } else {
+    facts.address = *answer == process_id_ ? kThisProcess : kOtherProcess;
   }
-  if (is_new_or_outdated) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the name is registered with another disk and address; if that server is "
-                      "gone for good, run `tenantdb remove-server` first: server={} rpc_address={}",
-                      identity_.name, address);
-  }
-  // A process of an earlier release has no start revision, and notes no stop.
-  TDB_ASSIGN(const std::int64_t stopped_process, read_number(stop_path_));
-  // An address that now leads to this process gives no evidence about the previous one.
-  const bool is_address_released =
-      !is_same_address && (answer.ok() || net::is_connection_refused(answer.error()));
-  if (!is_address_released && holder != kAbsent && holder != Revision{stopped_process}) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the server that has this name does not answer, and may still be serving; "
-        "stop it, or accept the loss of its later commits with `tenantdb "
-        "remove-server --force`: server={} rpc_address={}: {}",
-        identity_.name, address,
-        answer.ok() ? "the address now leads to this process" : answer.error().message);
-  }
-  return {};
+  return facts;
 }
 
-Result<void> Registration::check_directory_age(const DirectoryEntry& entry,
-                                               const ServerRecord& previous, Revision incarnation) {
-  const Revision expected_revision = std::max(saved_revision_, revision_);
-  if (find_disk(previous, record_.disk.store_id) != nullptr) {
-    if (entry.revision >= expected_revision) {
-      return {};
-    }
-    return request_rebuild(fmt::format("the registration is outdated: revision={} expected={}",
-                                       to_number(entry.revision), to_number(expected_revision)));
-  }
-  // `remove-server` rewrites the incarnation key.
-  const bool was_removed = incarnation > expected_revision && !has_missed_rebuild(entry);
-  if (was_removed && revision_ != kAbsent && entry.revision == kAbsent) {
-    return make_error(ErrorCode::kFailedPrecondition, "the server was removed: server={}",
-                      identity_.name);
-  }
-  const std::size_t copy_count = store_.list_copies().size();
+Result<FleetFacts> Registration::collect_fleet_facts() const {
   const Registry registry(directory_);
-  if (copy_count == 0) {
-    const Revision disk_revision = std::max(expected_revision, record_.disk.start_revision);
-    if (disk_revision != kAbsent && !was_removed && !has_missed_rebuild(entry)) {
-      TDB_ASSIGN(const auto names, registry.list_used_server_names(writer_.make_deadline()));
-      TDB_ASSIGN(const AccountPage page, registry.list_accounts("", 1, writer_.make_deadline()));
-      // Otherwise the disk may have had another name, or belonged to another cluster.
-      if (page.accounts.empty() && (names.empty() || entry.read_revision < disk_revision)) {
-        return request_rebuild("the directory lacks the registration of an earlier start");
-      }
-    }
-    return save_revision(kAbsent);
-  }
   TDB_ASSIGN(const auto servers, registry.list_servers(writer_.make_deadline()));
+  TDB_ASSIGN(const auto names, registry.list_used_server_names(writer_.make_deadline()));
+  TDB_ASSIGN(const AccountPage page, registry.list_accounts("", 1, writer_.make_deadline()));
+  FleetFacts fleet{.has_accounts = !page.accounts.empty(), .has_had_servers = !names.empty()};
   for (const ServerRecord& server : servers) {
-    if (find_disk(server, record_.disk.store_id) != nullptr) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the data directory belongs to another server name: data_directory={} "
-                        "server={} expected={}",
-                        identity_.data_directory, identity_.name, server.identity.name);
+    if (find_disk(server, store_.get_identity().store_id) != nullptr) {
+      fleet.disk_server = server.identity.name;
     }
   }
-  if (has_missed_rebuild(entry) || was_removed) {
-    return {};
-  }
-  // A disk from another cluster must not stop a directory that is in use.
-  TDB_ASSIGN(const AccountPage page, registry.list_accounts("", 1, writer_.make_deadline()));
-  return await_rebuild(
-      page.accounts.empty() ? DataLoss::kProven : DataLoss::kSuspected,
-      fmt::format("the data directory is not registered, or belongs to another cluster: "
-                  "data_directory={} copy_count={}",
-                  identity_.data_directory, copy_count));
+  return fleet;
 }
 
-bool Registration::has_missed_rebuild(const DirectoryEntry& entry) const {
-  return get_generation(entry.read_revision) > get_generation(std::max(saved_revision_, revision_));
-}
-
-ServerRecord Registration::make_successor(const DirectoryEntry& entry,
-                                          const ServerRecord& previous) const {
-  ServerRecord record = record_;
-  record.draining = previous.draining;
-  record.unknown_fields = previous.unknown_fields;
-  record.former_disks = previous.former_disks;
-  if (!previous.identity.name.empty()) {
-    record.former_disks.insert(record.former_disks.begin(), previous.disk);
+Result<void> Registration::apply_policy(RegistrationFacts& facts) {
+  using enum RegistrationDecision::Kind;
+  RegistrationDecision decision = decide_registration(facts);
+  if (decision.kind == kNeedsFleetFacts) {
+    TDB_ASSIGN(facts.fleet, collect_fleet_facts());
+    decision = decide_registration(facts);
   }
-  std::erase_if(record.former_disks,
-                [&](const DiskRecord& disk) { return disk.store_id == record.disk.store_id; });
-  record.former_disks.resize(std::min(record.former_disks.size(), kMaxFormerDiskCount));
-  if (has_registered_) {
-    return record;
+  if (decision.kind == kRefuse) {
+    return Error{ErrorCode::kFailedPrecondition, decision.reason};
   }
-  const Lsn recovered_lsn = store_.get_identity().recovered_lsn;
-  const DiskRecord* disk = find_disk(previous, record.disk.store_id);
-  if (disk != nullptr) {
-    record.disk.confirmation_time = disk->confirmation_time;
-  } else if (entry.revision != kAbsent) {
-    record.disk.confirmation_time = runtime_.get_wall_time() + kDiskConfirmationDelay;
+  if (decision.kind != kRegister) {
+    return await_rebuild(
+        decision.kind == kRequireRebuild ? DataLoss::kProven : DataLoss::kSuspected,
+        decision.reason);
   }
-  // Without a watermark, nothing shows that the disk is the latest image of itself. After a rebuild
-  // without it, no record relies on its copies.
-  record.disk.is_rolled_back = disk == nullptr
-                                   ? !store_.list_copies().empty() && !has_missed_rebuild(entry)
-                                   : disk->is_rolled_back || recovered_lsn < disk->wal_watermark ||
-                                         record.disk.start_revision < disk->start_revision;
-  record.disk.is_rolled_back |= store_.get_identity().may_lack_commits;
-  if (record.disk.is_rolled_back && disk != nullptr) {
-    TDB_PROBE("cluster.disk_rolled_back");
-    log_warning("the disk is older than the last registration: recovered_lsn={} wal_watermark={}",
-                to_number(recovered_lsn), to_number(disk->wal_watermark));
-  }
-  return record;
+  // The revision on an empty, unregistered disk may be another cluster's.
+  const bool is_disk_registered =
+      facts.registration && find_disk(*facts.registration, facts.disk.store_id) != nullptr;
+  return is_disk_registered || facts.disk.copy_count > 0 ? Result<void>() : save_revision(kAbsent);
 }
 
 bool Registration::has_expired() {
   const std::lock_guard guard(mutex_);
-  if (!writer_.has_incarnation() || get_rebuild_reason()) {
+  if (!writer_.is_registered() || get_rebuild_reason()) {
     return true;
   }
   if (runtime_.now() - check_time_ >= kRegistrationCheckInterval) {
@@ -334,7 +245,7 @@ Result<ServerRecord> Registration::suspend_registration() {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the server's directory is not being rebuilt: server={}", identity_.name);
   }
-  writer_.end_incarnation();
+  writer_.suspend_requests();
   unverified_term_ = 0;  // A new store's terms start again.
   return record_;
 }
@@ -407,14 +318,13 @@ Revision Registration::get_revision() {
 
 Result<Generation> Registration::reserve_generation() {
   const std::lock_guard guard(mutex_);
-  const std::string path = identity_.data_directory + "/directory_generation";
   TDB_ASSIGN(const GenerationRecord current, read_generation());
-  TDB_ASSIGN(const std::int64_t reserved, read_number(path));
+  TDB_ASSIGN(const std::int64_t reserved, files_.read_number(kGenerationFile));
   const Generation generation =
       std::max({current.generation, static_cast<Generation>(reserved),
                 get_generation(std::max(saved_revision_, directory_.get_known_revision()))});
   // A server with a full disk must take part in a rebuild too.
-  if (const Result<void> result = write_number(path, to_number(generation) + 1);
+  if (const Result<void> result = files_.write_number(kGenerationFile, to_number(generation) + 1);
       !result.has_error(ErrorCode::kNoSpace)) {
     TDB_TRY(result);
   }
@@ -427,27 +337,8 @@ Result<GenerationRecord> Registration::read_generation() const {
   return decode_generation(entries.front());
 }
 
-Result<std::int64_t> Registration::read_number(const std::string& path) const {
-  const Result<std::string> text =
-      runtime_.run_blocking([&] { return read_file(file_system_, path); });
-  if (text.has_error(ErrorCode::kNotFound)) {
-    return 0;
-  }
-  TDB_TRY(text);
-  std::int64_t number = 0;
-  if (!absl::SimpleAtoi(*text, &number)) {
-    return make_error(ErrorCode::kCorruption, "expected a number: path={}", path);
-  }
-  return number;
-}
-
-Result<void> Registration::write_number(const std::string& path, std::int64_t number) const {
-  return runtime_.run_blocking(
-      [&] { return replace_file(file_system_, path, fmt::format("{}\n", number)); });
-}
-
 Result<void> Registration::load_saved_revision() {
-  TDB_ASSIGN(const std::int64_t revision, read_number(revision_path_));
+  TDB_ASSIGN(const std::int64_t revision, files_.read_number(kRevisionFile));
   saved_revision_ = Revision{revision};
   return {};
 }
@@ -456,7 +347,7 @@ Result<void> Registration::save_revision(Revision revision) {
   if (revision == saved_revision_) {
     return {};
   }
-  TDB_TRY(write_number(revision_path_, to_number(revision)));
+  TDB_TRY(files_.write_number(kRevisionFile, to_number(revision)));
   saved_revision_ = revision;
   return {};
 }

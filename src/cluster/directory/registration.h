@@ -8,7 +8,8 @@
 #include "base/sync.h"
 #include "cluster/directory/checked_directory.h"
 #include "cluster/directory/directory_writer.h"
-#include "cluster/directory/records.h"
+#include "cluster/directory/number_files.h"
+#include "cluster/directory/registration_policy.h"
 #include "net/rpc.h"
 #include "txn/store.h"
 
@@ -22,7 +23,7 @@ class Registration {
                DirectoryWriter& writer, net::RpcNode& rpc, txn::Store& store,
                ServerIdentity identity);
 
-  // Compares the disk with the previous registration, and begins an incarnation. Fails with
+  // Takes the server's name if decide_registration() allows it. Fails with
   // kFailedPrecondition if the name belongs to another server, or the disk to another name. Other
   // errors may be retried; if the directory is older than the disk, they last until its rebuild.
   Result<ServerRecord> register_server();
@@ -34,7 +35,7 @@ class Registration {
   // Fails with kFailedPrecondition while a server has been silent since before the directory's term
   // in which this process started. It may know a state that an old copy of etcd's files lacks.
   Result<void> check_silent_servers();
-  // Ends the incarnation for a rebuild, and returns the registration that the rebuild is to write.
+  // Suspends the writer for a rebuild, and returns the registration that the rebuild is to write.
   // Fails unless this server's directory awaits one.
   Result<ServerRecord> suspend_registration();
   // Call it with proof that the directory has lost data. Makes every process refuse the directory,
@@ -80,26 +81,20 @@ class Registration {
   Result<GenerationRecord> read_generation() const;
   // The process identifier of `server`, or empty if another server has its address.
   Result<std::string> identify_process(const ServerIdentity& server);
-  // A missing file counts as 0.
-  Result<std::int64_t> read_number(const std::string& path) const;
-  Result<void> write_number(const std::string& path, std::int64_t number) const;
+  Result<FleetFacts> collect_fleet_facts() const;
 
-  // `previous` is the registration that `entry` holds.
   Result<void> load_saved_revision() TDB_REQUIRES(mutex_);
-  Result<void> check_directory_age(const DirectoryEntry& entry, const ServerRecord& previous,
-                                   Revision incarnation) TDB_REQUIRES(mutex_);
-  // `holder` is the start revision of the process that has the name.
-  Result<void> check_name_is_free(const ServerRecord& previous, Revision holder)
-      TDB_REQUIRES(mutex_);
+  // `holder` is the entry of the incarnation key.
+  Result<RegistrationFacts> collect_facts(const DirectoryEntry& registration,
+                                          const DirectoryEntry& holder) TDB_REQUIRES(mutex_);
+  // Succeeds if the process may register.
+  Result<void> apply_policy(RegistrationFacts& facts) TDB_REQUIRES(mutex_);
   void record_start() TDB_REQUIRES(mutex_);
-  bool has_missed_rebuild(const DirectoryEntry& entry) const TDB_REQUIRES(mutex_);
-  ServerRecord make_successor(const DirectoryEntry& entry, const ServerRecord& previous) const
-      TDB_REQUIRES(mutex_);
   Result<void> write_record(ServerRecord record) TDB_REQUIRES(mutex_);
   Result<void> save_revision(Revision revision) TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
-  FileSystem& file_system_;
+  const NumberFiles files_;
   CheckedDirectory& directory_;
   DirectoryWriter& writer_;
   net::RpcNode& rpc_;
@@ -107,11 +102,6 @@ class Registration {
   const ServerIdentity identity_;
   const std::string process_id_;  // Random.
   const std::string key_;
-  const std::string revision_path_;  // A file with a past revision of `key_`, in decimal.
-  // Files with the start revisions of the last processes that registered, and that stopped in
-  // order.
-  const std::string start_path_;
-  const std::string stop_path_;
   std::atomic<WallTime> confirmation_time_{};  // That of `record_`.
   // The directory's term at the first registration; 0 once check_silent_servers() has passed.
   std::atomic<std::uint64_t> unverified_term_ = 0;

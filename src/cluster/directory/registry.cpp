@@ -213,7 +213,7 @@ Result<void> Registry::remove_server(const std::string& name, TimePoint deadline
       .conditions = {{entry.key, entry.revision}},
       .writes = {
           {entry.key, std::nullopt},
-          {make_incarnation_key(name), encode_start_revision(get_successor(entry.read_revision))}}};
+          {make_incarnation_key(name), encode_incarnation(make_incarnation(entry.read_revision))}}};
   TDB_ASSIGN(const DirectoryOutcome outcome, directory_.commit(transaction, deadline));
   if (!outcome.applied && outcome.current_entries.front().revision != kAbsent) {
     return make_error(ErrorCode::kFailedPrecondition, "the server is running: server={}", name);

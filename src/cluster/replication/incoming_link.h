@@ -18,7 +18,7 @@ class IncomingLink {
   // Fails if the owner's process has been replaced.
   Result<void> admit_owner(AddressBook& addresses) const {
     return addresses.admit_process(open_.server(), open_.address(),
-                                   Revision{open_.start_revision()});
+                                   Incarnation{open_.incarnation()});
   }
 
  private:

@@ -27,7 +27,7 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
   void close_confirmation_streams();
 
   // Of the process at the other end, from its first heartbeat on.
-  std::atomic<Revision> peer_start_revision = kAbsent;
+  std::atomic<Incarnation> peer_incarnation{};
 
  private:
   struct Request {

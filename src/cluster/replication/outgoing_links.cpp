@@ -80,7 +80,7 @@ Result<void> OutgoingLinks::run_link(const std::string& server, OutgoingLink& li
   open.set_server(context_.identity.name);
   open.set_address(context_.identity.peer_address);
   open.set_expected_server(server);
-  open.set_start_revision(to_number(context_.directory.get_start_revision()));
+  open.set_incarnation(to_number(context_.directory.get_incarnation()));
   TDB_TRY(send_message(*stream, open));
   Event answered;
   TaskGroup tasks(context_.runtime);
@@ -152,8 +152,8 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
           now + std::min(kOpenPollInterval + (now - start_time) / 4, options.heartbeat_interval);
       continue;
     }
-    TDB_TRY(context_.addresses.admit_process(server, address, Revision{reply.start_revision()}));
-    link.peer_start_revision = Revision{reply.start_revision()};
+    TDB_TRY(context_.addresses.admit_process(server, address, Incarnation{reply.incarnation()}));
+    link.peer_incarnation = Incarnation{reply.incarnation()};
     monitor.record_heartbeat();
     context_.disks.record_report(server, reply.disk());
     answered.set();

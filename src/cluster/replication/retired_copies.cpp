@@ -5,7 +5,6 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/copy_label.h"
-#include "cluster/directory/rebuild_plan.h"
 #include "cluster/log_epoch.h"
 
 namespace tenantdb::cluster {
@@ -18,8 +17,8 @@ constexpr Duration kMaxVerificationAge = 10min;
 
 // A rebuild without the recovered copy's server can undo a recovery.
 bool may_have_lost_commits(Epoch copy_epoch, Epoch current_epoch) {
-  const bool is_rebuilt = current_epoch < copy_epoch ||
-                          to_number(current_epoch) >= to_number(copy_epoch) + kRebuildEpochStep;
+  const bool is_rebuilt =
+      current_epoch < copy_epoch || is_rebuilt_between(copy_epoch, current_epoch);
   return is_recovered_between(copy_epoch, current_epoch) ||
          (is_rebuilt && is_recovered_between(Epoch{}, copy_epoch));
 }

@@ -28,8 +28,7 @@ Result<void> check_peer_process(NodeContext& context, const std::string& server,
   ReplicationContext& replication = context.replication;
   TDB_ASSIGN(const std::string address,
              replication.addresses.refresh_address(server, replication.directory.make_deadline()));
-  Result<void> result =
-      replication.addresses.admit_process(server, address, link.peer_start_revision);
+  Result<void> result = replication.addresses.admit_process(server, address, link.peer_incarnation);
   if (!result.ok()) {
     link.fail(result.error());
   }
@@ -82,6 +81,7 @@ void RoleExecutor::observe() {
                                             : find_copy_id(record, context_.get_server()));
   observation_time_ = kNoDeadline;
   Observation observation{.now = context_.now(),
+                          .incarnation = context_.replication.directory.get_incarnation(),
                           .random_number = context_.replication.runtime.generate_random(),
                           .is_disk_hung = !context_.replication.check_disk().ok(),
                           .has_unconfirmed_disk = context_.registration.has_unconfirmed_disk(),

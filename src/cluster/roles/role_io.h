@@ -23,6 +23,7 @@ enum class Departure : std::uint8_t {
 // The conditions that the machine does not control, at one moment.
 struct Observation {
   TimePoint now;
+  Incarnation incarnation{};                // Of this process.
   std::uint64_t random_number = 0;          // For a new identifier.
   CopyHealth health = CopyHealth::kIntact;  // Of the copy that the record names.
   bool is_synced = true;                    // Its whole log is durable.

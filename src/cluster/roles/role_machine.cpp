@@ -207,10 +207,8 @@ void RoleMachine::handle_record(const std::optional<AccountRecord>& record) {
   adopt_record(record, /*is_own_write=*/false);
 }
 
-// Records name servers, and only the directory's own answers show that this process has the name.
+// Only the directory's own answers show that this process still has its server's name.
 bool RoleMachine::may_be_for_successor(const AccountRecord& record) const {
-  // A takeover by the standby, the successor's publication, and its takeover.
-  constexpr std::uint64_t kMinReturnEpochCount = 3;
   if (!(ownership_ || state_ == kBlocked) || record.id != record_.id ||
       record.owner.server != server_ || !is_newer(record, record_)) {
     return false;
@@ -222,8 +220,11 @@ bool RoleMachine::may_be_for_successor(const AccountRecord& record) const {
   const std::vector<CopyId>& copies = ownership_->quorum.required_copies;
   const bool keeps_replica =
       record.standby && std::ranges::count(copies, record.standby->copy_id) != 0;
-  return !(keeps_replica || copies.empty()) ||
-         to_number(record.epoch) >= to_number(record_.epoch) + kMinReturnEpochCount;
+  // A successor raises the epoch and names itself before it acts as the owner.
+  const bool names_this_process =
+      record.epoch == record_.epoch || (record.owner.incarnation == input_.incarnation &&
+                                        !is_rebuilt_between(record_.epoch, record.epoch));
+  return !(keeps_replica || copies.empty()) || !names_this_process;
 }
 
 void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool is_own_write) {
@@ -286,9 +287,13 @@ bool RoleMachine::verify_directory() {
 
 void RoleMachine::write_record(std::optional<AccountRecord> next, RecordChange change,
                                std::string message) {
-  if (can_write()) {
-    send_write(std::move(next), {change, std::move(message)});
+  if (!can_write()) {
+    return;
   }
+  if (next && next->owner.server == server_) {
+    next->owner.incarnation = input_.incarnation;
+  }
+  send_write(std::move(next), {change, std::move(message)});
 }
 
 void RoleMachine::send_write(std::optional<AccountRecord> next, action::ReportChange report) {

@@ -26,7 +26,7 @@ ServerRecord make_server(std::string name, std::string zone = "", std::uint64_t 
 class RegistryTest : public testing::Test {
  protected:
   RegistryTest() {
-    writer_.begin_incarnation(writer_.read_entry(make_incarnation_key("a")).value()).value();
+    writer_.acquire_name(writer_.read_entry(make_incarnation_key("a")).value()).value();
   }
 
   void add_server(const ServerRecord& server) {
@@ -237,13 +237,17 @@ TEST_F(RegistryTest, OnlyAProcessFromAfterTheIncarnationIsAReplacement) {
   const std::string key = make_incarnation_key("a");
   add_account("shop");
   const Revision earlier_revision = writer_.read_entry(key)->read_revision;
-  writer_.begin_incarnation(writer_.read_entry(key).value()).value();
+  writer_.acquire_name(writer_.read_entry(key).value()).value();
   const Revision rebuilt_revision = make_revision(Generation{1}, Revision{1});
   EXPECT_TRUE(
-      writer_.check_replacement({key, encode_start_revision(earlier_revision), rebuilt_revision})
+      writer_
+          .check_replacement(
+              {key, encode_incarnation(Incarnation{to_number(earlier_revision)}), rebuilt_revision})
           .ok());
   EXPECT_FALSE(
-      writer_.check_replacement({key, encode_start_revision(rebuilt_revision), rebuilt_revision})
+      writer_
+          .check_replacement(
+              {key, encode_incarnation(Incarnation{to_number(rebuilt_revision)}), rebuilt_revision})
           .ok());
 }
 

@@ -121,6 +121,19 @@ class ScriptedServer {
 const AccountRecord kBeforeHandover = ScriptedServer::make_stored_record("ab-b");
 const AccountRecord kAfterHandover = hand_over(kBeforeHandover);
 
+TEST(RoleMachineTest, OwnerTrustsALaterEpochFromAPeerOnlyIfItNamesThisProcess) {
+  for (const Incarnation incarnation : {Incarnation{}, Incarnation{5}, Incarnation{9}}) {
+    ScriptedServer owner("a", "ab-b");
+    owner.observation.incarnation = Incarnation{5};
+    owner.start_serving("b");
+    AccountRecord hint =
+        ScriptedServer::store_record(confirm_record(kBeforeHandover, "b", CopyHealth::kIntact));
+    hint.owner.incarnation = incarnation;
+    owner.handle(&RoleMachine::handle_record, hint);
+    EXPECT_EQ(owner.machine.get_record() == hint, incarnation == Incarnation{5});
+  }
+}
+
 TEST(RoleMachineTest, SourceHandsOverWithoutTheDirectoryAndCompletesOnceTheRecordIsStored) {
   ScriptedServer source("a", "ab-b");
   source.send_handover();

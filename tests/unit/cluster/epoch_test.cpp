@@ -1,0 +1,23 @@
+#include "cluster/epoch.h"
+
+#include <gtest/gtest.h>
+
+namespace tenantdb::cluster {
+namespace {
+
+TEST(EpochTest, StoredNumbersKeepTheirMeaning) {
+  EXPECT_EQ(split_epoch(Epoch{2'003'000'017}), (EpochFields{2, 3, 17}));
+  EXPECT_EQ(advance_epoch(Epoch{1}, {2, 3, 16}), Epoch{2'003'000'017});
+}
+
+TEST(EpochTest, RecoveryFromAnOlderEpochCounts) {
+  const Epoch recovered = advance_epoch(Epoch{5}, {.recovery_count = 1});
+  EXPECT_TRUE(is_recovered_between(Epoch{7}, recovered));
+  EXPECT_FALSE(is_rebuilt_between(Epoch{7}, recovered));
+  const Epoch rebuilt = advance_epoch(recovered, {.rebuild_count = 1});
+  EXPECT_FALSE(is_recovered_between(recovered, rebuilt));
+  EXPECT_TRUE(is_rebuilt_between(recovered, rebuilt));
+}
+
+}  // namespace
+}  // namespace tenantdb::cluster
