@@ -2,6 +2,7 @@
 
 #include "archive/segments.h"
 #include "cluster/directory/records.h"
+#include "cluster/epoch.h"
 
 namespace tenantdb::archive {
 
@@ -95,7 +96,7 @@ Result<Origin> AccountWriter::choose_origin(const Tip& tip) const {
   }
   TDB_TRY(account.wait_until_applied(account.get_progress().sequenced.sequence,
                                      repository.get_runtime().now() + options.upload_interval));
-  const Timeline last_recovery{epoch - epoch % cluster::kRecoveryEpochStep};
+  const Timeline last_recovery{epoch - epoch % cluster::EpochFields::kRecoveryUnit};
   const Result<Head> own_head = account.find_head(tip.head.sequence);
   if (last_recovery > tip.timeline) {
     origin.timeline = last_recovery;

@@ -38,6 +38,13 @@ HeldSpace* find_held_space(LockOwner& owner, Space space) {
   return held == owner.spaces.rend() ? nullptr : &*held;
 }
 
+// The analysis cannot follow a guard that is passed by reference.
+void call_unlocked(std::unique_lock<SpinLock>& guard, auto& function) TDB_NO_LOCK_ANALYSIS {
+  guard.unlock();
+  function();
+  guard.lock();
+}
+
 void subtract_weight(LockOwner& owner, const LockOwner::HeldKey& held) {
   const std::size_t weight = get_weight(held.entry->first.size());
   find_held_space(owner, held.locks->space)->weight -= weight;
@@ -579,9 +586,7 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
   const absl::Cleanup unregister = [&] { waiting_groups_.erase(request.owner.group); };
   if (reservations_.has_replacement(request.owner.session_id)) [[unlikely]] {
     reservations_.note_replacement_wait(request.owner.session_id);
-    guard.unlock();
-    on_replacement_wait_();
-    guard.lock();
+    call_unlocked(guard, on_replacement_wait_);
   } else {
     reservations_.remove_session(request.owner.session_id);  // Its blocker may be waiting for them.
   }
