@@ -16,7 +16,6 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [With one copy, an identical clone of a hung server is taken for its reboot](identical_clone_is_taken_for_a_reboot.md)
 - [A `SELECT` with an impossible `WHERE` can take the transaction's snapshot](impossible_where_takes_snapshot.md)
 - [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
-- [A later `KILL QUERY` revives a connection for which `KILL` gave error 1094](kill_query_revives_connection_reported_unknown.md)
 - [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)
 - [A move to a disk with slow and varying syncs may not end](move_to_disk_with_varying_syncs_never_ends.md)
 - [Very long literals and date arithmetic on strings have other digits inside further expressions](nested_extreme_scales_differ.md)
@@ -205,6 +204,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [During a move, KILL missed its victim or had no effect](kill_is_lost_in_cutover.md)
 - [`KILL` gave error 1094 for a live connection behind a silent gateway](kill_misses_unreachable_connection.md)
 - [A killed statement ran again after a failover and committed](kill_query_is_lost_in_failover.md)
+- [A later `KILL QUERY` revived a connection for which `KILL` gave error 1094](kill_query_revives_connection_reported_unknown.md)
 - [A killed `COMMIT` left its transaction open](killed_commit_leaves_transaction_open.md)
 - [A killed transaction was replayed and committed](killed_transaction_is_replayed_and_commits.md)
 - [Writes overtook a table swap that waited behind `LOCK TABLES`](later_writes_overtake_waiting_rename.md)
