@@ -50,6 +50,8 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [The remedy for a damaged change log left no usable backup](damaged_log_remedy_leaves_no_usable_backup.md)
 - [One damaged byte in the MANIFEST of an open account silently lost rows](damaged_manifest_of_open_account_loses_rows.md)
 - [The remedy for a damaged table file lost commits that the change logs held](damaged_table_file_remedy_loses_logged_commits.md)
+- [A denied `Status` call hid a restore of etcd](denied_status_call_hides_etcd_restore.md)
+- [A rebuild preferred a takeover that was written to a restored etcd](rebuild_prefers_takeover_in_restored_etcd.md)
 - [`account discard` deleted two accounts of one name](discard_deletes_both_accounts_of_one_name.md)
 - [An image of a hung server's disk started beside it, and both acknowledged commits](disk_image_at_new_address_gives_two_owners.md)
 - [An account with two copies lost its history with the disk of a third server](disk_replacements_lose_unfetched_history.md)
@@ -454,6 +456,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: other promises
 
+- [A probe took an etcd timeout or a local connection reset for a refusal](probe_takes_local_failure_for_refusal.md)
 - [`account kill` during a cutover returns before its victim's locks are free](account_kill_returns_before_carried_locks_are_free.md)
 - [The documented remedy for a table's wrong checksum did nothing](alter_force_keeps_wrong_checksum.md)
 - [A relay that is sending does not pass on a reset](busy_relay_hides_connection_reset.md)

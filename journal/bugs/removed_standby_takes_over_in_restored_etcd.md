@@ -11,7 +11,7 @@
 - Fix: Each revision takes an entry of etcd's Raft log, but `snapshot restore` keeps the revision and begins a new log.
   `log_indexes/GENERATION` holds an earlier index, and a process that has opened a connection compares the two before it
   relies on a write. [A copy of etcd's files](restored_etcd_frees_name_of_absent_account.md) keeps the log, and is not
-  detected in this way. Neither is a restore if etcd denies servers its `Status` call.
+  detected in this way.
 - Test: `tests/integration/test_directory_conflicts.py::test_removed_standby_does_not_take_over_in_a_restored_snapshot`
 - Cost: Two more etcd requests for the first write after a new connection. Every restored snapshot needs `directory
   rebuild`, even a current one.

@@ -1,5 +1,6 @@
 """Copies and names that conflict after a loss of etcd's data or a start on the wrong disk."""
 
+import json
 import shutil
 import subprocess
 import time
@@ -11,6 +12,7 @@ from harness import CommandError, query_rows, wait_until
 from harness.directory_loss import (
     Ledger, back_up_etcd, lose_etcd_data, save_etcd_snapshot, wait_until_healthy,
 )
+from harness.etcd_client import run_etcd_client
 
 SETTINGS = {"sql.routing_timeout": "5s"}
 
@@ -172,6 +174,40 @@ def test_removed_standby_does_not_take_over_in_a_restored_snapshot(make_cluster,
         owner.start()
         cluster.run("directory", "rebuild")
         ledger.assert_complete(standby.name)
+
+
+def test_takeover_is_not_written_to_a_restored_snapshot(make_cluster):
+    cluster = make_cluster(server_count=2, settings=SETTINGS | {"replication.lease_duration": "5s"})
+    ledger, (owner, standby) = Ledger(cluster), cluster.servers
+    etcd = cluster.etcd_members[0]
+    wait_until_healthy(cluster)
+
+    def read_record():
+        result = run_etcd_client(
+            cluster, "operator", "etcdctl", "get", f"accounts/{ledger.name}", "--write-out=json")
+        return json.loads(result.stdout)["kvs"]
+
+    # With a verdict from before its pause, the standby's first request is the takeover.
+    owner.pause()
+    wait_until(lambda: "lost a peer" in standby.read_log())
+    standby.pause()
+    takeover_time = time.monotonic() + 5
+    save_etcd_snapshot(cluster)
+    owner.resume()
+    wait_until(lambda: ledger.try_insert("s0"))
+    owner.kill()
+    lose_etcd_data(cluster)
+    restored_record = read_record()
+    time.sleep(max(0, takeover_time - time.monotonic()))
+    etcd.pause()
+    standby.resume()
+    time.sleep(0.2)
+    etcd.resume()
+    wait_until(lambda: "directory rebuild" in standby.read_log())
+    assert read_record() == restored_record
+    owner.start()
+    cluster.run("directory", "rebuild")
+    ledger.assert_complete("s1")
 
 
 def test_account_that_lost_its_name_stops_serving(make_cluster):

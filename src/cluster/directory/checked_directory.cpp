@@ -66,9 +66,9 @@ Result<DirectoryOutcome> CheckedDirectory::commit(const DirectoryTransaction& tr
     TDB_TRY(check_health(deadline));
   }
   const Position known = get_position();
-  TDB_TRY(check_restore(known, deadline));
   const Generation generation = get_generation(known.revision);
   DirectoryTransaction request = transaction;
+  request.restore_check_key = make_log_index_key(generation);
   for (DirectoryTransaction::Condition& condition : request.conditions) {
     condition.revision = convert_condition(condition.revision, generation);
   }
@@ -78,8 +78,13 @@ Result<DirectoryOutcome> CheckedDirectory::commit(const DirectoryTransaction& tr
     return record_failure(outcome.error());
   }
   const auto accept_outcome = [&]() -> Result<void> {
-    // The write may have been this process's first request after a restore.
-    TDB_TRY(check_restore(known, deadline));
+    if (outcome->is_store_restored) {
+      std::ignore = mark_for_rebuild(generation, deadline);  // The next write repeats it.
+      return record_failure(
+          {ErrorCode::kUnavailable,
+           "the directory was restored from a backup and awaits `tenantdb directory rebuild`"},
+          /*needs_rebuild=*/true);
+    }
     if (outcome->applied) {
       outcome->revision = make_revision(generation, outcome->revision);
       return accept_position({outcome->revision, known.generation_value}, known.revision);
@@ -123,29 +128,16 @@ CheckedDirectory::Position CheckedDirectory::get_position() const {
   return position_;
 }
 
-Result<void> CheckedDirectory::check_restore(const Position& known, TimePoint deadline) {
-  const Result<bool> is_restored =
-      store_.detect_restore(make_log_index_key(get_generation(known.revision)), deadline);
-  if (!is_restored.ok()) {
-    return record_failure({ErrorCode::kUnavailable, is_restored.error().message});
-  }
-  if (!*is_restored) {
-    return {};
-  }
+Result<void> CheckedDirectory::mark_for_rebuild(Generation generation, TimePoint deadline) {
   const std::string key(kGenerationKey);
   TDB_ASSIGN(const auto entries, store_.get_entries({key}, deadline));
   TDB_ASSIGN(GenerationRecord record, decode_generation(entries.front()));
-  // The next write repeats a failed attempt.
-  if (record.generation == get_generation(known.revision) &&
-      !std::exchange(record.needs_rebuild, true)) {
-    std::ignore = store_.commit({.conditions = {{key, kAbsent, entries.front().value}},
-                                 .writes = {{key, encode_record(record)}}},
-                                deadline);
+  if (record.generation == generation && !std::exchange(record.needs_rebuild, true)) {
+    TDB_TRY(store_.commit({.conditions = {{key, kAbsent, entries.front().value}},
+                           .writes = {{key, encode_record(record)}}},
+                          deadline));
   }
-  return record_failure(
-      {ErrorCode::kUnavailable,
-       "the directory was restored from a backup and awaits `tenantdb directory rebuild`"},
-      /*needs_rebuild=*/true);
+  return {};
 }
 
 Result<Generation> CheckedDirectory::accept_answer(const DirectoryEntry& generation_entry,

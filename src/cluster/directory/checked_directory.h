@@ -34,6 +34,7 @@ class CheckedDirectory final : public Directory {
   Result<DirectoryOutcome> commit(const DirectoryTransaction& transaction,
                                   TimePoint deadline) override;
   Duration get_timeout(Duration minimum) const override { return store_.get_timeout(minimum); }
+  std::uint64_t get_term() const override { return store_.get_term(); }
 
   // Sends one read, which updates get_health().
   Result<void> check_health(TimePoint deadline);
@@ -52,8 +53,8 @@ class CheckedDirectory final : public Directory {
   };
 
   Position get_position() const;
-  // Fails, and marks the store as needing a rebuild, if the store shows that it was restored.
-  Result<void> check_restore(const Position& known, TimePoint deadline);
+  // Makes every process refuse the store, unless it has been rebuilt since `generation`.
+  Result<void> mark_for_rebuild(Generation generation, TimePoint deadline);
   // `known_revision` dates from before the request was sent.
   Result<Generation> accept_answer(const DirectoryEntry& generation_entry, Revision known_revision);
   Result<void> accept_position(const Position& position, Revision known_revision);

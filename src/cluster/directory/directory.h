@@ -72,6 +72,9 @@ struct DirectoryTransaction {
   std::vector<Condition> conditions;
   std::vector<Write> writes;
   Priority priority = Priority::kNormal;
+  // If set, the transaction is not sent to a store that shows a restore from a backup since the
+  // first transaction with this key, which the store may write. Not every restore shows.
+  std::string restore_check_key;
 };
 
 struct DirectoryOutcome {
@@ -80,6 +83,9 @@ struct DirectoryOutcome {
   Revision revision = kAbsent;
   // If not applied: the entry of each condition's key, in order, read by the same transaction.
   std::vector<DirectoryEntry> current_entries;
+  // The check of `restore_check_key` failed, and no other member is set. An attempt from before
+  // the restore may have applied.
+  bool is_store_restored = false;
 };
 
 // A linearizable key-value store. Thread-safe. Every call returns by its deadline.
@@ -100,12 +106,6 @@ class Directory {
   // the request, so `applied == false` can also be the result of the transaction's own writes.
   virtual Result<DirectoryOutcome> commit(const DirectoryTransaction& transaction,
                                           TimePoint deadline) = 0;
-
-  // Whether the store itself shows that it was restored from a backup, after the first call of any
-  // process with this `key`, which it may write. False is no proof of the opposite.
-  virtual Result<bool> detect_restore(const std::string& /*key*/, TimePoint /*deadline*/) {
-    return false;
-  }
 
   // The store's Raft term at the latest get_entries(), or 0 if it has none. It rises with each
   // election, and so with each restart of the whole store.

@@ -63,6 +63,27 @@ const SurveyedCopy& choose_newest_copy(const Copies& copies) {
   return *best;
 }
 
+// Returns a copy with another owner's commits that the owner of `record` lacks, if there is one. A
+// write to a restored directory creates such a record, and its revision proves nothing.
+const SurveyedCopy* find_forked_copy(const AccountRecord& record, const Copies& copies) {
+  const auto owner = std::ranges::find(copies, record.owner, &SurveyedCopy::location);
+  if (owner == copies.end()) {
+    return nullptr;
+  }
+  const auto forked_copy = std::ranges::find_if(copies, [&](const SurveyedCopy* copy) {
+    const std::optional<AccountRecord>& label = copy->label.record;
+    if (copy == *owner || copy->location == record.standby ||
+        copy->condition == SurveyedCondition::kIncomplete || !label ||
+        label->owner == record.owner || is_recovered_between(label->epoch, record.epoch) ||
+        get_generation(label->revision) != get_generation(record.revision)) {
+      return false;
+    }
+    return copy->committed > (*owner)->head.sequence ||
+           (label->epoch >= record.epoch && copy->last_epoch >= record.epoch);
+  });
+  return forked_copy == copies.end() ? nullptr : *forked_copy;
+}
+
 // The copies that can have become the owner without leaving a newer record on one of them.
 std::vector<CopyLocation> list_members(const Evidence& evidence) {
   if (evidence.newest == nullptr) {
@@ -185,6 +206,13 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
     return make_undecided("no present server holds a copy");
   }
   TDB_ASSIGN(Members members, find_members(evidence, fleet));
+  if (const SurveyedCopy* copy = evidence.newest != nullptr
+                                     ? find_forked_copy(*evidence.newest, evidence.copies)
+                                     : nullptr) {
+    return make_undecided(
+        fmt::format("the logs conflict, since two owners have served: server={} other_server={}",
+                    evidence.newest->owner.server, copy->location.server));
+  }
   // Running members go on committing, so their logs cannot be compared, and need not be.
   if (members.is_complete && std::ranges::all_of(members.copies, &SurveyedCopy::is_active)) {
     return {};
@@ -278,7 +306,8 @@ std::map<AccountId, Evidence> collect_evidence(const DirectoryContents& previous
       }
     }
     if (evidence.newest != nullptr && evidence.previous != nullptr &&
-        !evidence.previous->is_undecided && is_newer(*evidence.previous, *evidence.newest)) {
+        !evidence.previous->is_undecided && is_newer(*evidence.previous, *evidence.newest) &&
+        find_forked_copy(*evidence.previous, evidence.copies) == nullptr) {
       evidence.newest = evidence.previous;
     }
   }

@@ -1,5 +1,7 @@
 #include "cluster/etcd/client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -16,6 +18,25 @@ constexpr Duration kAttemptTimeout = 8s;
 // The first attempt may fail only because its pooled connection was stale.
 constexpr std::size_t kFailedAttemptsPerMember = 2;
 constexpr std::size_t kMaxIdleConnections = 8;
+
+Result<std::string> call_member(net::GrpcConnection& connection, const std::string& address,
+                                const Request& request, TimePoint deadline) {
+  Result<net::GrpcResponse> response = connection.call(request.method, request.message, deadline);
+  if (!response) {
+    return make_error(ErrorCode::kOutcomeUnknown, "{}", response.error().message);
+  }
+  const bool is_expected_error =
+      request.expected_error != nullptr &&
+      response->message.find(request.expected_error) != std::string::npos;
+  if (response->status != net::GrpcStatus::kOk && !is_expected_error) {
+    // Other errors, such as a timeout or an exceeded quota, can follow an applied proposal.
+    return make_error(
+        response->status == net::GrpcStatus::kInvalidArgument ? ErrorCode::kInvalidArgument
+                                                              : ErrorCode::kOutcomeUnknown,
+        "endpoint={} grpc_status={}: {}", address, to_number(response->status), response->message);
+  }
+  return std::move(response->message);
+}
 
 }  // namespace
 
@@ -150,39 +171,32 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
 
 Result<std::string> Client::run_attempt(Member& member, const Request& request,
                                         TimePoint send_deadline, TimePoint answer_deadline) {
-  TDB_ASSIGN(auto connection, acquire_connection(member, send_deadline));
+  TDB_ASSIGN(Connection connection, acquire_connection(member, send_deadline));
+  const absl::Cleanup release = [&] { release_connection(member, std::move(connection)); };
+  if (const ConnectionCheck& check = request.connection_check;
+      check.run && check.name != connection.passed_check) {
+    const Result<void> result = check.run([&](const char* method, const std::string& message) {
+      return call_member(*connection.grpc, member.address, {method, message}, answer_deadline);
+    });
+    if (!result.ok()) {
+      return Error{ErrorCode::kUnavailable, result.error().message};
+    }
+    connection.passed_check = check.name;
+  }
   if (runtime_.now() >= send_deadline) {
-    release_connection(member, std::move(connection));
     return make_error(ErrorCode::kTimeout, "timed out while connecting: endpoint={}",
                       member.address);
   }
-  Result<net::GrpcResponse> response =
-      connection->call(request.method, request.message, answer_deadline);
-  release_connection(member, std::move(connection));
-  if (!response) {
-    return make_error(ErrorCode::kOutcomeUnknown, "{}", response.error().message);
-  }
-  const bool is_expected_error =
-      request.expected_error != nullptr &&
-      response->message.find(request.expected_error) != std::string::npos;
-  if (response->status != net::GrpcStatus::kOk && !is_expected_error) {
-    // Other errors, such as a timeout or an exceeded quota, can follow an applied proposal.
-    return make_error(response->status == net::GrpcStatus::kInvalidArgument
-                          ? ErrorCode::kInvalidArgument
-                          : ErrorCode::kOutcomeUnknown,
-                      "endpoint={} grpc_status={}: {}", member.address, to_number(response->status),
-                      response->message);
-  }
-  return std::move(response->message);
+  return call_member(*connection.grpc, member.address, request, answer_deadline);
 }
 
 // One handshake at a time for each member bounds the load that a whole fleet adds to a slow etcd.
-Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& member,
-                                                                        TimePoint deadline) {
-  std::unique_ptr<net::GrpcConnection> connection;
+Result<Client::Connection> Client::acquire_connection(Member& member, TimePoint deadline) {
+  Connection connection;
   std::unique_lock lock(mutex_);
   if (!connections_changed_.wait_until(lock, deadline, [&]() TDB_REQUIRES(mutex_) {
-        std::erase_if(member.idle_connections, [](auto& idle) { return !idle->is_reusable(); });
+        std::erase_if(member.idle_connections,
+                      [](auto& idle) { return !idle.grpc->is_reusable(); });
         return is_stopped_ || !member.is_connecting || !member.idle_connections.empty();
       })) {
     return make_error(ErrorCode::kTimeout, "no free connection: endpoint={}", member.address);
@@ -197,20 +211,20 @@ Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& 
     lock.lock();
     member.is_connecting = false;
     connections_changed_.notify_all();
-    TDB_ASSIGN(connection, std::move(opened));
+    TDB_ASSIGN(connection.grpc, std::move(opened));
     ++opened_connection_count_;
   }
   if (is_stopped_) {
     return make_error(ErrorCode::kCancelled, "the etcd client has stopped");
   }
-  busy_connections_.push_back(connection.get());
+  busy_connections_.push_back(connection.grpc.get());
   return connection;
 }
 
-void Client::release_connection(Member& member, std::unique_ptr<net::GrpcConnection> connection) {
+void Client::release_connection(Member& member, Connection connection) {
   const std::lock_guard lock(mutex_);
-  std::erase(busy_connections_, connection.get());
-  if (connection->is_reusable() && member.idle_connections.size() < kMaxIdleConnections) {
+  std::erase(busy_connections_, connection.grpc.get());
+  if (connection.grpc->is_reusable() && member.idle_connections.size() < kMaxIdleConnections) {
     member.idle_connections.push_back(std::move(connection));
     connections_changed_.notify_all();
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -20,6 +22,17 @@ enum class Delivery : std::uint8_t {
   kAtMostOnceWrite  // Is not sent again once a member may have received it.
 };
 
+// Returns the serialized response to one call on a particular connection.
+using ConnectionCall =
+    absl::FunctionRef<Result<std::string>(const char* method, const std::string& message)>;
+
+// A test that a connection must have passed before it carries a request. A restart of etcd ends
+// every connection, so the result holds for the process that receives the request.
+struct ConnectionCheck {
+  std::string name;  // A connection remembers the last check that it has passed.
+  std::function<Result<void>(ConnectionCall)> run;  // May outlive the request.
+};
+
 struct Request {
   const char* method = nullptr;
   std::string message;
@@ -27,6 +40,7 @@ struct Request {
   // An error of etcd whose text contains this is an answer, and that text is the response. etcd's
   // own client, too, tells errors apart by their text.
   const char* expected_error = nullptr;
+  ConnectionCheck connection_check;
 };
 
 using Connector = std::function<Result<std::unique_ptr<net::GrpcConnection>>(
@@ -55,10 +69,14 @@ class Client {
   void stop();
 
  private:
+  struct Connection {
+    std::unique_ptr<net::GrpcConnection> grpc;
+    std::string passed_check;
+  };
   struct Member {
     std::string address;
-    std::vector<std::unique_ptr<net::GrpcConnection>> idle_connections;  // Guarded by `mutex_`.
-    bool is_connecting = false;                                          // Guarded by `mutex_`.
+    std::vector<Connection> idle_connections;  // Guarded by `mutex_`.
+    bool is_connecting = false;                // Guarded by `mutex_`.
     // Whether an attempt is running that may outlive its call.
     std::atomic<bool> has_probe = false;
   };
@@ -66,9 +84,8 @@ class Client {
 
   Result<std::string> run_call(const Request& request, Delivery delivery, TimePoint deadline);
   void start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index);
-  Result<std::unique_ptr<net::GrpcConnection>> acquire_connection(Member& member,
-                                                                  TimePoint deadline);
-  void release_connection(Member& member, std::unique_ptr<net::GrpcConnection> connection);
+  Result<Connection> acquire_connection(Member& member, TimePoint deadline);
+  void release_connection(Member& member, Connection connection);
   // Errors are kOutcomeUnknown if the member may have acted on the request.
   Result<std::string> run_attempt(Member& member, const Request& request, TimePoint send_deadline,
                                   TimePoint answer_deadline);

@@ -1,7 +1,5 @@
 #include "cluster/etcd/directory.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 
 #include "base/ids.h"
@@ -9,14 +7,12 @@
 #include "cluster/etcd/api.pb.h"
 #include "cluster/etcd/methods.h"
 #include "cluster/etcd/read_coalescer.h"
+#include "cluster/etcd/restore_detection.h"
 
 namespace tenantdb::cluster::etcd {
 namespace {
 
 namespace protobuf = google::protobuf;
-
-constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
-constexpr const char* kPermissionError = "etcdserver: permission denied";
 
 constexpr Duration kWarmInterval = 15s;
 constexpr Duration kWarmTimeout = 2s;
@@ -125,8 +121,17 @@ class EtcdDirectory final : public Store {
         transaction.conditions.empty() ? Delivery::kAtMostOnceWrite : Delivery::kRepeatedWrite;
     const TxnRequest request = encode_transaction(transaction);
     TxnResponse response;
-    TDB_TRY(send_request({kTransactionMethod, request.SerializeAsString(), transaction.priority},
-                         response, delivery, deadline));
+    const auto is_restored = std::make_shared<std::atomic<bool>>(false);
+    const Result<void> result = send_request(
+        {.method = kTransactionMethod,
+         .message = request.SerializeAsString(),
+         .priority = transaction.priority,
+         .connection_check = make_restore_check(transaction.restore_check_key, is_restored)},
+        response, delivery, deadline);
+    if (*is_restored) {
+      return DirectoryOutcome{.is_store_restored = true};
+    }
+    TDB_TRY(result);
     DirectoryOutcome outcome{.applied = response.succeeded()};
     if (outcome.applied) {
       outcome.revision = Revision{response.header().revision()};
@@ -134,20 +139,6 @@ class EtcdDirectory final : public Store {
       TDB_ASSIGN(outcome.current_entries, collect_entries(request.failure(), response, delivery));
     }
     return outcome;
-  }
-
-  // A restore needs a restart of etcd, which ends every connection.
-  Result<bool> detect_restore(const std::string& key, TimePoint deadline) override {
-    auto check = std::pair(key, client_.get_opened_connection_count());
-    if (const std::lock_guard guard(restore_check_lock_); check == passed_restore_check_) {
-      return false;
-    }
-    TDB_ASSIGN(const bool is_restored, compare_raft_index(key, deadline));
-    if (!is_restored) {
-      const std::lock_guard guard(restore_check_lock_);
-      passed_restore_check_ = std::move(check);
-    }
-    return is_restored;
   }
 
   std::uint64_t get_term() const override { return term_; }
@@ -166,36 +157,6 @@ class EtcdDirectory final : public Store {
   }
 
  private:
-  // Each revision takes an entry of the Raft log. `snapshot restore` keeps the revision but begins
-  // a new log. `key` holds an index from before its own write.
-  Result<bool> compare_raft_index(const std::string& key, TimePoint deadline) {
-    TDB_ASSIGN(const auto entries, get_entries({key}, deadline));
-    const DirectoryEntry& entry = entries.front();
-    TDB_ASSIGN(const std::string body,
-               client_.send_request({kStatusMethod, "", Priority::kUrgent, kPermissionError},
-                                    Delivery::kRead, deadline));
-    if (body == kPermissionError) {
-      return false;
-    }
-    StatusResponse status;
-    if (!status.ParseFromString(body)) {
-      return make_malformed_error(Delivery::kRead);
-    }
-    std::int64_t stored_index = 0;
-    if (!absl::SimpleAtoi(entry.value, &stored_index)) {
-      TDB_TRY(commit({.conditions = {{key, entry.revision}},
-                      .writes = {{key, std::to_string(status.raft_index())}},
-                      .priority = Priority::kUrgent},
-                     deadline));
-      return false;
-    }
-    const std::int64_t revision_count = status.header().revision() - to_number(entry.revision);
-    if (revision_count < 0) {
-      return Error{ErrorCode::kUnavailable, "directory unavailable: an etcd member lags behind"};
-    }
-    return status.raft_index() - stored_index < revision_count;
-  }
-
   // Urgent, because failovers and logins wait for reads, and there is only one at a time.
   Result<std::vector<DirectoryEntry>> read_entries(const std::vector<std::string>& keys,
                                                    TimePoint deadline) {
@@ -240,9 +201,6 @@ class EtcdDirectory final : public Store {
   Client client_;
   std::atomic<std::uint64_t> protected_connection_count_ = 0;
   std::atomic<std::uint64_t> term_ = 0;
-  SpinLock restore_check_lock_;
-  // Its key, and the number of connections that had been opened before it.
-  std::pair<std::string, std::uint64_t> passed_restore_check_ TDB_GUARDED_BY(restore_check_lock_);
   ReadCoalescer reads_;
   Event stopped_;
   TaskGroup tasks_;

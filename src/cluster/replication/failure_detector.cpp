@@ -191,9 +191,13 @@ FailureDetector::Verdict FailureDetector::probe_peer(const std::string& server,
   const auto address =
       context_.addresses.resolve_address(server, context_.directory.make_deadline());
   if (!address.ok()) {
-    return Verdict::kRefused;
+    // Only a removal is evidence. The lookup also fails if the directory is slow.
+    const auto registration = context_.directory.read_entry(make_server_key(server));
+    return registration.ok() && registration->revision == kAbsent ? Verdict::kRefused
+                                                                  : Verdict::kUnknown;
   }
-  std::vector<std::unique_ptr<net::RpcStream>> streams;
+  std::vector<std::pair<net::Lane, std::unique_ptr<net::RpcStream>>> streams;
+  bool has_lost_shared_connection = false;
   TimePoint connection_time = runtime.now();
   // The timeout is counted in short waits, so that a pause of this process uses up only one.
   const Duration silence = std::min(runtime.now() - contact_time, options.get_suspicion_timeout());
@@ -204,17 +208,28 @@ FailureDetector::Verdict FailureDetector::probe_peer(const std::string& server,
     }
     if (streams.size() < kMaxProbeConnectionCount && wait_time >= connection_time) {
       connection_time = wait_time + kProbeConnectionInterval;
-      streams.push_back(context_.rpc.open_stream(*address, choose_probe_lane(), kProbeMethod));
-      std::ignore = streams.back()->send(server);  // The same error ends receive().
+      const net::Lane lane = choose_probe_lane();
+      streams.emplace_back(lane, context_.rpc.open_stream(*address, lane, kProbeMethod));
+      std::ignore = streams.back().second->send(server);  // The same error ends receive().
     }
-    for (const auto& stream : streams) {
+    for (const auto& [lane, stream] : streams) {
       const Result<std::string> reply = stream->receive(wait_time + kPollInterval);
       if (stopped_.is_set()) {
         return Verdict::kUnknown;
       }
-      if (!reply.has_error(ErrorCode::kTimeout)) {
-        return reply.ok() ? Verdict::kAnswered : Verdict::kRefused;
+      if (reply.ok()) {
+        return Verdict::kAnswered;
       }
+      if (reply.has_error(ErrorCode::kTimeout)) {
+        continue;
+      }
+      // This server may itself have reset the shared connection. Only its successor can be refused.
+      if (lane == net::Lane::kProbe || std::exchange(has_lost_shared_connection, true)) {
+        return Verdict::kRefused;
+      }
+      streams.clear();
+      connection_time = wait_time;
+      break;
     }
     remaining -= std::min(runtime.now() - wait_time, 2 * kPollInterval);
   }

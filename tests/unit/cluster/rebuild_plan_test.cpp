@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/ownership.h"
+
 namespace tenantdb::cluster {
 namespace {
 
@@ -104,6 +106,26 @@ TEST_F(RebuildPlanTest, RunningOwnerOutranksACandidateThatWasSurveyedLater) {
   owner.label.pending_standbys = {make_location("b")};
   add_copy("b", make_record(2, "a"), 2, 150).committed = Sequence{150};
   EXPECT_EQ(decide_owner(true), "a");
+}
+
+TEST_F(RebuildPlanTest, TakeoverInARestoredDirectoryHidesNoCommit) {
+  add_copy("a", make_record(2, "a", "b"), 3, 120).committed = Sequence{120};
+  add_copy("b", make_record(2, "a", "b"), 2, 100).is_active = true;
+  previous_.accounts["shop"] = make_record(3, "b");
+  EXPECT_EQ(decide_owner(true), "a");
+}
+
+TEST_F(RebuildPlanTest, CommitsOfTwoOwnersLeaveItUndecided) {
+  add_copy("a", make_record(3, "a"), 3, 120).committed = Sequence{120};
+  AccountRecord takeover = make_record(3, "b");
+  takeover.revision = Revision{9};
+  SurveyedCopy& copy = add_copy("b", takeover, 3, 101);
+  copy.is_active = true;
+  EXPECT_THAT(decide_owner(true), HasSubstr("two owners"));
+  copy.head.sequence = Sequence{130};
+  EXPECT_THAT(decide_owner(true), HasSubstr("two owners"));
+  copy.label.record = force_owner(takeover, copy.location);
+  EXPECT_EQ(decide_owner(true), "b");
 }
 
 TEST_F(RebuildPlanTest, RetiredCopyAloneNeverServes) {
