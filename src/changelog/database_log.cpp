@@ -61,6 +61,9 @@ LogOffset DatabaseLog::get_synced_end() const {
 }
 
 const Segment& DatabaseLog::find_segment(LogOffset offset) const {
+  TDB_CHECK(!segments_.empty() && offset >= get_start(),
+            "no segment contains the offset: offset={} start={} segment_count={}", offset,
+            get_start(), segments_.size());
   return *std::prev(std::ranges::upper_bound(segments_, offset, {}, &Segment::offset));
 }
 
@@ -84,6 +87,9 @@ LogOffset DatabaseLog::seek_sequence(Sequence sequence) const {
 }
 
 std::string_view DatabaseLog::get_unsynced_bytes(LogOffset offset) const {
+  TDB_CHECK(offset >= get_synced_end() && offset <= end_,
+            "the offset is not in memory: offset={} synced_end={} end={}", offset, get_synced_end(),
+            end_);
   if (const LogOffset tail_offset = end_ - tail_.size(); offset >= tail_offset) {
     return std::string_view(tail_).substr(offset - tail_offset);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/coding.h"
 #include "base/hash.h"
 
@@ -17,6 +18,9 @@ std::uint64_t compute_checksum(const char* group, std::size_t payload_bytes, std
 
 std::string_view encode_group(GroupHeader header, std::string_view payload,
                               std::uint64_t checksum_seed, std::span<char> output) {
+  TDB_CHECK(get_group_bytes(payload.size()) <= output.size(),
+            "a WAL group exceeds its buffer: payload_bytes={} buffer_bytes={}", payload.size(),
+            output.size());
   const std::span<char> group = output.first(get_group_bytes(payload.size()));
   header.payload_bytes = payload.size();
   store_fixed(group.data(), header);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "wal/end_mark.h"
@@ -94,6 +95,9 @@ auto SegmentPool::run_with_descriptor(auto operation) {
 Result<std::unique_ptr<File>> SegmentPool::acquire_segment(std::uint64_t index, bool is_unused) {
   {
     std::unique_lock lock(mutex_);
+    TDB_CHECK(index >= active_index_ && index >= released_index_,
+              "the WAL returns to an earlier segment: index={} active_index={} released_index={}",
+              index, active_index_, released_index_);
     active_index_ = index;
     changed_.notify_all();
     changed_.wait(lock, [&]() TDB_REQUIRES(mutex_) { return is_stopped_ || index < end_index_; });
