@@ -216,11 +216,9 @@ class Session {
   // See txn::StatementInputs::is_undone; for the statements that are replayed next.
   virtual void set_replay_undone(bool is_undone) = 0;
   // See txn::StatementInputs; for the last statement.
-  virtual bool needs_unbroken_locks() const = 0;
-  // See txn::Transaction.
-  virtual bool proves_locks_unused(TransactionId lost_id, Sequence known_sequence) const = 0;
-  // See txn::SessionHistory for `has_lost_locks`.
-  virtual void end_replay(bool has_lost_locks) = 0;
+  virtual bool needs_continuous_locks() const = 0;
+  // See txn::TransactionManager::validate_replay().
+  virtual Result<void> end_replay(const txn::ReplayedTransaction& replay) = 0;
 };
 
 }  // namespace tenantdb::sql

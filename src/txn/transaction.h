@@ -130,8 +130,8 @@ struct StatementInputs {
   // Of the rows that the statement has locked or written.
   std::uint64_t row_hash = 0;
   // Set if it has locked rows without writing, or has restored `snapshot` under locks. Such locks
-  // guard other rows, so a replay needs proof that nobody had them meanwhile; see SessionHistory.
-  bool needs_unbroken_locks = false;
+  // guard other rows, so a replay needs proof that nobody had them meanwhile; see ReplayValidator.
+  bool needs_continuous_locks = false;
   bool has_taken_row_locks = false;
 };
 
@@ -349,9 +349,6 @@ class Transaction {
   virtual Result<void> begin_replacement() = 0;
   // Keeps its key locks in `space` from escalating until the account is short of memory.
   virtual void defer_escalation(Space space) = 0;
-  // After it has replayed the transaction `lost_id`: whether this owner knows that no other session
-  // has had a conflicting key or space lock since the commit `known_sequence`.
-  virtual bool proves_locks_unused(TransactionId lost_id, Sequence known_sequence) = 0;
   // UNLOCK TABLES. Requires: the transaction holds no key locks.
   virtual Result<void> unlock_spaces() = 0;
   virtual Result<void> unlock_space(Space space) = 0;

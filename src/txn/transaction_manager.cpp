@@ -103,6 +103,14 @@ class LocalTransactionManager final : public TransactionManager,
     return shared_.receipts.find_session_history(session_id, id, after, through);
   }
 
+  Result<bool> validate_replay(const ReplayedTransaction& replay,
+                               const Transaction* transaction) override {
+    return transaction != nullptr
+               ? static_cast<const LocalTransaction*>(transaction)->validate_replay(replay)
+               : shared_.replay_validator.validate_replay(replay, nullptr,
+                                                          /*has_unlocked_inserts=*/false);
+  }
+
   ReplayBarrier& get_replay_barrier() override { return replay_barrier_; }
   CutoverGuard& get_cutover_guard() override { return cutover_guard_; }
 

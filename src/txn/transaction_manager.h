@@ -73,6 +73,15 @@ struct SessionHistory {
   bool is_aborted = false;
 };
 
+// See TransactionManager::validate_replay().
+struct ReplayedTransaction {
+  SessionId session_id{};
+  TransactionId lost_id{};              // Of the original.
+  Sequence known_sequence{};            // The original still had its locks after this commit.
+  bool has_same_effects = true;         // Each StatementInputs::row_hash equals the original's.
+  bool needs_continuous_locks = false;  // That of any statement's StatementInputs.
+};
+
 // State that a higher layer keeps per account, such as SQL's catalog and plan caches.
 class Attachment {
  public:
@@ -127,6 +136,10 @@ class TransactionManager {
   // Requires: no earlier instance of the session runs here.
   virtual Result<SessionHistory> find_session_history(SessionId session_id, TransactionId id,
                                                       Sequence after) = 0;
+  // Fails with kAborted unless `transaction`, which may be null, can continue in place of the
+  // original. Returns the value of StatementInputs::has_interrupted_locks for its next statements.
+  virtual Result<bool> validate_replay(const ReplayedTransaction& replay,
+                                       const Transaction* transaction) = 0;
   virtual ReplayBarrier& get_replay_barrier() = 0;
   virtual CutoverGuard& get_cutover_guard() = 0;
   // As check_ownership(), but it first waits while the account is fenced, since a move's

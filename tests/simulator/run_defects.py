@@ -158,12 +158,11 @@ DEFECTS = [
         "std::max(shared_->pipeline.get_stored_counter(space), reserved_value)",
         "shared_->pipeline.get_stored_counter(space)", HISTORY_TEST),
     Defect(
-        "replay_snapshot_after_lost_locks", "src/mysql/owner/session_recovery.cpp",
-        "if (is_interrupted && needs_unbroken_locks) {", "if (false) {", REPLAY_LOCKS_TEST),
+        "replay_snapshot_after_lost_locks", "src/txn/transaction/replay_validator.cpp",
+        "if (has_commit_after_loss &&", "if (false &&", REPLAY_LOCKS_TEST),
     Defect(
-        "replay_ignores_lock_history", "src/mysql/owner/session_recovery.cpp",
-        "if (!session_.proves_locks_unused(", "if (false && !session_.proves_locks_unused(",
-        REPLAY_LOCKS_TEST),
+        "replay_ignores_lock_history", "src/txn/transaction/replay_validator.cpp",
+        "if (locks != nullptr &&", "if (false &&", REPLAY_LOCKS_TEST),
 ]
 
 

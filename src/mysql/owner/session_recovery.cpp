@@ -9,9 +9,6 @@
 namespace tenantdb::mysql {
 namespace {
 
-// A session that has been idle for more commits than this does not have them searched.
-constexpr std::uint64_t kMaxSearchedCommitCount = 50'000;
-
 Result<std::vector<std::string>> list_statement_inputs(const wire::Journal& journal) {
   std::vector<std::string> inputs;
   sql::PreparedStatement statement;
@@ -77,7 +74,8 @@ Result<void> SessionRecovery::replay_transaction() {
   TDB_TRY(import_state(journal.has_settings() ? journal.settings() : request_.text,
                        journal.progress()));
   session_.begin_replay();
-  bool needs_unbroken_locks = false;
+  txn::ReplayedTransaction replay{session_id_, TransactionId{journal.transaction_id()},
+                                  request_.known_sequence};
   sql::PreparedStatement statement;
   TDB_ASSIGN(const std::vector<std::string> inputs, list_statement_inputs(journal));
   ByteReader requests(journal.requests());
@@ -93,32 +91,13 @@ Result<void> SessionRecovery::replay_transaction() {
       return Error{ErrorCode::kNotOwner, "the account left this server during a replay"};
     }
     if (!session_.has_same_effects()) {
-      return Error{ErrorCode::kAborted, "a statement locks, writes or assigns other values"};
+      replay.has_same_effects = false;
+      break;
     }
-    needs_unbroken_locks |= session_.needs_unbroken_locks();
+    replay.needs_continuous_locks |= session_.needs_continuous_locks();
     yield_if_due();
   }
-  TDB_ASSIGN(const bool is_interrupted, has_lost_locks(TransactionId{journal.transaction_id()}));
-  if (is_interrupted && needs_unbroken_locks) {
-    return Error{ErrorCode::kAborted, "it relies on locks that others may have had"};
-  }
-  if (!session_.proves_locks_unused(TransactionId{journal.transaction_id()},
-                                    request_.known_sequence)) {
-    return Error{ErrorCode::kAborted, "the lock history does not show that its locks were unused"};
-  }
-  session_.end_replay(is_interrupted);
-  return {};
-}
-
-Result<bool> SessionRecovery::has_lost_locks(TransactionId transaction_id) {
-  if (to_number(transactions_.get_visible_sequence()) >
-      to_number(request_.known_sequence) + kMaxSearchedCommitCount) {
-    return true;
-  }
-  const auto history =
-      transactions_.find_session_history(session_id_, transaction_id, request_.known_sequence);
-  TDB_TRY(transactions_.check_ownership());
-  return !history || history->has_lost_locks;
+  return session_.end_replay(replay);
 }
 
 }  // namespace tenantdb::mysql

@@ -46,7 +46,6 @@ class SessionRecovery {
   // Fails with kAborted, leaving the session in any state, unless each statement has the same reply
   // and effects as before.
   Result<void> replay_transaction();
-  Result<bool> has_lost_locks(TransactionId transaction_id);
 
   Counters& counters_;
   txn::TransactionManager& transactions_;

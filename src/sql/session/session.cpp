@@ -207,15 +207,15 @@ class LocalSession final : public Session {
   }
   void set_replay_undone(bool is_undone) override { is_replay_undone_ = is_undone; }
 
-  bool needs_unbroken_locks() const override {
-    return context_.get_inputs().get_transaction_inputs().needs_unbroken_locks;
+  bool needs_continuous_locks() const override {
+    return context_.get_inputs().get_transaction_inputs().needs_continuous_locks;
   }
 
-  bool proves_locks_unused(TransactionId lost_id, Sequence known_sequence) const override {
-    return context_.get_transactions().proves_locks_unused(lost_id, known_sequence);
+  Result<void> end_replay(const txn::ReplayedTransaction& replay) override {
+    TDB_ASSIGN(const bool has_lost_locks, context_.get_transactions().validate_replay(replay));
+    get_recovery().end_replay(has_lost_locks);
+    return {};
   }
-
-  void end_replay(bool has_lost_locks) override { get_recovery().end_replay(has_lost_locks); }
 
  private:
   RecoveryMachine& get_recovery() { return context_.get_progress().recovery; }

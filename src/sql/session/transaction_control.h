@@ -148,9 +148,8 @@ class TransactionControl {
   TransactionId get_transaction_id() const {
     return main_.has_history ? main_.transaction->get_id() : TransactionId{};
   }
-  bool proves_locks_unused(TransactionId lost_id, Sequence known_sequence) const {
-    return main_.transaction == nullptr ||
-           main_.transaction->proves_locks_unused(lost_id, known_sequence);
+  Result<bool> validate_replay(const txn::ReplayedTransaction& replay) const {
+    return manager_->validate_replay(replay, main_.transaction.get());
   }
   void cancel_lock_reservations() { manager_->cancel_lock_reservations(session_id_); }
   void export_state(exported::Progress& output) const;

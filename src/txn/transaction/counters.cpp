@@ -189,10 +189,10 @@ Result<std::optional<Sequence>> Counters::store_reservations(
   return std::optional(sequence);
 }
 
-void Counters::export_values(absl::FunctionRef<carried::Counter*()> add_counter) {
+void Counters::export_values(absl::FunctionRef<transfer::Counter*()> add_counter) {
   const std::lock_guard guard(lock_);
   for (const auto& [space, counter] : counters_) {
-    carried::Counter& output = *add_counter();
+    transfer::Counter& output = *add_counter();
     output.set_space(pack_space(space));
     output.set_value(counter.value);
     output.set_instance(counter.instance);
@@ -202,7 +202,7 @@ void Counters::export_values(absl::FunctionRef<carried::Counter*()> add_counter)
   }
 }
 
-void Counters::import_value(const carried::Counter& counter) {
+void Counters::import_value(const transfer::Counter& counter) {
   const std::lock_guard guard(lock_);
   counters_[unpack_space(counter.space())] = {counter.value(),
                                               counter.reserved_value(),

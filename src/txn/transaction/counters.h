@@ -11,7 +11,7 @@
 
 namespace tenantdb::txn {
 
-namespace carried {
+namespace transfer {
 class Counter;
 }
 struct SharedState;
@@ -47,8 +47,8 @@ class Counters {
   // whether that took a commit.
   Result<bool> release_reservations();
 
-  void export_values(absl::FunctionRef<carried::Counter*()> add_counter);
-  void import_value(const carried::Counter& counter);
+  void export_values(absl::FunctionRef<transfer::Counter*()> add_counter);
+  void import_value(const transfer::Counter& counter);
 
  private:
   struct Counter {

@@ -11,9 +11,6 @@
 namespace tenantdb::txn {
 namespace {
 
-// Named locks are key locks in a space that holds no data.
-constexpr Space kNamedLockSpace{kTemporaryDatabase, kCatalogSpace};
-constexpr std::size_t kMaxNamedLockCount = 10'000;
 constexpr std::size_t kMaxRecordedSkipCount = 1024;
 constexpr std::size_t kMaxRecordedInsertCount = 32;
 constexpr std::uint64_t kMaxIdentifier = 0xfffffff0;
@@ -65,10 +62,10 @@ LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
     owner->session_id = options.session_id;
   }
   statement_locks_.is_restartable = options.session_id != SessionId{};
-  locks_.is_restartable = statement_locks_.is_restartable && !is_carried();
-  if (is_carried()) {
-    const std::lock_guard guard(shared_.carried_lock);
-    is_registered_ = shared_.carried.emplace(id, this).second;
+  locks_.is_restartable = statement_locks_.is_restartable && !is_multi_statement();
+  if (is_multi_statement()) {
+    const std::lock_guard guard(shared_.registry_lock);
+    is_registered_ = shared_.registered_transactions.emplace(id, this).second;
   }
 }
 
@@ -84,7 +81,7 @@ void LocalTransaction::set_references(std::shared_ptr<void> manager,
 }
 
 Result<Gate::Entry> LocalTransaction::begin_change() {
-  if (is_carried()) {
+  if (is_multi_statement()) {
     set_idle(false);
     return shared_.gate.enter();
   }
@@ -140,7 +137,7 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
     TDB_TRY(confirm_reads());
   }
   if (std::exchange(has_locked_data_, false) && !statement_.is_repeated()) {
-    TDB_TRY(record_aborts());
+    TDB_TRY(store_aborts());
   }
   if (std::exchange(is_view_unused_, false)) {
     discard_unused_view();
@@ -152,29 +149,20 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
   return wait_for_dependencies();
 }
 
-void LocalTransaction::complete_named_lock_calls() {
-  if (has_named_lock_calls()) {
-    statement_named_locks_.clear();
-    statement_releases_.clear();
-    replayed_releases_.clear();
-    ++version_;
-  }
-}
-
 void LocalTransaction::leave_statement(bool has_succeeded) {
   if (statement_.inputs != nullptr) {
     std::exchange(evidence_, {}).store_results(has_succeeded, *statement_.inputs);
     statement_.inputs->has_taken_row_locks |= locks_.grant_count != initial_grant_count_;
   }
   is_statement_confirmed_ = false;
-  set_idle(is_carried());
+  set_idle(is_multi_statement());
 }
 
 Result<void> LocalTransaction::end_statement() {
   const std::uint64_t written_bytes = writes_.get_mark() - completed_writes_.end;
   TDB_TRY(finish_statement(/*keeps_writes=*/written_bytes > 0));
   TDB_ASSIGN(const bool is_compacted, compact_writes());
-  if (written_bytes > 0 || is_compacted || has_named_lock_calls()) {
+  if (written_bytes > 0 || is_compacted || named_locks_.has_statement_calls()) {
     if (writes_.get_mark() >= kMinThrottledBytes) {
       shared_.export_throttle.record_writes(written_bytes);
     }
@@ -189,7 +177,7 @@ Result<void> LocalTransaction::end_statement() {
 
 // Without this, a long session's overwritten rows and dropped temporary tables would spill.
 Result<bool> LocalTransaction::compact_writes() {
-  if (std::exchange(has_released_savepoint_, false) || !savepoints_.empty() ||
+  if (std::exchange(has_released_savepoint_, false) || !savepoints_.is_empty() ||
       !writes_.should_compact()) {
     return false;
   }
@@ -215,7 +203,7 @@ void LocalTransaction::complete_writes(std::optional<WriteSet::Mark> rollback_ma
 Result<void> LocalTransaction::rollback_statement() {
   const std::size_t first_key_index = initial_key_count_;
   TDB_TRY(finish_statement());
-  if (writes_.get_mark() != completed_writes_.end || has_named_lock_calls()) {
+  if (writes_.get_mark() != completed_writes_.end || named_locks_.has_statement_calls()) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
     writes_.roll_back_to(completed_writes_.end);
     complete_writes();
@@ -276,7 +264,7 @@ void LocalTransaction::set_idle(bool is_idle) {
 
 void LocalTransaction::visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor) {
   const std::lock_guard guard(view_lock_);
-  if (carries_snapshot() && !is_view_in_use_ && read_view_) {
+  if (keeps_snapshot() && !is_view_in_use_ && read_view_) {
     visitor(*read_view_);
   }
 }
@@ -299,7 +287,7 @@ Result<Sequence> LocalTransaction::acquire_snapshot() {
 }
 
 Result<Sequence> LocalTransaction::prepare_snapshot() {
-  const bool is_new = carries_snapshot() && !read_view_;
+  const bool is_new = keeps_snapshot() && !read_view_;
   if (is_new && statement_.is_repeated() && statement_.inputs->snapshot &&
       statement_.inputs->snapshot->sequence == StatementInputs::kDiscardedSequence) [[unlikely]] {
     return shared_.catalog_versions.get_version(shared_.engine.get_published_sequence());
@@ -325,7 +313,7 @@ void LocalTransaction::discard_unused_view() {
 Result<void> LocalTransaction::create_read_view() {
   TDB_TRY(wait_for_dependencies());
   Gate::Entry entry;
-  if (carries_snapshot()) {
+  if (keeps_snapshot()) {
     TDB_ASSIGN(entry, begin_change());
   }
   engine::Snapshot snapshot = shared_.engine.get_snapshot();
@@ -342,8 +330,8 @@ Result<void> LocalTransaction::create_read_view() {
                       "a repeated statement's snapshot is in the future: sequence={}",
                       to_number(inputs->snapshot->sequence));
   }
-  inputs->needs_unbroken_locks = locks_.holds_data_locks();
-  if (inputs->needs_unbroken_locks && inputs->has_interrupted_locks) {
+  inputs->needs_continuous_locks = locks_.holds_data_locks();
+  if (inputs->needs_continuous_locks && inputs->has_interrupted_locks) {
     return Error{ErrorCode::kAborted,
                  "a repeated statement's snapshot relies on locks that were lost"};
   }
@@ -548,7 +536,7 @@ Result<void> LocalTransaction::write(Space space, std::string_view key, Optional
 
 Result<void> LocalTransaction::record_locked_entry(Space space, std::string_view key,
                                                    std::string_view value) {
-  if (!is_carried() || space.is_catalog()) {
+  if (!is_multi_statement() || space.is_catalog()) {
     return {};
   }
   if (has_hidden_keys_) {
@@ -564,7 +552,7 @@ Result<void> LocalTransaction::record_locked_entry(Space space, std::string_view
 
 void LocalTransaction::record_row_write(Space space, std::string_view key, OptionalValue before,
                                         OptionalValue after) {
-  if (is_carried()) {
+  if (is_multi_statement()) {
     evidence_.add_written_row(space, key, before, after);
   }
 }
@@ -681,7 +669,7 @@ Result<std::uint64_t> LocalTransaction::issue_counter_values(Space space, std::u
   }
   TDB_ASSIGN(const CounterRange values, counters.take_values(space, 0, count));
   // A single statement needs no reservation: its commit stores the counter before it replies.
-  if (is_carried() && !is_temporary(space)) {
+  if (is_multi_statement() && !is_temporary(space)) {
     TDB_ASSIGN(const Sequence reservation, counters.reserve_values(values, max_value));
     add_dependency(reservation);
   }
@@ -704,11 +692,11 @@ Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockW
     return {};
   }
   const bool follows_savepoint =
-      !savepoints_.empty() && mode == SpaceLockMode::kMetadata && !locks_.holds_lock(space);
+      !savepoints_.is_empty() && mode == SpaceLockMode::kMetadata && !locks_.holds_lock(space);
   TDB_TRY(shared_.locks.lock_space(locks_, space, mode, {wait, statement_}));
   if (follows_savepoint) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
-    savepoint_metadata_locks_.push_back(space);
+    savepoints_.add_metadata_lock(space);
   }
   if (mode >= SpaceLockMode::kShared) {
     require_confirmation();
@@ -748,80 +736,6 @@ Result<void> LocalTransaction::unlock_spaces() {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   shared_.locks.unlock_unused_spaces(locks_);
   return {};
-}
-
-Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::uint64_t holder_tag,
-                                                  Duration timeout) {
-  if (named_lock_counts_.size() >= kMaxNamedLockCount) {
-    return make_error(ErrorCode::kResourceExhausted, "too many named locks: limit={}",
-                      kMaxNamedLockCount);
-  }
-  require_confirmation();
-  TDB_TRY(confirm_reads());
-  locks_.tag = holder_tag;
-  TDB_TRY(
-      shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
-                             {.statement = {timeout, statement_.cancelled, statement_.lock_wait}}));
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  ++statement_named_locks_[std::string(name)];
-  ++named_lock_counts_[std::string(name)];
-  return {};
-}
-
-Result<bool> LocalTransaction::release_named_lock(std::string_view name) {
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  const auto held = named_lock_counts_.find(std::string(name));
-  if (const auto acquisition = statement_named_locks_.find(std::string(name));
-      acquisition != statement_named_locks_.end()) {
-    if (--acquisition->second == 0) {
-      statement_named_locks_.erase(acquisition);
-    }
-  } else if (const auto replayed = replayed_releases_.find(std::string(name));
-             replayed != replayed_releases_.end() && replayed->second > 0) {
-    --replayed->second;
-    ++statement_releases_[replayed->first];
-    return true;
-  } else if (held != named_lock_counts_.end() && held->second > 0) {
-    ++statement_releases_[held->first];
-  } else {
-    return false;
-  }
-  if (held->second > 1) {
-    --held->second;
-  } else {
-    named_lock_counts_.erase(held);
-    shared_.locks.unlock_key(locks_, kNamedLockSpace, name);
-  }
-  return true;
-}
-
-Result<std::uint64_t> LocalTransaction::release_named_locks() {
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  std::uint64_t total_count = 0;
-  for (const auto& [name, count] : std::exchange(statement_named_locks_, {})) {
-    total_count += count;
-    named_lock_counts_[name] -= count;
-  }
-  for (const auto* counts : {&replayed_releases_, &named_lock_counts_}) {
-    for (const auto& [name, count] : *counts) {
-      total_count += count;
-      statement_releases_[name] += count;
-    }
-  }
-  replayed_releases_.clear();
-  for (const auto& [name, count] : std::exchange(named_lock_counts_, {})) {
-    shared_.locks.unlock_key(locks_, kNamedLockSpace, name);
-  }
-  return total_count;
-}
-
-std::optional<std::uint64_t> LocalTransaction::get_named_lock_holder(std::string_view name) {
-  // A move has carried this lock for the repeated statement, which has yet to acquire it again.
-  if (const auto held = named_lock_counts_.find(std::string(name));
-      held != named_lock_counts_.end() && held->second == 0) {
-    return std::nullopt;
-  }
-  return shared_.locks.find_holder_tag(kNamedLockSpace, name);
 }
 
 }  // namespace tenantdb::txn

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -10,14 +9,16 @@
 #include <vector>
 
 #include "txn/transaction.h"
+#include "txn/transaction/named_locks.h"
 #include "txn/transaction/read_view.h"
 #include "txn/transaction/row_evidence.h"
+#include "txn/transaction/savepoint_stack.h"
 #include "txn/transaction/shared_state.h"
 #include "txn/transaction/write_set_delta.h"
 
 namespace tenantdb::txn {
 
-namespace carried {
+namespace transfer {
 class State;
 }
 struct CaptureOptions;
@@ -44,10 +45,14 @@ class LocalTransaction final : public Transaction {
                      TransactionDelta& output);
   // Returns an empty transaction with the identity that `first_update` gives.
   static std::unique_ptr<LocalTransaction> create_for_import(SharedState& shared,
-                                                             const carried::Update& first_update);
-  Result<void> import_update(const carried::Update& update);
+                                                             const transfer::Update& first_update);
+  Result<void> import_update(const transfer::Update& update);
   // Calls `visitor` unless there is no view or a statement is using it. For any task.
   void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
+
+  Result<bool> validate_replay(const ReplayedTransaction& replay) const {
+    return shared_.replay_validator.validate_replay(replay, &locks_, !unlocked_inserts_.empty());
+  }
 
   SessionId get_session_id() const { return options_.session_id; }
   // Whether it is open, and between two statements.
@@ -66,7 +71,7 @@ class LocalTransaction final : public Transaction {
   bool has_writes() const override { return writes_.get_mark() > 0; }
   std::uint64_t get_version() const override { return version_; }
   Sequence get_commit_sequence() const override { return commit_sequence_; }
-  bool has_lasting_snapshot() const override { return read_view_ && carries_snapshot(); }
+  bool has_lasting_snapshot() const override { return read_view_ && keeps_snapshot(); }
   std::uint64_t get_write_mark() const override { return writes_.get_mark(); }
   Result<void> undo_writes(std::uint64_t mark) override;
   void begin_optional_insert() override;
@@ -115,7 +120,6 @@ class LocalTransaction final : public Transaction {
   Result<void> lock_space(Space space, SpaceLockMode mode, LockWait wait) override;
   Result<void> begin_replacement() override;
   void defer_escalation(Space space) override { locks_.deferred_escalations.insert(space); }
-  bool proves_locks_unused(TransactionId lost_id, Sequence known_sequence) override;
   Result<void> unlock_spaces() override;
   Result<void> unlock_space(Space space) override;
   Result<void> acquire_statement_lock(Space space) override;
@@ -147,13 +151,6 @@ class LocalTransaction final : public Transaction {
  private:
   enum class EndReason : std::uint8_t { kCommit, kRollback, kAbort };
 
-  struct Savepoint {
-    std::string name;
-    WriteSet::Mark mark;
-    std::size_t metadata_lock_count;  // Of `savepoint_metadata_locks_`.
-    std::size_t key_lock_count;       // Of LockOwner::keys, whose order a move preserves.
-  };
-
   struct OptionalInsert {
     std::uint64_t index = 0;  // In its statement, from 1.
     WriteSet::Mark mark = 0;
@@ -161,17 +158,12 @@ class LocalTransaction final : public Transaction {
     bool is_undone = false;  // As StatementInputs::is_undone.
   };
 
-  struct PreservedSpace {
-    Space space;
-    WriteSet::Mark mark;  // The end of its preserved writes.
-  };
-
-  bool is_carried() const { return !options_.is_single_statement; }
-  bool carries_snapshot() const {
-    return is_carried() && options_.isolation == Isolation::kRepeatableRead;
+  bool is_multi_statement() const { return !options_.is_single_statement; }
+  bool keeps_snapshot() const {
+    return is_multi_statement() && options_.isolation == Isolation::kRepeatableRead;
   }
   bool is_insert_undone() const { return statement_.is_undone() || optional_insert_.is_undone; }
-  // Enters the Gate if the transaction is carried, and otherwise only passes it.
+  // Enters the Gate for a multi-statement transaction, and otherwise only passes it.
   Result<Gate::Entry> begin_change();
   std::string_view make_engine_key(Space space, std::string_view key);
   Result<OptionalValue> get_locked(Space space, std::string_view key, std::string& buffer,
@@ -180,7 +172,6 @@ class LocalTransaction final : public Transaction {
                                           ReadOptions options);
   // The key after the last of StatementInputs::skipped_inserts in `range`, if there is one.
   std::optional<std::string> find_skipped_gap_end(Space space, KeyRange range) const;
-  Result<std::vector<Savepoint>::iterator> find_savepoint(std::string_view name);
   // Rolls back to `mark`, except for preserved spaces and drops of temporary spaces.
   Result<void> roll_back_writes(WriteSet::Mark mark);
   bool is_unlocked_insert(Space space, std::optional<std::string_view> key) const {
@@ -205,10 +196,6 @@ class LocalTransaction final : public Transaction {
     return statement_.is_confirmed != nullptr ? *statement_.is_confirmed : is_statement_confirmed_;
   }
   Result<void> finish_statement(bool keeps_writes = false);
-  bool has_named_lock_calls() const {
-    return !statement_named_locks_.empty() || !statement_releases_.empty() ||
-           !replayed_releases_.empty();
-  }
   // Makes the statement's acquisitions and releases final. Requires: inside the Gate.
   void complete_named_lock_calls();
   void leave_statement(bool has_succeeded);
@@ -218,8 +205,8 @@ class LocalTransaction final : public Transaction {
   // `is_compacted` tells that the marks have changed.
   void complete_writes(std::optional<WriteSet::Mark> rollback_mark = {}, bool is_compacted = false);
 
-  void export_state(carried::State& output);
-  void import_state(const carried::State& input);
+  void export_state(transfer::State& output);
+  void import_state(const transfer::State& input);
 
   Result<Effects> load_effects() const;
   Result<void> visit_changes(const Effects& effects, ChangeVisitor visitor) const;
@@ -228,10 +215,10 @@ class LocalTransaction final : public Transaction {
   Result<Sequence> sequence_commit(const Effects& effects, const CommitLimits& limits,
                                    OptionalValue outcome);
   // Makes the statement depend on a receipt for each aborted transaction whose locks it may have.
-  Result<void> record_aborts();
+  Result<void> store_aborts();
   void notify_watchers(const Effects& effects, Sequence sequence);
   // Call it before the locks are released.
-  void stop_being_carried(EndReason reason = EndReason::kAbort);
+  void unregister_transaction(EndReason reason = EndReason::kAbort);
   // `pending_commit` is this transaction's, if it is not visible yet.
   void release_resources(Sequence pending_commit = {});
 
@@ -240,7 +227,7 @@ class LocalTransaction final : public Transaction {
   SharedState& shared_;
   const TransactionId id_;
   const TransactionOptions options_;
-  bool is_registered_ = false;  // In SharedState::carried.
+  bool is_registered_ = false;  // In SharedState::registered_transactions.
   bool is_replacement_ = false;
   StatementOptions statement_;
   Sequence dependency_{};
@@ -274,25 +261,15 @@ class LocalTransaction final : public Transaction {
   // The exported members.
   std::uint64_t version_ = to_number(id_);
   std::atomic<bool> has_hidden_keys_ = false;  // It has inserted keys that differ in a replay.
-  std::optional<ReadView> read_view_;  // If it is carried, it is created under `view_lock_`.
+  std::optional<ReadView> read_view_;          // If it is kept, it is created under `view_lock_`.
   // Those before the current statement. Changes under `view_lock_`.
   WriteSet::View completed_writes_;
   bool has_effects_ = false;      // May have; see Effects.
   bool changes_catalog_ = false;  // May change.
-  std::vector<Savepoint> savepoints_;
-  // The kMetadata locks that were taken while a savepoint existed, in order.
-  std::vector<Space> savepoint_metadata_locks_;
-  std::vector<PreservedSpace> preserved_spaces_;
+  SavepointStack savepoints_;
   absl::btree_set<Space> changed_counters_;
   Counters temporary_counters_{nullptr};
-  absl::btree_map<std::string, std::uint64_t> named_lock_counts_;
-  // Acquired by the running statement, which acquires them again if a move interrupts it.
-  absl::btree_map<std::string, std::uint64_t> statement_named_locks_;
-  // Acquisitions of earlier statements that the running one has released. Other sessions may have
-  // taken these locks, so a move cannot undo the releases: they become `replayed_releases_`.
-  absl::btree_map<std::string, std::uint64_t> statement_releases_;
-  // Releases that took effect before a move. The repeated statement only reports them.
-  absl::btree_map<std::string, std::uint64_t> replayed_releases_;
+  NamedLocks named_locks_;
 };
 
 }  // namespace tenantdb::txn

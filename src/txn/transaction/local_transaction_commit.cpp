@@ -26,7 +26,7 @@ Result<void> LocalTransaction::rollback() {
   if (is_registered_) {
     // If a move has exported the transaction, it must end on the new owner.
     TDB_ASSIGN(entry, shared_.gate.enter());
-    stop_being_carried(locks_.is_deadlock_victim ? EndReason::kAbort : EndReason::kRollback);
+    unregister_transaction(locks_.is_deadlock_victim ? EndReason::kAbort : EndReason::kRollback);
   }
   entry.reset();
   release_resources();
@@ -68,7 +68,7 @@ Result<bool> LocalTransaction::has_changes(const Effects& effects) const {
 
 Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, OptionalValue outcome) {
   // Without changes, only a confirmation shows that the locks have held until now.
-  if (is_carried() && locks_.holds_data_locks()) {
+  if (is_multi_statement() && locks_.holds_data_locks()) {
     require_confirmation();
   }
   if (!has_writes()) {
@@ -141,67 +141,32 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
   TDB_ASSIGN(const auto staged, shared_.pipeline.stage_changes(request, shared_.gate));
   request.staged = staged.get();
   if (staged != nullptr) {
-    TDB_TRY(record_aborts());  // The fragments have fixed the commit's databases.
+    TDB_TRY(store_aborts());  // The fragments have fixed the commit's databases.
   }
 
   TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
-  const absl::Cleanup unregister = [this] { stop_being_carried(); };
-  const LockLosses lock_losses = shared_.lock_losses.get_losses();
-  const LockLosses aborts = staged == nullptr ? shared_.lock_aborts.get_losses() : LockLosses();
-  if (!aborts.is_empty()) [[unlikely]] {
-    const auto next =
-        std::ranges::lower_bound(counters, kAbortCounterSpace, {}, &CounterValue::space);
-    counters.insert(next, shared_.make_abort_counter());
+  const absl::Cleanup unregister = [this] { unregister_transaction(); };
+  const ReplayValidator::Evidence evidence =
+      shared_.replay_validator.get_unstored_evidence(/*includes_aborts=*/staged == nullptr);
+  if (const std::optional<CounterValue>& counter = evidence.abort_counter) [[unlikely]] {
+    counters.insert(std::ranges::lower_bound(counters, counter->space, {}, &CounterValue::space),
+                    *counter);
     request.counters = counters;
   }
-  const std::string receipt = encode_receipt(options_.session_id, outcome, lock_losses, aborts);
+  const std::string receipt =
+      encode_receipt(options_.session_id, outcome, evidence.losses, evidence.aborts);
   request.receipt = receipt;
   TDB_ASSIGN(const Sequence sequence, shared_.pipeline.sequence_commit(request));
   locks_.is_restartable = statement_locks_.is_restartable = false;
-  stop_being_carried(EndReason::kCommit);
-  shared_.lock_losses.remove_losses(lock_losses, sequence);
-  shared_.lock_aborts.remove_losses(aborts, sequence);
+  unregister_transaction(EndReason::kCommit);
+  shared_.replay_validator.mark_stored(evidence, sequence);
   return sequence;
 }
 
-// The LockHistory ends with its process. A receipt tells later owners that it has existed.
-Result<void> LocalTransaction::record_aborts() {
-  if (!shared_.lock_aborts.get_losses().is_empty()) [[unlikely]] {
-    TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
-    const LockLosses aborts = shared_.lock_aborts.get_losses();
-    const std::string receipt = encode_receipt({}, {}, {}, aborts);
-    const CounterValue counter = shared_.make_abort_counter();
-    const Result<Sequence> sequence = shared_.pipeline.sequence_commit(
-        {.id = shared_.allocate_transaction_id(),
-         .visit_changes = [](ChangeVisitor) { return Result<void>(); },
-         .counters = {&counter, 1},
-         .receipt = receipt,
-         .on_sequenced = [](Sequence) {},
-         .uses_deletion_margin = true,
-         .uses_disk_allowance = true});
-    if (!sequence.ok()) {
-      return Error{
-          sequence.has_error(ErrorCode::kNotOwner) ? ErrorCode::kNotOwner : ErrorCode::kAborted,
-          sequence.error().message};
-    }
-    shared_.lock_aborts.remove_losses(aborts, *sequence);
-  }
-  add_dependency(shared_.lock_aborts.get_last_sequence());
+Result<void> LocalTransaction::store_aborts() {
+  TDB_ASSIGN(const Sequence sequence, shared_.replay_validator.store_aborts());
+  add_dependency(sequence);
   return {};
-}
-
-bool LocalTransaction::proves_locks_unused(TransactionId lost_id, Sequence known_sequence) {
-  if (!locks_.holds_data_locks()) {
-    return true;
-  }
-  if (known_sequence < std::min(shared_.lock_history_start, shared_.initial_abort_counter)) {
-    const Result<SessionHistory> history = shared_.receipts.find_session_history(
-        options_.session_id, lost_id, known_sequence, shared_.lock_history_start);
-    if (!history.ok() || history->is_aborted) {
-      return false;
-    }
-  }
-  return unlocked_inserts_.empty() && shared_.locks.proves_locks_unused(locks_, lost_id);
 }
 
 void LocalTransaction::notify_watchers(const Effects& effects, Sequence sequence) {
@@ -221,24 +186,19 @@ Result<void> LocalTransaction::wait_until_visible(Sequence sequence) {
   return wait_for_dependencies();
 }
 
-void LocalTransaction::stop_being_carried(EndReason reason) {
+void LocalTransaction::unregister_transaction(EndReason reason) {
   if (std::exchange(is_registered_, false)) {
     // Any end whose reply is lost leads to a replay, unless a receipt records it.
     if (reason != EndReason::kCommit && locks_.holds_data_locks()) {
-      const TransactionId last_id = shared_.allocate_transaction_id();
-      shared_.lock_losses.add_transaction(id_, last_id);
-      if (reason == EndReason::kAbort) {
-        shared_.lock_aborts.add_transaction(id_, last_id);
-      }
-      shared_.locks.record_loss(id_);
+      shared_.replay_validator.record_loss(id_, /*is_abort=*/reason == EndReason::kAbort);
     }
-    const std::lock_guard guard(shared_.carried_lock);
-    shared_.carried.erase(id_);
+    const std::lock_guard guard(shared_.registry_lock);
+    shared_.registered_transactions.erase(id_);
   }
 }
 
 void LocalTransaction::release_resources(Sequence pending_commit) {
-  stop_being_carried();
+  unregister_transaction();
   shared_.locks.unlock_all(locks_, pending_commit);
   shared_.locks.unlock_all(statement_locks_);
   if (std::exchange(is_replacement_, false)) {

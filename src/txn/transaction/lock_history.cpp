@@ -43,7 +43,8 @@ std::uint64_t LockHistory::get_end_index() const {
   return first_index_ + chunks_.size() * kEntriesPerChunk + entries_.size();
 }
 
-bool LockHistory::export_piece(std::uint64_t& next_index, carried::LockHistoryPiece& output) const {
+bool LockHistory::export_piece(std::uint64_t& next_index,
+                               transfer::LockHistoryPiece& output) const {
   if (next_index >= get_end_index()) {
     return false;
   }
@@ -58,7 +59,7 @@ bool LockHistory::export_piece(std::uint64_t& next_index, carried::LockHistoryPi
   return true;
 }
 
-void LockHistory::import_piece(const carried::LockHistoryPiece& input) {
+void LockHistory::import_piece(const transfer::LockHistoryPiece& input) {
   if (input.first_index() != get_end_index()) {
     skip_to_index(input.first_index());
   }

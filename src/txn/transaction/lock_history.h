@@ -13,7 +13,7 @@
 
 namespace tenantdb::txn {
 
-namespace carried {
+namespace transfer {
 class LockHistoryPiece;
 }
 
@@ -37,8 +37,8 @@ class LockHistory {
   bool proves_unused(const ModesByHash& locks, SessionId session_id, TransactionId lost_id) const;
 
   // Exports some entries from `next_index` on, and advances it. Returns false if none remain.
-  bool export_piece(std::uint64_t& next_index, carried::LockHistoryPiece& output) const;
-  void import_piece(const carried::LockHistoryPiece& input);
+  bool export_piece(std::uint64_t& next_index, transfer::LockHistoryPiece& output) const;
+  void import_piece(const transfer::LockHistoryPiece& input);
   // Forgets all entries, so that it proves nothing about earlier losses. Requires: `next_index` >
   // 0.
   void skip_to_index(std::uint64_t next_index);

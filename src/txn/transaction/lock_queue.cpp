@@ -85,7 +85,10 @@ void LockQueue::grant(LockOwner& owner, ModeSet modes) {
 }
 
 void LockQueue::release(const LockOwner& owner) {
-  *std::ranges::find(holders_, &owner, &Holder::owner) = holders_.back();
+  auto* const holder = std::ranges::find(holders_, &owner, &Holder::owner);
+  TDB_CHECK(holder != holders_.end(), "a released lock is not held: group={:016x} holder_count={}",
+            to_number(owner.group), holders_.size());
+  *holder = holders_.back();
   holders_.pop_back();
   grant_waiters();
 }

@@ -47,7 +47,11 @@ void call_unlocked(std::unique_lock<SpinLock>& guard, auto& function) TDB_NO_LOC
 
 void subtract_weight(LockOwner& owner, const LockOwner::HeldKey& held) {
   const std::size_t weight = get_weight(held.entry->first.size());
-  find_held_space(owner, held.locks->space)->weight -= weight;
+  HeldSpace* const space = find_held_space(owner, held.locks->space);
+  TDB_CHECK(space != nullptr && space->weight >= weight,
+            "a key lock is not counted in its space: space={:016x} weight={} owner_weight={}",
+            pack_space(held.locks->space), weight, owner.weight);
+  space->weight -= weight;
   owner.weight -= weight;
 }
 
@@ -86,8 +90,8 @@ void note_upgrade(LockOwner& owner, SpaceLocks& locks, SpaceLocks::KeyMap::itera
   }
 }
 
-carried::Locks::SpaceLock& export_space(Space space, ModeSet modes, carried::Locks& output) {
-  carried::Locks::SpaceLock& lock = *output.add_spaces();
+transfer::Locks::SpaceLock& export_space(Space space, ModeSet modes, transfer::Locks& output) {
+  transfer::Locks::SpaceLock& lock = *output.add_spaces();
   lock.set_space(pack_space(space));
   lock.set_modes(modes);
   return lock;
@@ -95,7 +99,7 @@ carried::Locks::SpaceLock& export_space(Space space, ModeSet modes, carried::Loc
 
 // Every changed space is exported, because the keys that follow need theirs.
 LockExport export_spaces_and_gaps(LockOwner& owner, std::size_t max_weight,
-                                  carried::Locks& output) {
+                                  transfer::Locks& output) {
   LockExport result;
   auto& spaces = owner.export_progress->spaces;
   for (std::size_t index = 0; index < owner.spaces.size(); ++index) {
@@ -108,10 +112,10 @@ LockExport export_spaces_and_gaps(LockOwner& owner, std::size_t max_weight,
     if (std::exchange(spaces[index].exported_modes, held.modes) == held.modes && ranges.empty()) {
       continue;
     }
-    carried::Locks::SpaceLock& lock = export_space(held.locks->space, held.modes, output);
+    transfer::Locks::SpaceLock& lock = export_space(held.locks->space, held.modes, output);
     for (auto range = ranges.begin(); range != ranges.end() && result.weight < max_weight;
          range = ranges.erase(range)) {
-      carried::Locks::Gap& gap = *lock.add_gaps();
+      transfer::Locks::Gap& gap = *lock.add_gaps();
       gap.set_lower(range->first);
       gap.set_upper(range->second);
       result.weight += get_weight(range->first.size() + range->second.size());
@@ -123,8 +127,8 @@ LockExport export_spaces_and_gaps(LockOwner& owner, std::size_t max_weight,
 
 // Returns the lock's weight.
 std::size_t export_key(const LockOwner& owner, const LockOwner::HeldKey& held,
-                       carried::Locks& output) {
-  carried::Locks::KeyLock& lock = *output.add_keys();
+                       transfer::Locks& output) {
+  transfer::Locks::KeyLock& lock = *output.add_keys();
   lock.set_space(pack_space(held.locks->space));
   lock.set_modes(held.entry->second.get_modes(owner));
   lock.set_key(held.entry->first);
@@ -424,6 +428,9 @@ SpaceLocks& LockTable::get_space_locks(Space space) {
 
 void LockTable::remove_if_unused(SpaceLocks& locks) {
   if (locks.queue.is_unused()) {
+    TDB_CHECK(locks.keys.empty() && locks.gaps.empty(),
+              "locks outlive their intention locks: space={:016x} key_count={} gap_set_count={}",
+              pack_space(locks.space), locks.keys.size(), locks.gaps.size());
     auto node = spaces_.extract(locks.space);
     if (spare_spaces_.size() < kMaxSpareSpaces) {
       spare_spaces_.push_back(std::move(node.mapped()));
@@ -844,7 +851,7 @@ std::size_t LockTable::get_held_weight(const LockOwner& owner) {
 }
 
 LockExport LockTable::export_locks(LockOwner& owner, bool is_first, std::size_t max_weight,
-                                   carried::Locks& output) {
+                                   transfer::Locks& output) {
   const Guard guard(lock_);
   if (is_first || owner.export_progress == nullptr) {
     owner.export_progress = std::make_unique<LockOwner::ExportProgress>();
@@ -882,20 +889,20 @@ HeldSpace& LockTable::import_space(LockOwner& owner, Space space, ModeSet modes)
   return *held;
 }
 
-bool LockTable::import_locks(LockOwner& owner, const carried::Locks& input) {
+bool LockTable::import_locks(LockOwner& owner, const transfer::Locks& input) {
   if (input.replaces_all()) {
     unlock_all(owner);
   }
   const Guard guard(lock_);
   owner.tag = input.holder_tag();
-  for (const carried::Locks::SpaceLock& lock : input.spaces()) {
+  for (const transfer::Locks::SpaceLock& lock : input.spaces()) {
     HeldSpace& held =
         import_space(owner, unpack_space(lock.space()), static_cast<ModeSet>(lock.modes()));
-    for (const carried::Locks::Gap& gap : lock.gaps()) {
+    for (const transfer::Locks::Gap& gap : lock.gaps()) {
       add_gap(owner, held, {gap.lower(), gap.upper()});
     }
   }
-  for (const carried::Locks::KeyLock& lock : input.keys()) {
+  for (const transfer::Locks::KeyLock& lock : input.keys()) {
     HeldSpace* held = find_held_space(owner, unpack_space(lock.space()));
     const auto modes = static_cast<ModeSet>(lock.modes());
     if (held == nullptr || modes == 0) {

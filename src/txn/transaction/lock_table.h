@@ -31,7 +31,7 @@
 
 namespace tenantdb::txn {
 
-namespace carried {
+namespace transfer {
 class Locks;
 }
 
@@ -180,11 +180,11 @@ class LockTable {
   // Exports all locks if `is_first`, and otherwise what has changed since the previous call. It
   // stops at about `max_weight`, and the next call continues there. For any task.
   LockExport export_locks(LockOwner& owner, bool is_first, std::size_t max_weight,
-                          carried::Locks& output);
+                          transfer::Locks& output);
   // LockOwner::weight, for any task.
   std::size_t get_held_weight(const LockOwner& owner);
   // Grants the exported locks without checking for conflicts. Returns false if they are malformed.
-  bool import_locks(LockOwner& owner, const carried::Locks& input);
+  bool import_locks(LockOwner& owner, const transfer::Locks& input);
   // The statements that a move would restart, in each space whose queue has an exclusive one.
   std::vector<LockReservation> export_reservations();
   void import_reservations(std::vector<LockReservation> reservations);

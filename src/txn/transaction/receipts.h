@@ -28,7 +28,7 @@ struct LockLosses {
   std::optional<TransactionId> last_lost_id;
 };
 
-// Returns an empty string if there is nothing to record. See SharedState::lock_aborts for `aborts`.
+// Returns an empty string if there is nothing to record. See ReplayValidator for `aborts`.
 std::string encode_receipt(SessionId session_id, std::optional<std::string_view> outcome,
                            const LockLosses& losses, const LockLosses& aborts);
 

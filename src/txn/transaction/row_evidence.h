@@ -23,7 +23,7 @@ class RowEvidence {
   // A statement that has failed has given the client no row.
   void store_results(bool has_succeeded, StatementInputs& inputs) const {
     const bool keeps_writes = has_succeeded && written_hash_ != 0;
-    inputs.needs_unbroken_locks |= has_locking_reads_ && !keeps_writes;
+    inputs.needs_continuous_locks |= has_locking_reads_ && !keeps_writes;
     if (has_succeeded) {
       inputs.row_hash += written_hash_ + locked_hash_;
     }

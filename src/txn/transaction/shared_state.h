@@ -16,16 +16,13 @@
 #include "txn/transaction/lock_table.h"
 #include "txn/transaction/receipts.h"
 #include "txn/transaction/replacement_record.h"
+#include "txn/transaction/replay_validator.h"
 #include "txn/transaction/watcher_list.h"
 #include "txn/transaction/write_set.h"
 
 namespace tenantdb::txn {
 
 class LocalTransaction;
-
-// Each commit whose receipt has aborts raises this counter above every sequence that the aborted
-// transactions have seen. Unlike the receipts, it outlasts the change logs' retention.
-inline constexpr Space kAbortCounterSpace{kSystemDatabase, kReservationSpace};
 
 // The part of a TransactionManager that its transactions use.
 struct SharedState {
@@ -47,19 +44,11 @@ struct SharedState {
         counters(this),
         last_transaction_number(dependencies.runtime.generate_random()) {
     reset_sequences();
-    lock_losses.replace_losses({.last_lost_id = allocate_transaction_id()});
-    lock_aborts.replace_losses(lock_losses.get_losses());
   }
 
   void reset_sequences() {
-    lock_history_start = engine.get_published_sequence();
-    initial_abort_counter = Sequence{pipeline.get_stored_counter(kAbortCounterSpace)};
-    catalog_versions.reset(lock_history_start);
-  }
-
-  // Call it after reading the aborts that the commit records.
-  CounterValue make_abort_counter() const {
-    return {kAbortCounterSpace, to_number(engine.get_latest().get_sequence()) + 1};
+    replay_validator.reset_sequences();
+    catalog_versions.reset(engine.get_published_sequence());
   }
 
   TransactionId allocate_transaction_id() {
@@ -78,9 +67,6 @@ struct SharedState {
   // Spilled transactions whose commit has begun. A new owner would start each of them again.
   std::atomic<std::size_t> large_commit_count = 0;
   ReceiptIndex receipts;
-  // Of the last commit before the LockHistory began, here or on a move's source.
-  Sequence lock_history_start{};
-  Sequence initial_abort_counter{};  // Of kAbortCounterSpace, at `lock_history_start`.
   ExportThrottle export_throttle;
   Gate gate;
   ReplacementRecord replacement_record{*this};
@@ -89,14 +75,12 @@ struct SharedState {
   alignas(64) Counters counters;
   // Starts at a random value, so that periods of ownership almost surely use disjoint ranges.
   alignas(64) std::atomic<std::uint64_t> last_transaction_number;
-  alignas(64) PendingLockLosses lock_losses{256};
-  // The losses that no client has requested. A receipt records them before their locks are used.
-  PendingLockLosses lock_aborts{4096};
+  alignas(64) ReplayValidator replay_validator{*this};  // It allocates an identifier.
 
   // The open transactions that a move carries. A transaction leaves before it releases its locks,
-  // so that an export, which holds `carried_lock`, never shows two conflicting holders.
-  alignas(64) SpinLock carried_lock;
-  absl::btree_map<TransactionId, LocalTransaction*> carried;
+  // so that an export, which holds `registry_lock`, never shows two conflicting holders.
+  alignas(64) SpinLock registry_lock;
+  absl::btree_map<TransactionId, LocalTransaction*> registered_transactions;
 };
 
 }  // namespace tenantdb::txn

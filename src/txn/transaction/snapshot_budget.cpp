@@ -11,8 +11,8 @@ namespace tenantdb::txn {
 namespace {
 
 void visit_idle_views(SharedState& shared, absl::FunctionRef<void(ReadView&)> visitor) {
-  const std::lock_guard guard(shared.carried_lock);
-  for (const auto& [id, transaction] : shared.carried) {
+  const std::lock_guard guard(shared.registry_lock);
+  for (const auto& [id, transaction] : shared.registered_transactions) {
     transaction->visit_idle_view(visitor);
   }
 }

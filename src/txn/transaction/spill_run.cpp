@@ -168,9 +168,9 @@ void SpillRun::add_block(Block block) {
   blocks_.push_back(std::move(block));
 }
 
-void SpillRun::export_index(carried::Run& output) const {
+void SpillRun::export_index(transfer::Run& output) const {
   for (const Block& block : blocks_) {
-    carried::Run::Block& entry = *output.add_blocks();
+    transfer::Run::Block& entry = *output.add_blocks();
     entry.set_first_key(block.first_key);
     entry.set_last_key(block.last_key);
     entry.set_size(block.size);
@@ -180,9 +180,9 @@ void SpillRun::export_index(carried::Run& output) const {
 }
 
 std::shared_ptr<const SpillRun> SpillRun::import_index(std::shared_ptr<SpillFile> file,
-                                                       const carried::Run& index) {
+                                                       const transfer::Run& index) {
   auto run = std::make_shared<SpillRun>();
-  for (const carried::Run::Block& block : index.blocks()) {
+  for (const transfer::Run::Block& block : index.blocks()) {
     run->add_block({.first_key = block.first_key(),
                     .last_key = block.last_key(),
                     .size = block.size(),

@@ -17,7 +17,7 @@
 
 namespace tenantdb::txn {
 
-namespace carried {
+namespace transfer {
 class Run;
 }
 
@@ -70,8 +70,8 @@ class SpillRun {
                                                        const engine::Memtable& memtable);
   // Restores a run whose bytes are the last ones in `file`. Returns null if `index` is malformed.
   static std::shared_ptr<const SpillRun> import_index(std::shared_ptr<SpillFile> file,
-                                                      const carried::Run& index);
-  void export_index(carried::Run& output) const;
+                                                      const transfer::Run& index);
+  void export_index(transfer::Run& output) const;
   std::uint64_t get_file_bytes() const { return file_bytes_; }
   // `offset` counts from the start of the run. May suspend.
   Result<void> read_bytes(std::uint64_t offset, std::span<char> buffer) const {

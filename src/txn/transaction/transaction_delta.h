@@ -20,7 +20,7 @@ struct CaptureOptions {
 struct TransactionDelta {
   std::uint64_t get_byte_count() const { return lock_bytes + writes.get_byte_count(); }
 
-  carried::Update update;  // All but the writes.
+  transfer::Update update;  // All but the writes.
   WriteSetDelta writes;
   std::uint64_t lock_bytes = 0;
   bool has_all_locks = false;

@@ -19,7 +19,7 @@ constexpr std::uint64_t kInitialMaxFencedBytes = std::uint64_t{512} << 10;
 // Small transactions are not throttled, so they may change as fast as passes send them.
 constexpr int kMaxPassCount = 16;
 
-void append_update(std::string& output, const carried::Update& update) {
+void append_update(std::string& output, const transfer::Update& update) {
   append_fixed(output, static_cast<std::uint32_t>(update.ByteSizeLong()));
   update.AppendToString(&output);
 }
@@ -48,7 +48,7 @@ AdvanceExport TransactionExporter::export_ahead() {
     yield_if_due();
   }
   const std::size_t byte_count = std::min(unsent_bytes_.size(), AdvanceExport::kMaxBytes);
-  carried::Export output;
+  transfer::Export output;
   output.set_is_complete(has_pass_ended && end_pass());
   AdvanceExport result{serialize_export(output, byte_count), output.is_complete()};
   unsent_bytes_.erase(0, byte_count);
@@ -63,8 +63,10 @@ AdvanceExport TransactionExporter::export_ahead() {
 
 void TransactionExporter::begin_pass() {
   LockHistory lock_history = shared_.locks.copy_history();
-  const std::lock_guard guard(shared_.carried_lock);
-  pass_ = {.last_id = shared_.carried.empty() ? TransactionId{} : shared_.carried.rbegin()->first,
+  const std::lock_guard guard(shared_.registry_lock);
+  pass_ = {.last_id = shared_.registered_transactions.empty()
+                          ? TransactionId{}
+                          : shared_.registered_transactions.rbegin()->first,
            .start_offset = stream_offset_,
            .lock_history = std::move(lock_history)};
 }
@@ -84,9 +86,9 @@ bool TransactionExporter::end_pass() {
 
 bool TransactionExporter::capture_next_delta() {
   // Sessions need the lock to begin and to commit, so it is held for one capture at a time.
-  const std::lock_guard guard(shared_.carried_lock);
-  const auto entry = shared_.carried.lower_bound(pass_->next_id);
-  if (entry == shared_.carried.end() || entry->first > pass_->last_id) {
+  const std::lock_guard guard(shared_.registry_lock);
+  const auto entry = shared_.registered_transactions.lower_bound(pass_->next_id);
+  if (entry == shared_.registered_transactions.end() || entry->first > pass_->last_id) {
     return false;
   }
   const TransactionDelta* const delta =
@@ -132,7 +134,7 @@ void TransactionExporter::serialize_piece() {
 }
 
 bool TransactionExporter::serialize_history_piece(const LockHistory& history) {
-  carried::Update update;
+  transfer::Update update;
   if (!history.export_piece(next_history_index_, *update.mutable_lock_history())) {
     return false;
   }
@@ -144,9 +146,9 @@ bool TransactionExporter::serialize_history_piece(const LockHistory& history) {
 void TransactionExporter::remove_ended_transactions() {
   std::vector<TransactionId> ended_ids;
   {
-    const std::lock_guard guard(shared_.carried_lock);
+    const std::lock_guard guard(shared_.registry_lock);
     for (const auto& [id, position] : positions_) {
-      if (!shared_.carried.contains(id)) {
+      if (!shared_.registered_transactions.contains(id)) {
         ended_ids.push_back(id);
       }
     }
@@ -159,7 +161,7 @@ void TransactionExporter::remove_ended_transactions() {
 void TransactionExporter::remove_transaction(TransactionId id) {
   positions_.erase(id);
   std::erase_if(deltas_, [id](const auto& delta) { return delta.update.id() == to_number(id); });
-  carried::Update update;
+  transfer::Update update;
   update.set_id(to_number(id));
   update.set_has_ended(true);
   append_update(unsent_bytes_, update);
@@ -169,7 +171,7 @@ Result<std::string> TransactionExporter::export_transactions(Sequence catalog_ve
   if (!force && shared_.large_commit_count > 0) {
     return Error{ErrorCode::kResourceExhausted, "a large transaction is committing"};
   }
-  carried::Export output;
+  transfer::Export output;
   Result<void> result;
   parked_.visit_deadlines([&](ParkedTransactions::DeadlineLookup find_deadline) {
     result = capture_fenced(find_deadline, force, output);
@@ -186,33 +188,18 @@ Result<std::string> TransactionExporter::export_transactions(Sequence catalog_ve
   output.set_catalog_version(to_number(catalog_version));
   shared_.counters.export_values([&] { return output.add_counters(); });
   for (const LockReservation& reservation : shared_.locks.export_reservations()) {
-    carried::Export::LockReservation& entry = *output.add_lock_reservations();
+    transfer::Export::LockReservation& entry = *output.add_lock_reservations();
     entry.set_space(pack_space(reservation.space));
     entry.set_session_id(to_number(reservation.session_id));
     entry.set_mode(static_cast<std::uint32_t>(reservation.mode));
     entry.set_timeout_nanoseconds((reservation.deadline - shared_.write_sets.runtime.now()) / 1ns);
   }
-  const LockLosses losses = shared_.lock_losses.get_losses();
-  output.set_lock_history_start(to_number(shared_.lock_history_start));
-  output.set_initial_abort_counter(to_number(shared_.initial_abort_counter));
-  const LockLosses aborts = shared_.lock_aborts.get_losses();
-  for (const TransactionId id : aborts.transaction_ids) {
-    output.add_aborted_transaction_ids(to_number(id));
-  }
-  if (aborts.last_lost_id) {
-    output.set_last_aborted_transaction_id(to_number(*aborts.last_lost_id));
-  }
-  for (const TransactionId id : losses.transaction_ids) {
-    output.add_lost_transaction_ids(to_number(id));
-  }
-  if (losses.last_lost_id) {
-    output.set_last_lost_transaction_id(to_number(*losses.last_lost_id));
-  }
+  shared_.replay_validator.export_evidence(output);
   return serialize_export(output, unsent_bytes_.size());
 }
 
 Result<void> TransactionExporter::capture_fenced(ParkedTransactions::DeadlineLookup find_deadline,
-                                                 bool force, carried::Export& output) {
+                                                 bool force, transfer::Export& output) {
   absl::btree_map<TransactionId, std::uint64_t> queued_bytes;
   for (const TransactionDelta& delta : deltas_) {
     queued_bytes[TransactionId{delta.update.id()}] += delta.get_byte_count();
@@ -232,13 +219,13 @@ Result<void> TransactionExporter::capture_fenced(ParkedTransactions::DeadlineLoo
   };
 
   const TimePoint now = shared_.write_sets.runtime.now();
-  const std::lock_guard guard(shared_.carried_lock);
-  for (const auto& [id, transaction] : shared_.carried) {
+  const std::lock_guard guard(shared_.registry_lock);
+  for (const auto& [id, transaction] : shared_.registered_transactions) {
     const bool is_readable = !unreadable_ids_.contains(id);
     if (is_readable && try_capture(*transaction)) {
       // A transaction without a session keeps its deadline, or moves would extend it without end.
       const std::optional<TimePoint> deadline = find_deadline(transaction->get_session_id());
-      carried::Export::OpenTransaction& entry = *output.add_open_transactions();
+      transfer::Export::OpenTransaction& entry = *output.add_open_transactions();
       entry.set_id(to_number(id));
       entry.set_resume_timeout_nanoseconds(
           (deadline ? std::max(*deadline - now, Duration::zero()) : limits_.resume_timeout) / 1ns);
@@ -258,7 +245,7 @@ Result<void> TransactionExporter::capture_fenced(ParkedTransactions::DeadlineLoo
   return {};
 }
 
-std::string TransactionExporter::serialize_export(carried::Export& output,
+std::string TransactionExporter::serialize_export(transfer::Export& output,
                                                   std::size_t byte_count) const {
   output.set_stream_id(stream_id_);
   output.set_stream_offset(stream_offset_);

@@ -43,17 +43,17 @@ class TransactionExporter {
   // Returns false at the end of the pass.
   bool capture_next_delta();
   // Queues the transaction's changes, and returns null if it has queued nothing. Requires:
-  // `carried_lock`.
+  // `registry_lock`.
   const TransactionDelta* capture_delta(LocalTransaction& transaction, CaptureOptions options);
   Result<void> capture_fenced(ParkedTransactions::DeadlineLookup find_deadline, bool force,
-                              carried::Export& output);
+                              transfer::Export& output);
   // Moves a piece of the first delta to `unsent_bytes_`. Suspends.
   void serialize_piece();
   // Appends a piece of `history` to `unsent_bytes_`. Returns false if the importer has all of it.
   bool serialize_history_piece(const LockHistory& history);
   void remove_ended_transactions();
   void remove_transaction(TransactionId id);
-  std::string serialize_export(carried::Export& output, std::size_t byte_count) const;
+  std::string serialize_export(transfer::Export& output, std::size_t byte_count) const;
 
   SharedState& shared_;
   ParkedTransactions& parked_;

@@ -16,8 +16,8 @@ constexpr Duration kMinResumeTimeout = 400ms;
 // After this time a move goes ahead, and the next reads of old snapshots wait for the remainder.
 constexpr Duration kReconstructionTimeout = 10s;
 
-Result<carried::Export> parse_export(std::string_view bytes) {
-  carried::Export input;
+Result<transfer::Export> parse_export(std::string_view bytes) {
+  transfer::Export input;
   if (!input.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_malformed_transfer_error();
   }
@@ -29,21 +29,9 @@ Result<carried::Export> parse_export(std::string_view bytes) {
   return input;
 }
 
-LockLosses read_lock_losses(const google::protobuf::RepeatedField<std::uint64_t>& ids,
-                            bool has_last_id, std::uint64_t last_id) {
-  LockLosses losses;
-  for (const std::uint64_t id : ids) {
-    losses.transaction_ids.push_back(TransactionId{id});
-  }
-  if (has_last_id) {
-    losses.last_lost_id = TransactionId{last_id};
-  }
-  return losses;
-}
-
-std::vector<LockReservation> read_reservations(const carried::Export& input, TimePoint now) {
+std::vector<LockReservation> read_reservations(const transfer::Export& input, TimePoint now) {
   std::vector<LockReservation> reservations;
-  for (const carried::Export::LockReservation& entry : input.lock_reservations()) {
+  for (const transfer::Export::LockReservation& entry : input.lock_reservations()) {
     reservations.push_back(
         {unpack_space(entry.space()), SessionId{entry.session_id()},
          std::min(static_cast<SpaceLockMode>(entry.mode()), SpaceLockMode::kExclusive),
@@ -55,7 +43,7 @@ std::vector<LockReservation> read_reservations(const carried::Export& input, Tim
 }  // namespace
 
 Result<void> TransactionImporter::import_ahead(std::string_view exported) {
-  TDB_ASSIGN(const carried::Export input, parse_export(exported));
+  TDB_ASSIGN(const transfer::Export input, parse_export(exported));
   TDB_TRY(receive_piece(input));
   if (input.is_complete() && advance_reconstructions()) {
     return Error{ErrorCode::kUnavailable, "reconstructing the snapshots of open transactions"};
@@ -84,7 +72,7 @@ bool TransactionImporter::advance_reconstructions() {
   return should_wait;
 }
 
-Result<void> TransactionImporter::receive_piece(const carried::Export& input) {
+Result<void> TransactionImporter::receive_piece(const transfer::Export& input) {
   Result<void> result = apply_piece(input);
   if (!result.ok()) {
     stream_ = {};
@@ -92,7 +80,7 @@ Result<void> TransactionImporter::receive_piece(const carried::Export& input) {
   return result;
 }
 
-Result<void> TransactionImporter::apply_piece(const carried::Export& input) {
+Result<void> TransactionImporter::apply_piece(const transfer::Export& input) {
   if (input.stream_offset() == 0) {
     stream_ = {.id = input.stream_id()};
   }
@@ -102,7 +90,7 @@ Result<void> TransactionImporter::apply_piece(const carried::Export& input) {
   }
   stream_.end_offset += input.stream_bytes().size();
   std::string& bytes = stream_.incomplete_update.append(input.stream_bytes());
-  carried::Update update;
+  transfer::Update update;
   for (ByteReader reader(bytes);; yield_if_due()) {
     const std::size_t unread_bytes = reader.get_remaining().size();
     const std::string_view encoded = reader.read_bytes(reader.read_fixed<std::uint32_t>());
@@ -117,7 +105,7 @@ Result<void> TransactionImporter::apply_piece(const carried::Export& input) {
   }
 }
 
-Result<void> TransactionImporter::apply_update(const carried::Update& update) {
+Result<void> TransactionImporter::apply_update(const transfer::Update& update) {
   if (update.has_lock_history()) {
     get_lock_history().import_piece(update.lock_history());
     return {};
@@ -142,7 +130,7 @@ LockHistory& TransactionImporter::get_lock_history() {
                               : stream_.lock_history.emplace(shared_.write_sets.runtime);
 }
 
-LockHistory TransactionImporter::complete_lock_history(const carried::Export& input,
+LockHistory TransactionImporter::complete_lock_history(const transfer::Export& input,
                                                        bool is_stream_intact) {
   LockHistory history = get_lock_history();
   if (!is_stream_intact) {
@@ -151,7 +139,7 @@ LockHistory TransactionImporter::complete_lock_history(const carried::Export& in
   for (const std::uint64_t id : input.uncarried_transaction_ids()) {
     history.record_loss(TransactionId{id});
   }
-  for (const carried::Export::OpenTransaction& open : input.open_transactions()) {
+  for (const transfer::Export::OpenTransaction& open : input.open_transactions()) {
     if (!stream_.transactions.contains(TransactionId{open.id()})) {
       history.record_loss(TransactionId{open.id()});
     }
@@ -160,8 +148,8 @@ LockHistory TransactionImporter::complete_lock_history(const carried::Export& in
 }
 
 Result<void> TransactionImporter::import_transactions(std::string_view exported, Duration age) {
-  TDB_ASSIGN(const carried::Export input, parse_export(exported));
-  for (const carried::Counter& counter : input.counters()) {
+  TDB_ASSIGN(const transfer::Export input, parse_export(exported));
+  for (const transfer::Counter& counter : input.counters()) {
     shared_.counters.import_value(counter);
   }
   const Result<void> result = receive_piece(input);
@@ -172,34 +160,22 @@ Result<void> TransactionImporter::import_transactions(std::string_view exported,
   const Duration max_age =
       std::max(shared_.write_sets.limits.resume_timeout - kMinResumeTimeout, Duration::zero());
   const TimePoint start_time = shared_.write_sets.runtime.now() - std::min(age, max_age);
-  LockLosses losses =
-      read_lock_losses(input.lost_transaction_ids(), input.has_last_lost_transaction_id(),
-                       input.last_lost_transaction_id());
-  LockLosses aborts =
-      read_lock_losses(input.aborted_transaction_ids(), input.has_last_aborted_transaction_id(),
-                       input.last_aborted_transaction_id());
+  bool has_dropped_transactions = false;
   std::vector<ParkedTransactions::Entry> entries;
   entries.reserve(input.open_transactions_size());
-  for (const carried::Export::OpenTransaction& open : input.open_transactions()) {
+  for (const transfer::Export::OpenTransaction& open : input.open_transactions()) {
     if (auto imported = stream_.transactions.extract(TransactionId{open.id()})) {
       entries.push_back({std::move(imported.mapped()),
                          start_time + std::chrono::nanoseconds(open.resume_timeout_nanoseconds())});
     } else {
-      aborts.last_lost_id = losses.last_lost_id = shared_.allocate_transaction_id();
+      has_dropped_transactions = true;
     }
   }
   // The others have ended on the source. Dropping them adds lock losses, so it comes first.
   stream_ = {};
-  shared_.lock_losses.replace_losses(std::move(losses));
-  shared_.lock_aborts.replace_losses(std::move(aborts));
+  shared_.replay_validator.import_evidence(input, has_dropped_transactions);
   shared_.locks.replace_history(std::move(lock_history));
   shared_.locks.import_reservations(read_reservations(input, shared_.write_sets.runtime.now()));
-  if (input.has_lock_history_start()) {
-    shared_.lock_history_start = Sequence{input.lock_history_start()};
-  }
-  if (input.has_initial_abort_counter()) {
-    shared_.initial_abort_counter = Sequence{input.initial_abort_counter()};
-  }
   shared_.catalog_versions.reset(Sequence{input.catalog_version()});
   parked_.add_transactions(std::move(entries));
   return {};

@@ -14,7 +14,7 @@
 
 namespace tenantdb::txn {
 
-namespace carried {
+namespace transfer {
 class Export;
 }
 
@@ -42,12 +42,12 @@ class TransactionImporter {
   // Starts those that are due. Returns whether a fence should wait for an earlier one.
   bool advance_reconstructions();
   // An error drops all transactions.
-  Result<void> receive_piece(const carried::Export& input);
-  Result<void> apply_piece(const carried::Export& input);
-  Result<void> apply_update(const carried::Update& update);
+  Result<void> receive_piece(const transfer::Export& input);
+  Result<void> apply_piece(const transfer::Export& input);
+  Result<void> apply_update(const transfer::Update& update);
   LockHistory& get_lock_history();
   // The source's, followed by the losses of the transactions that have not arrived.
-  LockHistory complete_lock_history(const carried::Export& input, bool is_stream_intact);
+  LockHistory complete_lock_history(const transfer::Export& input, bool is_stream_intact);
 
   SharedState& shared_;
   ParkedTransactions& parked_;

@@ -197,7 +197,7 @@ bool WriteSet::compact(absl::FunctionRef<bool(const KeyChange&)> is_needed) {
   return true;
 }
 
-Result<void> WriteSet::import_update(const carried::Update& update) {
+Result<void> WriteSet::import_update(const transfer::Update& update) {
   if (update.has_rollback_mark()) {
     if (update.rollback_mark() > view_.end) {
       return make_malformed_transfer_error();

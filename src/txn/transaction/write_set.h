@@ -19,7 +19,7 @@
 
 namespace tenantdb::txn {
 
-namespace carried {
+namespace transfer {
 class Update;
 }
 
@@ -100,7 +100,7 @@ class WriteSet {
   // Requires: no writes.
   void set_hash_seed(std::uint64_t seed) { hash_seed_ = seed; }
   // Applies a piece of a WriteSetDelta. Suspends to store a run.
-  Result<void> import_update(const carried::Update& update);
+  Result<void> import_update(const transfer::Update& update);
 
  private:
   struct LastWrite {

@@ -46,7 +46,7 @@ WriteSetDelta::WriteSetDelta(WriteSet::View view, WriteSet::Mark unchanged_mark,
   position = {view_.end, runs.size()};
 }
 
-Result<void> WriteSetDelta::export_piece(carried::Update& output) {
+Result<void> WriteSetDelta::export_piece(transfer::Update& output) {
   if (rollback_mark_) {
     output.set_rollback_mark(*std::exchange(rollback_mark_, std::nullopt));
   }
@@ -64,7 +64,7 @@ Result<void> WriteSetDelta::export_piece(carried::Update& output) {
   return {};
 }
 
-Result<void> WriteSetDelta::export_run_piece(carried::Update& output) {
+Result<void> WriteSetDelta::export_run_piece(transfer::Update& output) {
   const WriteSet::Run& run = view_.get_runs()[run_index_];
   std::string& bytes = *output.mutable_run_bytes();
   bytes.resize(std::min(kRunPieceBytes, run.contents->get_file_bytes() - run_offset_));

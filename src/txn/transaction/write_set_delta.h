@@ -31,10 +31,10 @@ class WriteSetDelta {
   // Of the keys and values that have yet to be exported.
   std::uint64_t get_byte_count() const { return byte_count_; }
   // Moves the next piece to `output`. Suspends to read a run.
-  Result<void> export_piece(carried::Update& output);
+  Result<void> export_piece(transfer::Update& output);
 
  private:
-  Result<void> export_run_piece(carried::Update& output);
+  Result<void> export_run_piece(transfer::Update& output);
 
   WriteSet::View view_;
   std::optional<WriteSet::Mark> rollback_mark_;

@@ -56,8 +56,10 @@ TEST_F(TakeoverTest, ReplayEscalatesWithinTheMemoryLimitAndThenConflictsWithAnyK
       ASSERT_TRUE(lock_row(*replay, std::to_string(index), kForUpdate).ok());
     }
     replay->end_statement().value();
-    EXPECT_EQ(replay->proves_locks_unused({}, engine_->get_published_sequence()),
-              !is_last_key_used);
+    EXPECT_EQ(
+        manager_->validate_replay({kSession, {}, engine_->get_published_sequence()}, replay.get())
+            .ok(),
+        !is_last_key_used);
   }
 }
 
@@ -126,7 +128,7 @@ TEST_F(TakeoverTest, RepeatedStatementGetsItsSnapshotAndValues) {
   inputs.is_repeated = true;
   inputs.used_range_count = 0;
   run_statement();
-  EXPECT_FALSE(inputs.needs_unbroken_locks);
+  EXPECT_FALSE(inputs.needs_continuous_locks);
 }
 
 TEST_F(TakeoverTest, FindsOnlyTheLastOutcomeAfterASequence) {
