@@ -58,3 +58,22 @@ def test_auto_increment_follows_a_table_through_restores_and_databases(account, 
     restore_in_place(account, sequence)
     assert account.execute("INSERT INTO shop.a VALUES () RETURNING id")[0][0] > 5000
     assert account.execute("INSERT INTO shop.other VALUES () RETURNING other_id") == [(1,)]
+
+
+@pytest.mark.parametrize("is_reserved_before_target", [False, True])
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("removal", ["DROP TABLE a", "DROP DATABASE shop", "RENAME TABLE a TO b"])
+def test_id_of_a_rolled_back_insert_is_not_reissued(make_cluster, removal, restarts,
+                                                    is_reserved_before_target):
+    cluster = make_cluster(server_count=1)
+    account = cluster.create_account()
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.a (id SERIAL)")
+    sequence = account.get_status()["sequence"]
+    account.execute("BEGIN", "INSERT INTO shop.a VALUES (), (), ()", "ROLLBACK")
+    if is_reserved_before_target:
+        sequence = account.get_status()["sequence"]
+    account.execute(removal, database="shop")
+    if restarts:
+        cluster.servers[0].restart()  # An orderly stop removes a dropped table's reservation.
+    restore_in_place(account, sequence)
+    assert account.execute("INSERT INTO shop.a VALUES () RETURNING id")[0][0] > 3

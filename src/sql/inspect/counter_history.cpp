@@ -1,10 +1,10 @@
 #include "sql/inspect/counter_history.h"
 
 #include <algorithm>
-#include <set>
 
 #include "sql/catalog/stored_form.h"
 #include "sql/inspect/catch_errors.h"
+#include "txn/reservation_row.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -49,6 +49,11 @@ Result<void> CounterHistory::add_record(const changelog::Record& record) {
         counter = std::max(counter, mutation.counter);
       } else if (mutation.kind == Kind::kWrite && mutation.space == txn::kCatalogSpace) {
         add_catalog_write(database, mutation);
+      } else if (mutation.kind == Kind::kWrite && database == kSystemDatabase &&
+                 mutation.space == txn::kReservationSpace) {
+        add_reservation_write(mutation);
+      } else if (mutation.kind == Kind::kDropDatabase) {
+        removed_spaces_.insert({database, txn::kCatalogSpace});
       }
     });
   });
@@ -65,6 +70,15 @@ void CounterHistory::add_catalog_write(DatabaseId database, const changelog::Mut
       tables->push_back(decode_table(*image, {.id = database}));
     }
   }
+}
+
+// A live table's reservation is removed only once its stored counter covers it.
+void CounterHistory::add_reservation_write(const changelog::Mutation& mutation) {
+  const txn::Space space = txn::get_key_space(mutation.key);
+  const bool is_removed = removed_spaces_.contains(space) ||
+                          removed_spaces_.contains({space.database, txn::kCatalogSpace});
+  reservations_[space] =
+      txn::decode_reservation(is_removed && !mutation.after ? mutation.before : mutation.after);
 }
 
 CounterHistory::TableName CounterHistory::get_name(const Table& table) const {
@@ -100,6 +114,7 @@ void CounterHistory::finish_commit() {
   // One ALTER TABLE can both copy and rename its table.
   const bool is_one_table = removed_tables.size() == 1 && added_tables.size() == 1;
   for (const auto& [space, removed] : removed_tables) {
+    removed_spaces_.insert(space);
     const auto candidates = is_one_table ? std::vector{added_tables.begin()->first}
                                          : find_successors(*removed, added_tables);
     std::ranges::copy(candidates, std::back_inserter(successors_[space]));
@@ -113,11 +128,16 @@ std::uint64_t CounterHistory::get_counter(txn::Space space) const {
   return counter == counters_.end() ? 0 : counter->second;
 }
 
-std::uint64_t CounterHistory::get_counter(const Table& table) const {
-  std::uint64_t maximum = 0;
+std::optional<std::uint64_t> CounterHistory::find_reservation(txn::Space space) const {
+  const auto reservation = reservations_.find(space);
+  return reservation == reservations_.end() ? std::nullopt : std::optional(reservation->second);
+}
+
+std::set<txn::Space> CounterHistory::list_row_spaces(const Table& table) const {
+  std::set<txn::Space> spaces;
   std::set<std::size_t> indexes;
   const auto visit_space = [&](txn::Space space) {
-    maximum = std::max(maximum, get_counter(space));
+    spaces.insert(space);
     if (const auto found = successors_.find(space); found != successors_.end()) {
       indexes.insert(found->second.begin(), found->second.end());
     }
@@ -133,7 +153,7 @@ std::uint64_t CounterHistory::get_counter(const Table& table) const {
       indexes.insert(bindings_[index].next_index);
     }
   }
-  return maximum;
+  return spaces;
 }
 
 }  // namespace tenantdb::sql

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,9 +19,13 @@ class CounterHistory {
   Result<void> add_record(const changelog::Record& record);
   // Call it after all of a commit's records.
   void finish_commit();
-  // Each returns 0 if the commits raise no such counter. `table` precedes the commits.
+  // The row spaces of `table`, which precedes the commits, and of its successors.
+  std::set<txn::Space> list_row_spaces(const Table& table) const;
+  // Returns 0 if the commits do not raise the counter.
   std::uint64_t get_counter(txn::Space space) const;
-  std::uint64_t get_counter(const Table& table) const;
+  // The counter's reservation after the commits, or the last one if its table has been removed.
+  // Returns nullopt if the commits do not write it.
+  std::optional<std::uint64_t> find_reservation(txn::Space space) const;
 
  private:
   // Has the first identifier of the database's name, since a restore may create it again.
@@ -31,10 +37,14 @@ class CounterHistory {
   };
 
   void add_catalog_write(DatabaseId database, const changelog::Mutation& mutation);
+  void add_reservation_write(const changelog::Mutation& mutation);
   TableName get_name(const Table& table) const;
   std::size_t add_binding(const Table& table);
 
   std::map<txn::Space, std::uint64_t> counters_;
+  std::map<txn::Space, std::uint64_t> reservations_;
+  // Row spaces of removed tables. A catalog space stands for its whole database.
+  std::set<txn::Space> removed_spaces_;
   std::map<std::string, DatabaseId> first_database_ids_;
   std::map<DatabaseId, std::string> database_names_;
   // The catalog images of the current commit.

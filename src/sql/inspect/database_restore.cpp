@@ -7,6 +7,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/stored_form.h"
 #include "sql/inspect/catch_errors.h"
+#include "txn/reservation_row.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -264,12 +265,25 @@ class RestoreAttempt {
     }
     counters_.emplace_back(target.get_row_space(),
                            source_.get_counter(pair.source->get_row_space()));
-    counters_.emplace_back(target.get_row_space(),
-                           source_.later_counters.get_counter(*pair.source));
-    if (pair.live && pair.live->definition->find_auto_increment_column()) {
+    const bool has_live_counter = pair.live && pair.live->definition->find_auto_increment_column();
+    for (const txn::Space space : source_.later_counters.list_row_spaces(*pair.source)) {
+      counters_.emplace_back(target.get_row_space(), source_.later_counters.get_counter(space));
+      // The live counter is exact, whereas a reservation extends beyond the issued values.
+      if (!has_live_counter || space != pair.live->get_row_space()) {
+        counters_.emplace_back(target.get_row_space(), read_last_reservation(space));
+      }
+    }
+    if (has_live_counter) {
       counters_.emplace_back(target.get_row_space(),
                              get_or_throw(transaction_.get_counter(pair.live->get_row_space())));
     }
+  }
+
+  // Covers the values that clients have seen in transactions that did not commit.
+  std::uint64_t read_last_reservation(txn::Space space) const {
+    const std::optional<std::uint64_t> later = source_.later_counters.find_reservation(space);
+    return std::max(later ? *later : get_or_throw(txn::read_reservation(source_.snapshot, space)),
+                    get_or_throw(txn::read_reservation(live_snapshot_, space)));
   }
 
   // Writes the differences that make the keys of `space` under `prefix` equal to those of `source`.

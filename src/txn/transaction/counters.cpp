@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "txn/reservation_row.h"
 #include "txn/transaction/shared_state.h"
 #include "txn/transaction/transfer.pb.h"
 
@@ -25,36 +26,14 @@ std::uint64_t add_saturating(std::uint64_t value, std::uint64_t count) {
   return value + std::min(count, std::numeric_limits<std::uint64_t>::max() - value);
 }
 
-std::string make_reservation_key(Space space) {
-  std::string key;
-  append_engine_key(key, {kSystemDatabase, kReservationSpace});
-  append_engine_key(key, space);
-  return key;
-}
-
-// Returns 0 if there is none.
-Result<std::uint64_t> read_reservation(engine::Engine& engine, Space space) {
-  const engine::Snapshot latest = engine.get_latest();
-  std::string buffer;
-  TDB_ASSIGN(const auto lookup, latest.get(make_reservation_key(space), buffer));
-  return ByteReader(lookup.value.value_or("")).read_fixed<std::uint64_t>();
-}
-
-std::optional<std::string> encode_reservation(std::uint64_t value) {
-  std::optional<std::string> bytes;
-  if (value != 0) {
-    append_fixed(bytes.emplace(), value);
-  }
-  return bytes;
-}
-
 }  // namespace
 
 Result<Counters::Counter> Counters::load_counter(Space space) {
   if (shared_ == nullptr) {
     return Counter();
   }
-  TDB_ASSIGN(const std::uint64_t reserved_value, read_reservation(shared_->engine, space));
+  TDB_ASSIGN(const std::uint64_t reserved_value,
+             read_reservation(shared_->engine.get_latest(), space));
   return Counter{.value = std::max(shared_->pipeline.get_stored_counter(space), reserved_value),
                  .reserved_value = reserved_value,
                  .instance = to_number(shared_->allocate_transaction_id())};
@@ -165,7 +144,8 @@ Result<std::optional<Sequence>> Counters::store_reservations(
   };
   std::vector<Row> rows;
   for (const auto& [space, value] : reservations) {
-    TDB_ASSIGN(const std::uint64_t old_value, read_reservation(shared_->engine, space));
+    TDB_ASSIGN(const std::uint64_t old_value,
+               read_reservation(shared_->engine.get_latest(), space));
     if (value != old_value) {
       rows.push_back(
           {make_reservation_key(space), encode_reservation(old_value), encode_reservation(value)});
