@@ -8,6 +8,8 @@ foreach (['comments_notify', 'moderation_notify', 'comment_previously_approved']
 }
 // Every comment of the test comes from the same address.
 add_filter('wp_is_comment_flood', '__return_false', PHP_INT_MAX);
+// After a lost connection, each query would retry the same server for 5 s.
+$GLOBALS['wpdb']->reconnect_retries = 0;
 
 // $EZSQL_ERROR also holds the errors that WordPress suppresses.
 add_action('shutdown', function () {
