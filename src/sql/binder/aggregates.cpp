@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/preemption.h"
 
 // Aggregates and window functions.
@@ -85,29 +85,29 @@ bool allows_aggregates(const Scope& scope) {
 
 }  // namespace
 
-AggregateCall StatementBinder::bind_aggregate_call(const ast::Call& call, Scope& scope) {
+AggregateCall AggregateBinder::bind_aggregate_call(const ast::Call& call, Scope& scope) {
   AggregateCall bound{.name = call.name,
-                      .arguments = bind_list(call.arguments, scope),
+                      .arguments = binders_.expressions.bind_list(call.arguments, scope),
                       .is_distinct = call.is_distinct};
   for (std::size_t index = 0; index < bound.arguments.size(); ++index) {
     const auto* name = call.arguments[index]->try_as<ast::Column>();
     if (name == nullptr || bound.arguments[index]->type().id != TypeId::kBit) continue;
-    const NamedColumn* column = resolve_in_scope(*name, scope).column;
+    const NamedColumn* column = binders_.names.resolve_in_scope(*name, scope).column;
     if (column != nullptr && column->is_merged) bound.merged_bit_indexes.push_back(index);
   }
   for (const ast::OrderItem& item : call.order_by) {
     ExpressionPtr key;
-    if (const auto index =
-            find_position(*item.expression, bound.arguments.size(), Clause::kOrderBy)) {
+    if (const auto index = binders_.selects.find_position(*item.expression, bound.arguments.size(),
+                                                          Clause::kOrderBy)) {
       key = bound.arguments[*index];
     } else {
-      key = bind(*item.expression, scope);
+      key = binders_.expressions.bind(*item.expression, scope);
     }
     bound.order_by.push_back({std::move(key), item.is_descending});
   }
   const auto get_row_count = [&](const ast::Expression& syntax) {
-    const ScopedValue pins_literals(pins_literals_, true);
-    const std::optional<Value> count = bind(syntax, scope)->inspect_constant();
+    const ScopedValue pins_literals(state_.pins_literals, true);
+    const std::optional<Value> count = binders_.expressions.bind(syntax, scope)->inspect_constant();
     if (count && count->is_null()) return std::uint64_t{0};  // A parameter, while preparing.
     if (!count || !count->is_integral() || count->as_wide_integer() < 0) {
       throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to LIMIT: {}", syntax.text);
@@ -124,7 +124,7 @@ AggregateCall StatementBinder::bind_aggregate_call(const ast::Call& call, Scope&
   return bound;
 }
 
-ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scope) {
+ExpressionPtr AggregateBinder::bind_aggregate(const ast::Call& call, Scope& scope) {
   if (scope.is_in_aggregate) throw_invalid_aggregate();
   AggregateCall bound;
   {
@@ -139,8 +139,8 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
   bool reads_recursive_table = false;
   for (const ExpressionPtr& argument : inputs) {
     visit_slots(*argument, [&](Slot slot) {
-      owners.push_back(slot_owners_[slot]);
-      reads_recursive_table |= std::ranges::binary_search(iteration_slots_, slot);
+      owners.push_back(state_.slot_owners[slot]);
+      reads_recursive_table |= std::ranges::binary_search(state_.iteration_slots, slot);
     });
   }
   Scope* owner = &scope;
@@ -151,7 +151,7 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
 
   if (owner->current_item != nullptr) owner->current_item->has_aggregate = true;
   const AggregatePtr aggregate = make_scoped_aggregate(factory_, std::move(bound), call, *owner);
-  const Slot slot = allocate_slots(1, owner->block);
+  const Slot slot = state_.allocate_slots(1, owner->block);
   owner->block->is_grouped = true;
   owner->block->aggregates.push_back({aggregate, slot});
   Type type = aggregate->type();
@@ -165,7 +165,7 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
                                                                     : factory_.make_result(result);
 }
 
-ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& scope) {
+ExpressionPtr AggregateBinder::bind_window_call(const ast::Call& call, Scope& scope) {
   if (!allows_aggregates(scope) || scope.clause == Clause::kHaving || scope.is_in_window) {
     throw_error(ErrorNumber::kWindowFunctionMisplaced,
                 "Window function is allowed only in SELECT list and ORDER BY clause");
@@ -175,13 +175,13 @@ ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& sc
   const Type type = bind_window_arguments(call, scope, function);
   bind_window(*call.window, scope, function);
   if (scope.current_item != nullptr) scope.current_item->has_window = true;
-  function.slot = allocate_slots(1, scope.block);
+  function.slot = state_.allocate_slots(1, scope.block);
   const Slot slot = scope.block->windows.emplace_back(std::move(function)).slot;
   const ExpressionPtr result = make_result_node(call, scope, slot, type.with_full_width());
   return call.name == "avg" ? result : factory_.make_result(result);
 }
 
-Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
+Type AggregateBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
                                             WindowFunction& function) {
   if (is_aggregate_name(call.name)) {
     if (call.is_distinct || call.name == "group_concat") {
@@ -201,7 +201,7 @@ Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
                 "Incorrect parameter count in the call to native function '{}'", call.name);
   }
   function.kind = signature->kind;
-  function.arguments = bind_list(call.arguments, scope);
+  function.arguments = binders_.expressions.bind_list(call.arguments, scope);
   if (function.kind == WindowKind::kPercentRank ||
       function.kind == WindowKind::kCumulativeDistribution) {
     Type type = make_floating_type();
@@ -223,19 +223,21 @@ Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
 }
 
 // As in ORDER BY, a name alone means a select item rather than a column of FROM.
-ExpressionPtr StatementBinder::bind_window_key(const ast::Expression& key, Scope& scope) {
-  SelectItem* item = key.kind == ast::ExpressionKind::kColumn ? find_key_item(key, scope) : nullptr;
+ExpressionPtr AggregateBinder::bind_window_key(const ast::Expression& key, Scope& scope) {
+  SelectItem* item = key.kind == ast::ExpressionKind::kColumn
+                         ? binders_.selects.find_key_item(key, scope)
+                         : nullptr;
   if (item == nullptr || item == scope.current_item ||
       (item->syntax != nullptr && contains_node(*item->syntax, is_window_call))) {
-    return factory_.make_result(bind(key, scope));
+    return factory_.make_result(binders_.expressions.bind(key, scope));
   }
-  bind_item(*item, scope);
-  return use_item(*item, scope);
+  binders_.selects.bind_item(*item, scope);
+  return binders_.names.use_item(*item, scope);
 }
 
-void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
+void AggregateBinder::bind_window(const ast::Window& window, Scope& scope,
                                   WindowFunction& function) {
-  const auto depth = descend(1);
+  const auto depth = state_.descend(1);
   if (!window.base_name.empty()) {
     const auto base =
         std::ranges::find_if(scope.syntax->windows, [&](const ast::NamedWindow& named) {
@@ -250,9 +252,10 @@ void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
   for (const ast::Expression* key : window.partition_by) {
     // Like GROUP BY, PARTITION BY prefers a column of FROM.
     const auto* name = key->try_as<ast::Column>();
-    const bool is_column = name != nullptr && names_one_column(*name, scope);
-    function.partition_by.push_back(is_column ? factory_.make_result(bind(*key, scope))
-                                              : bind_window_key(*key, scope));
+    const bool is_column = name != nullptr && binders_.names.names_one_column(*name, scope);
+    function.partition_by.push_back(
+        is_column ? factory_.make_result(binders_.expressions.bind(*key, scope))
+                  : bind_window_key(*key, scope));
   }
   for (const ast::OrderItem& item : window.order_by) {
     function.order_by.push_back({bind_window_key(*item.expression, scope), item.is_descending});
@@ -267,7 +270,7 @@ void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
       throw_not_supported("a RANGE frame with a distance, unless it is ordered by one number");
     }
     Scope empty_scope;
-    return {bound.type, bind(*bound.distance, empty_scope)};
+    return {bound.type, binders_.expressions.bind(*bound.distance, empty_scope)};
   };
   function.frame_start = bind_bound(window.frame_start);
   function.frame_end = bind_bound(window.frame_end);

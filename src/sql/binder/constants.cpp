@@ -1,4 +1,4 @@
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/expression/call.h"
 #include "sql/types/ascii.h"
 
@@ -118,10 +118,10 @@ Type make_literal_string_type(std::string_view text, const Collation& collation)
 
 }  // namespace
 
-ExpressionPtr StatementBinder::bind_literal(const ast::Literal& literal) {
-  if (input_.literals && !text_.is_stored && literal.literal_index != ast::kNoLiteralIndex) {
+ExpressionPtr ConstantBinder::bind_literal(const ast::Literal& literal) {
+  if (input_.literals && !state_.text.is_stored && literal.literal_index != ast::kNoLiteralIndex) {
     const std::size_t index = plan_.marker_count + literal.literal_index;
-    if (!pins_literals_) return bind_parameter(index);
+    if (!state_.pins_literals) return bind_parameter(index);
     plan_.parameters[index].is_pinned = true;
   }
   switch (literal.type) {
@@ -133,7 +133,7 @@ ExpressionPtr StatementBinder::bind_literal(const ast::Literal& literal) {
     case ast::LiteralType::kInteger:
     case ast::LiteralType::kDecimal:
     case ast::LiteralType::kFloat:
-      return factory_.make_literal(parse_numeric_literal(literal.value, arena_));
+      return factory_.make_literal(parse_numeric_literal(literal.value, state_.arena));
     case ast::LiteralType::kDate:
       return factory_.make_temporal_literal(TypeId::kDate, literal.value);
     case ast::LiteralType::kTime:
@@ -145,7 +145,7 @@ ExpressionPtr StatementBinder::bind_literal(const ast::Literal& literal) {
   }
 }
 
-ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) {
+ExpressionPtr ConstantBinder::bind_string_literal(const ast::Literal& literal) {
   std::string_view text = literal.value;
   const Collation* collation = &get_bin_collation(Charset::kBinary);
   if (!literal.character_set.empty()) {
@@ -154,14 +154,14 @@ ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) 
       throw_error(ErrorNumber::kInvalidCharacterString, "Invalid {} character string",
                   get_charset_name(collation->charset));
     }
-  } else if (text_.is_stored && literal.type != ast::LiteralType::kHexNumber &&
+  } else if (state_.text.is_stored && literal.type != ast::LiteralType::kHexNumber &&
              literal.type != ast::LiteralType::kHexString &&
              literal.type != ast::LiteralType::kBit) {
     // Stored text must mean the same in every session.
-    collation = text_.literal_collation;
+    collation = state_.text.literal_collation;
     const ConvertedText converted =
-        convert_charset(text, Charset::kUtf8mb4, collation->charset, arena_);
-    if (converted.error_offset && text_.cast_collation != nullptr) {
+        convert_charset(text, Charset::kUtf8mb4, collation->charset, state_.arena);
+    if (converted.error_offset && state_.text.cast_collation != nullptr) {
       throw_error(ErrorNumber::kIllegalMixOfTwoCollations,
                   "A literal has a character that {} lacks", collation->name);
     }
@@ -169,7 +169,7 @@ ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) 
   } else if (literal.type == ast::LiteralType::kString ||
              literal.type == ast::LiteralType::kKeyword) {
     collation = context_.typing.connection_collation;
-    text = convert_client_text(text, context_, arena_);
+    text = convert_client_text(text, context_, state_.arena);
   }
   Type type = make_literal_string_type(text, *collation);
   type.traits.is_hex_literal =
@@ -178,11 +178,11 @@ ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) 
   return factory_.make_literal(Value::from_string(text), std::move(type));
 }
 
-ExpressionPtr StatementBinder::bind_parameter(std::size_t index) {
+ExpressionPtr ConstantBinder::bind_parameter(std::size_t index) {
   if (index >= plan_.parameters.size()) return factory_.make_literal(Value());
   ParameterRule& rule = plan_.parameters[index];
   const Value value = input_.parameters[index];
-  if (pins_literals_ || !plan_.is_cacheable) {
+  if (state_.pins_literals || !plan_.is_cacheable) {
     rule.is_pinned = true;
     return factory_.make_literal(value, get_parameter_type(value, index < plan_.marker_count));
   }
@@ -192,13 +192,13 @@ ExpressionPtr StatementBinder::bind_parameter(std::size_t index) {
                                          rule);
 }
 
-Type StatementBinder::get_parameter_type(Value value, bool is_marker) const {
+Type ConstantBinder::get_parameter_type(Value value, bool is_marker) const {
   return get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
                                  : is_marker     ? *context_.parameter_collation
                                                  : *context_.typing.connection_collation);
 }
 
-Type StatementBinder::make_general_type(Value value, bool is_marker) const {
+Type ConstantBinder::make_general_type(Value value, bool is_marker) const {
   const Type exact = get_parameter_type(value, is_marker);
   Type type = exact;
   if (value.is_integral()) {
@@ -213,10 +213,10 @@ Type StatementBinder::make_general_type(Value value, bool is_marker) const {
   return type;
 }
 
-ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
+ExpressionPtr ConstantBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
   plan_.is_cacheable = false;  // The variable's present type is part of the plan.
   if (variable.assigned_value != nullptr) {
-    ExpressionPtr value = bind(*variable.assigned_value, scope);
+    ExpressionPtr value = binders_.expressions.bind(*variable.assigned_value, scope);
     if (is_window_call(*variable.assigned_value)) value = factory_.make_result(std::move(value));
     if (value->type().id != TypeId::kNull) {
       assigned_collations_[ascii::to_lower(variable.name)] =
@@ -224,11 +224,11 @@ ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& varia
     }
     return std::make_shared<UserVariableAssignmentNode>(variable.name, value);
   }
-  if (file_ != nullptr &&
-      std::ranges::any_of(file_->fields, [&](const InsertPlan::File::Field& field) {
+  if (state_.file != nullptr &&
+      std::ranges::any_of(state_.file->fields, [&](const InsertPlan::File::Field& field) {
         return are_names_equal(field.variable, variable.name);
       })) {
-    return std::make_shared<UserVariableNode>(variable.name, file_->field_type,
+    return std::make_shared<UserVariableNode>(variable.name, state_.file->field_type,
                                               Volatility::kPerCall);
   }
   const TypedValue current = context_.host.get_user_variable(variable.name);
@@ -243,17 +243,18 @@ ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& varia
     result.traits.text_fraction = TextFraction::kNone;
   }
   result.traits.is_variable_text = true;
-  if (inlines_constants_) return factory_.make_literal(current.value, result);
+  if (state_.inlines_constants) return factory_.make_literal(current.value, result);
   return std::make_shared<UserVariableNode>(
       variable.name, result, may_change ? Volatility::kPerCall : Volatility::kPerStatement);
 }
 
-ExpressionPtr StatementBinder::bind_system_variable(const ast::SystemVariable& variable) {
+ExpressionPtr ConstantBinder::bind_system_variable(const ast::SystemVariable& variable) {
   return std::make_shared<SystemVariableNode>(
-      variable, context_.host.get_system_variable(variable.name, variable.scope, arena_).type);
+      variable,
+      context_.host.get_system_variable(variable.name, variable.scope, state_.arena).type);
 }
 
-Type StatementBinder::make_cast_type(const ast::DataType& type) const {
+Type ConstantBinder::make_cast_type(const ast::DataType& type) const {
   constexpr std::uint32_t kDefaultPrecision = 10;
   constexpr std::uint32_t kMaxDigitCount = 255;
   const auto get_digits = [&](std::optional<std::uint32_t> count, std::uint32_t default_count) {
@@ -297,10 +298,10 @@ Type StatementBinder::make_cast_type(const ast::DataType& type) const {
       return make_string(get_bin_collation(Charset::kBinary));
     case ast::TypeName::kChar:
     case ast::TypeName::kVarChar: {
-      const Collation& connection = text_.cast_collation != nullptr ? *text_.cast_collation
-                                    : text_.view_scope.is_in_view
-                                        ? *text_.literal_collation
-                                        : *factory_.options().connection_collation;
+      const Collation& connection =
+          state_.text.cast_collation != nullptr ? *state_.text.cast_collation
+          : state_.text.view_scope.is_in_view   ? *state_.text.literal_collation
+                                                : *factory_.options().connection_collation;
       const Collation& collation = type.character_set.empty()
                                        ? connection
                                        : get_default_collation(get_charset(type.character_set));
@@ -313,9 +314,9 @@ Type StatementBinder::make_cast_type(const ast::DataType& type) const {
   }
 }
 
-std::string StatementBinder::convert_to_utf8(std::string_view client_text) {
-  const Charset charset = text_.is_stored ? Charset::kUtf8mb4 : context_.client_charset;
-  return std::string(convert_charset(client_text, charset, Charset::kUtf8mb3, arena_).text);
+std::string ConstantBinder::convert_to_utf8(std::string_view client_text) {
+  const Charset charset = state_.text.is_stored ? Charset::kUtf8mb4 : context_.client_charset;
+  return std::string(convert_charset(client_text, charset, Charset::kUtf8mb3, state_.arena).text);
 }
 
 std::string_view convert_client_text(std::string_view text, const StatementContext& context,

@@ -1,7 +1,7 @@
 #include <algorithm>
 
+#include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
-#include "sql/binder/statement_binder.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
@@ -128,7 +128,8 @@ bool is_merged_by_mariadb(const ast::Select& select) {
          });
 }
 
-void StatementBinder::name_derived_columns(NamedTable& table, ast::List<std::string_view> names) {
+void DerivedTableBinder::name_derived_columns(NamedTable& table,
+                                              ast::List<std::string_view> names) {
   if (!names.empty() && names.size() != table.columns.size()) {
     throw_error(ErrorNumber::kWrongCommonTableColumnCount,
                 "WITH column list and SELECT field list have different column counts");
@@ -144,7 +145,7 @@ void StatementBinder::name_derived_columns(NamedTable& table, ast::List<std::str
   }
 }
 
-NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const JoinContext& join) {
+NamedTable& DerivedTableBinder::bind_view(std::uint32_t reference_index, const JoinContext& join) {
   const TableReference reference = plan_.tables[reference_index];
   const TableDefinition& definition = *reference.definition;
   const std::string_view database = input_.tables.resolve_database(reference.database);
@@ -153,17 +154,18 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
     throw_error(ErrorNumber::kViewRecursion, "`{}`.`{}` contains view recursion", database,
                 reference.name);
   }
-  ViewScope view_scope = text_.view_scope;
+  ViewScope view_scope = state_.text.view_scope;
   view_scope.is_in_view = true;
   if (!definition.view.has_invoker_rights) {
     view_scope.definer = definition.view.definer;
     view_scope.allows_missing_definer = definition.view.allows_missing_definer;
   }
-  const ScopedValue text(text_, {.is_stored = true,
-                                 .database = reference.database,
-                                 .view_scope = view_scope,
-                                 .literal_collation = definition.collation,
-                                 .has_qualified_columns = definition.view.has_qualified_columns});
+  const ScopedValue text(state_.text,
+                         {.is_stored = true,
+                          .database = reference.database,
+                          .view_scope = view_scope,
+                          .literal_collation = definition.collation,
+                          .has_qualified_columns = definition.view.has_qualified_columns});
   const auto throw_invalid_view = [&] {
     throw_error(ErrorNumber::kViewInvalid,
                 "View '{}.{}' references invalid table(s) or column(s) or function(s) or "
@@ -174,8 +176,8 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
   open_views_.push_back(view);
   NamedTable* table = nullptr;
   try {
-    table = &bind_derived_table(parse_query(definition.view.query_text, arena_), reference.alias,
-                                nullptr, join, &definition.view);
+    table = &bind_derived_table(parse_query(definition.view.query_text, state_.arena),
+                                reference.alias, nullptr, join, &definition.view);
   } catch (const SqlError& error) {
     if (!is_view_error(error.number())) throw;
   }
@@ -200,11 +202,11 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
   return *table;
 }
 
-NamedTable* StatementBinder::bind_common_table(const ast::NamedTable& syntax,
-                                               const JoinContext& join) {
+NamedTable* DerivedTableBinder::bind_common_table(const ast::NamedTable& syntax,
+                                                  const JoinContext& join) {
   if (!syntax.name.database.empty()) return nullptr;
   const std::string_view alias = syntax.alias.empty() ? syntax.name.name : syntax.alias;
-  for (const CommonTables* clause = text_.common_tables; clause; clause = clause->parent) {
+  for (const CommonTables* clause = state_.text.common_tables; clause; clause = clause->parent) {
     const auto visible = clause->owner->common_tables.first(clause->visible_count);
     const auto found = std::ranges::find_if(visible, [&](const ast::CommonTable& candidate) {
       return are_names_equal(candidate.name, syntax.name.name);
@@ -225,8 +227,9 @@ NamedTable* StatementBinder::bind_common_table(const ast::NamedTable& syntax,
   return nullptr;
 }
 
-NamedTable& StatementBinder::bind_recursive_reference(Recursion& recursion, std::string_view alias,
-                                                      const JoinContext& join) {
+NamedTable& DerivedTableBinder::bind_recursive_reference(Recursion& recursion,
+                                                         std::string_view alias,
+                                                         const JoinContext& join) {
   if (recursion.columns == nullptr) {
     throw_error(ErrorNumber::kRecursionWithoutAnchor,
                 "Recursive WITH table '{}' must be a UNION of anchor queries and recursive queries",
@@ -239,9 +242,9 @@ NamedTable& StatementBinder::bind_recursive_reference(Recursion& recursion, std:
                                 *recursion.columns, join);
 }
 
-NamedTable& StatementBinder::bind_common_table_query(const CommonTables& clause, std::size_t index,
-                                                     std::string_view alias,
-                                                     const JoinContext& join) {
+NamedTable& DerivedTableBinder::bind_common_table_query(const CommonTables& clause,
+                                                        std::size_t index, std::string_view alias,
+                                                        const JoinContext& join) {
   const ast::Query& query = *clause.owner->common_tables[index].query;
   Recursion recursion;
   CommonTables visible{clause.parent, clause.owner, index, clause.outer_scope};
@@ -249,7 +252,7 @@ NamedTable& StatementBinder::bind_common_table_query(const CommonTables& clause,
     ++visible.visible_count;
     visible.recursion = &recursion;
   }
-  const ScopedValue common_tables(text_.common_tables, &visible);
+  const ScopedValue common_tables(state_.text.common_tables, &visible);
   const QueryPtr recursive_query =
       clause.owner->is_recursive
           ? bind_recursive_query(clause.owner->common_tables[index], recursion, clause.outer_scope)
@@ -258,39 +261,40 @@ NamedTable& StatementBinder::bind_common_table_query(const CommonTables& clause,
                          : bind_derived_table(query, alias, clause.outer_scope, join);
 }
 
-QueryPtr StatementBinder::bind_union_all(std::span<const ast::Query* const> operands, Scope* outer,
-                                         std::string_view role) {
-  if (operands.size() == 1) return bind_query(*operands.front(), outer, role);
+QueryPtr DerivedTableBinder::bind_union_all(std::span<const ast::Query* const> operands,
+                                            Scope* outer, std::string_view role) {
+  if (operands.size() == 1) return binders_.queries.bind_query(*operands.front(), outer, role);
   QueryPtr left = bind_union_all(operands.first(operands.size() / 2), outer, role);
-  return make_set_operation(ast::SetOperation::Type::kUnion, false, std::move(left),
-                            bind_union_all(operands.subspan(operands.size() / 2), outer, role));
+  return binders_.queries.make_set_operation(
+      ast::SetOperation::Type::kUnion, false, std::move(left),
+      bind_union_all(operands.subspan(operands.size() / 2), outer, role));
 }
 
-QueryPtr StatementBinder::bind_recursive_query(const ast::CommonTable& table, Recursion& recursion,
-                                               Scope* outer) {
+QueryPtr DerivedTableBinder::bind_recursive_query(const ast::CommonTable& table,
+                                                  Recursion& recursion, Scope* outer) {
   RecursiveOperands operands;
   operands.add_query(*table.query, table.name);
   if (operands.anchors.empty() || operands.steps.empty()) return nullptr;
 
-  const ScopedValue pins_literals(pins_literals_, true);
-  const ScopedValue materialized(is_in_materialized_table_, true);
+  const ScopedValue pins_literals(state_.pins_literals, true);
+  const ScopedValue materialized(state_.is_in_materialized_table, true);
   auto query = std::make_shared<RecursiveQuery>();
   query->anchor = bind_union_all(operands.anchors, outer, "DERIVED");
-  if (operands.anchors.size() > 1) unify_set_operation(*query->anchor);
+  if (operands.anchors.size() > 1) binders_.queries.unify_set_operation(*query->anchor);
   query->columns = query->anchor->columns;
   for (ResultColumn& column : query->columns) {
     column.type.is_nullable = true;
     column.type.traits.is_current_time = column.type.traits.prints_value_digits = false;
   }
   recursion.columns = &query->columns;
-  recursion.working_table = query->working_table = allocate_state();
-  recursion.iteration_slot = query->iteration_slot = allocate_slots(1, nullptr);
-  iteration_slots_.push_back(query->iteration_slot);
+  recursion.working_table = query->working_table = state_.allocate_state();
+  recursion.iteration_slot = query->iteration_slot = state_.allocate_slots(1, nullptr);
+  state_.iteration_slots.push_back(query->iteration_slot);
   query->step = bind_union_all(operands.steps, outer, "RECURSIVE UNION");
 
-  const QueryPtr all_operands =
-      make_set_operation(ast::SetOperation::Type::kUnion, false, query->anchor, query->step);
-  convert_columns(*query->step, query->columns);
+  const QueryPtr all_operands = binders_.queries.make_set_operation(
+      ast::SetOperation::Type::kUnion, false, query->anchor, query->step);
+  binders_.queries.convert_columns(*query->step, query->columns);
   query->is_distinct = operands.is_distinct;
   query->is_volatile = all_operands->is_volatile;
   query->outer_slots = all_operands->outer_slots;
@@ -298,23 +302,23 @@ QueryPtr StatementBinder::bind_recursive_query(const ast::CommonTable& table, Re
   return query;
 }
 
-NamedTable& StatementBinder::bind_derived_table(const ast::Query& query, std::string_view alias,
-                                                Scope* outer, JoinContext join,
-                                                const ViewDefinition* view) {
+NamedTable& DerivedTableBinder::bind_derived_table(const ast::Query& query, std::string_view alias,
+                                                   Scope* outer, JoinContext join,
+                                                   const ViewDefinition* view) {
   const bool is_materialized = view != nullptr && view->is_materialized;
   if (view == nullptr || is_materialized || !inherits_locking_clause(query)) {
-    join.lock = default_lock_;
+    join.lock = state_.default_lock;
     join.wait = txn::LockWait::kWait;
   }
   const auto* select = is_materialized ? nullptr : query.try_as<ast::Select>();
   if (select != nullptr &&
-      can_merge(*select, join.is_nullable, join.may_be_target && text_.is_stored)) {
+      can_merge(*select, join.is_nullable, join.may_be_target && state_.text.is_stored)) {
     return merge_derived_table(*select, alias, outer, join);
   }
-  const ScopedValue lock(default_lock_, join.lock);
+  const ScopedValue lock(state_.default_lock, join.lock);
   const bool is_mergeable = select != nullptr && is_merged_by_mariadb(*select);
-  const ScopedValue materialized(is_in_materialized_table_,
-                                 is_in_materialized_table_ || !is_mergeable);
+  const ScopedValue materialized(state_.is_in_materialized_table,
+                                 state_.is_in_materialized_table || !is_mergeable);
   join.is_whole_inner_side &= !is_mergeable;
   // An expression that MariaDB merges is no column there, and so has no declaration.
   std::vector<std::size_t> expression_indexes;
@@ -323,8 +327,8 @@ NamedTable& StatementBinder::bind_derived_table(const ast::Query& query, std::st
       if (scope.items[index].column == nullptr) expression_indexes.push_back(index);
     }
   };
-  const QueryPtr bound = bind_query(query, outer, "DERIVED", list_expressions);
-  if (is_mergeable) use_exact_outputs(*bound);
+  const QueryPtr bound = binders_.queries.bind_query(query, outer, "DERIVED", list_expressions);
+  if (is_mergeable) SelectBinder::use_exact_outputs(*bound);
   NamedTable& table = add_derived_source(bound, alias, join);
   join.scope.block->join.sources.back().is_merged_by_mariadb = is_mergeable;
   for (const std::size_t index : expression_indexes)
@@ -341,25 +345,27 @@ NamedTable& StatementBinder::bind_derived_table(const ast::Query& query, std::st
 
 // Joins the derived table's own sources into the enclosing block, so that outer conditions reach
 // their indexes.
-NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std::string_view alias,
-                                                 Scope* outer, const JoinContext& join) {
-  const auto depth = descend(kQueryDepthWeight);
+NamedTable& DerivedTableBinder::merge_derived_table(const ast::Select& select,
+                                                    std::string_view alias, Scope* outer,
+                                                    const JoinContext& join) {
+  const auto depth = state_.descend(kQueryDepthWeight);
   QueryBlock& block = *join.scope.block;
   block.join.is_straight |= select.is_straight_join;
   const std::size_t first_source = block.join.sources.size();
   const auto first_reference = static_cast<std::uint32_t>(plan_.tables.size());
   Scope scope{.parent = outer, .block = &block};
-  const Relation relation = bind_from(*select.from, {scope, join.nest, join.is_nullable, join.lock,
-                                                     join.wait, join.access, join.may_be_target});
+  const Relation relation = binders_.tables.bind_from(
+      *select.from,
+      {scope, join.nest, join.is_nullable, join.lock, join.wait, join.access, join.may_be_target});
   scope.relation = &relation;
-  list_items(select.items, scope);
-  bind_items(scope);
+  binders_.selects.list_items(select.items, scope);
+  binders_.selects.bind_items(scope);
 
-  NamedTable& table = named_tables_.emplace_back(NamedTable{.alias = std::string(alias)});
+  NamedTable& table = state_.named_tables.emplace_back(NamedTable{.alias = std::string(alias)});
   table.sources = make_source_set(block.join.sources.size()) - make_source_set(first_source);
   if (select.where != nullptr) {
-    table.all_conditions =
-        table.own_conditions = {bind_clause(*select.where, scope, Clause::kWhere)};
+    table.all_conditions = table.own_conditions = {
+        binders_.expressions.bind_clause(*select.where, scope, Clause::kWhere)};
     add_conditions(join.nest, table.own_conditions.front());
   }
   for (const NamedTable* inner : relation.tables) {
@@ -368,7 +374,8 @@ NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std:
   table.is_updatable = std::ranges::all_of(relation.tables, &NamedTable::is_updatable);
   // As in MariaDB, a view of one table is read-only if its subqueries read that table too.
   if (table.is_updatable && join.may_be_target && select.from->kind == ast::TableKind::kNamed) {
-    const std::vector<const TableReference*> uses = list_other_uses(first_reference);
+    const std::vector<const TableReference*> uses =
+        binders_.writes.list_other_uses(first_reference);
     table.is_updatable = uses.empty() || uses.back() < &plan_.tables[first_reference];
   }
   for (const SelectItem& item : scope.items) {
@@ -379,8 +386,8 @@ NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std:
   return table;
 }
 
-NamedTable& StatementBinder::add_derived_source(const QueryPtr& query, std::string_view alias,
-                                                const JoinContext& join) {
+NamedTable& DerivedTableBinder::add_derived_source(const QueryPtr& query, std::string_view alias,
+                                                   const JoinContext& join) {
   bool is_volatile = query->is_volatile;
   if (query->kind == Query::Kind::kBlock) {
     auto& block = static_cast<QueryBlock&>(*query);
@@ -401,12 +408,12 @@ NamedTable& StatementBinder::add_derived_source(const QueryPtr& query, std::stri
                                 query->columns, join);
 }
 
-NamedTable& StatementBinder::add_materialized_table(Source source,
-                                                    const std::vector<ResultColumn>& columns,
-                                                    const JoinContext& join) {
-  NamedTable& table = named_tables_.emplace_back(NamedTable{.alias = source.alias});
+NamedTable& DerivedTableBinder::add_materialized_table(Source source,
+                                                       const std::vector<ResultColumn>& columns,
+                                                       const JoinContext& join) {
+  NamedTable& table = state_.named_tables.emplace_back(NamedTable{.alias = source.alias});
   source.column_count = static_cast<std::uint32_t>(columns.size());
-  Slot slot = add_source(std::move(source), join).first_slot;
+  Slot slot = binders_.tables.add_source(std::move(source), join).first_slot;
   table.sources = make_source_set(join.scope.block->join.sources.size() - 1);
   for (const ResultColumn& inner : columns) {
     ResultColumn column =

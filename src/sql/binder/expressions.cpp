@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
-#include "sql/binder/statement_binder.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -109,13 +109,13 @@ class RowComparisonNode final : public Expression {
 
 }  // namespace
 
-ExpressionPtr StatementBinder::bind(const ast::Expression& expression, Scope& scope) {
-  const auto depth = descend(1);
-  max_depth_ = std::max(max_depth_, depth_);
+ExpressionPtr ExpressionBinder::bind(const ast::Expression& expression, Scope& scope) {
+  const auto depth = state_.descend(1);
+  state_.max_depth = std::max(state_.max_depth, state_.depth);
   if (scope.is_after_grouping()) {
     for (const GroupKey& key : scope.group_keys) {
       if (key.rollup_value && key.column == nullptr && is_same_syntax(*key.syntax, expression)) {
-        ResolvedNames* names = get_resolved_names();
+        ResolvedNames* names = state_.get_resolved_names();
         if (names != nullptr && key.syntax != &expression)
           names->repeated_expressions[&expression] = key.syntax;
         return key.rollup_value;
@@ -124,22 +124,23 @@ ExpressionPtr StatementBinder::bind(const ast::Expression& expression, Scope& sc
   }
   switch (expression.kind) {
     case ast::ExpressionKind::kLiteral:
-      return bind_literal(expression.as<ast::Literal>());
+      return binders_.constants.bind_literal(expression.as<ast::Literal>());
     case ast::ExpressionKind::kParameter:
-      return bind_parameter(expression.as<ast::Parameter>().index);
+      return binders_.constants.bind_parameter(expression.as<ast::Parameter>().index);
     case ast::ExpressionKind::kColumn:
-      return bind_column(expression.as<ast::Column>(), scope);
+      return binders_.names.bind_column(expression.as<ast::Column>(), scope);
     case ast::ExpressionKind::kDefault:
-      return bind_default(expression.as<ast::Default>(), scope);
+      return binders_.writes.bind_default(expression.as<ast::Default>(), scope);
     case ast::ExpressionKind::kUserVariable:
-      return bind_user_variable(expression.as<ast::UserVariable>(), scope);
+      return binders_.constants.bind_user_variable(expression.as<ast::UserVariable>(), scope);
     case ast::ExpressionKind::kSystemVariable:
-      return bind_system_variable(expression.as<ast::SystemVariable>());
+      return binders_.constants.bind_system_variable(expression.as<ast::SystemVariable>());
     case ast::ExpressionKind::kCall:
       return bind_call(expression.as<ast::Call>(), scope);
     case ast::ExpressionKind::kCast: {
       const auto& cast = expression.as<ast::Cast>();
-      return factory_.make_cast(bind(*cast.operand, scope), make_cast_type(cast.type));
+      return factory_.make_cast(bind(*cast.operand, scope),
+                                binders_.constants.make_cast_type(cast.type));
     }
     case ast::ExpressionKind::kCollate: {
       const auto& collate = expression.as<ast::Collate>();
@@ -156,8 +157,8 @@ ExpressionPtr StatementBinder::bind(const ast::Expression& expression, Scope& sc
       return factory_.make_collate(std::move(operand), get_collation(name));
     }
     case ast::ExpressionKind::kSubquery:
-      if (inlines_constants_) return bind(*find_tableless_item(expression), scope);
-      return bind_subquery(expression.as<ast::Subquery>(), scope, false);
+      if (state_.inlines_constants) return bind(*find_tableless_item(expression), scope);
+      return binders_.subqueries.bind_subquery(expression.as<ast::Subquery>(), scope, false);
     case ast::ExpressionKind::kMatch:
       return bind_match(expression.as<ast::Match>(), scope);
     case ast::ExpressionKind::kRow:
@@ -167,9 +168,9 @@ ExpressionPtr StatementBinder::bind(const ast::Expression& expression, Scope& sc
   throw_operand_count_error(1);
 }
 
-ExpressionPtr StatementBinder::bind_condition(const ast::Expression& expression, Scope& scope) {
+ExpressionPtr ExpressionBinder::bind_condition(const ast::Expression& expression, Scope& scope) {
   if (const auto* subquery = expression.try_as<ast::Subquery>()) {
-    return bind_subquery(*subquery, scope, true);
+    return binders_.subqueries.bind_subquery(*subquery, scope, true);
   }
   const auto* call = expression.try_as<ast::Call>();
   if (call != nullptr && call->name == "isnull" && call->arguments.size() == 1) {
@@ -177,7 +178,7 @@ ExpressionPtr StatementBinder::bind_condition(const ast::Expression& expression,
   }
   if (call == nullptr || (call->name != "and" && call->name != "or"))
     return bind(expression, scope);
-  const auto depth = descend(1);
+  const auto depth = state_.descend(1);
   ExpressionList operands;
   for (const ast::Expression* operand : call->arguments) {
     operands.push_back(bind_condition(*operand, scope));
@@ -185,29 +186,29 @@ ExpressionPtr StatementBinder::bind_condition(const ast::Expression& expression,
   return factory_.make_call(call->name, std::move(operands));
 }
 
-ExpressionPtr StatementBinder::bind_clause(const ast::Expression& expression, Scope& scope,
-                                           Clause clause) {
+ExpressionPtr ExpressionBinder::bind_clause(const ast::Expression& expression, Scope& scope,
+                                            Clause clause) {
   const ScopedValue scoped_clause(scope.clause, clause);
   return bind_condition(expression, scope);
 }
 
-ExpressionList StatementBinder::bind_list(ast::ExpressionList expressions, Scope& scope) {
+ExpressionList ExpressionBinder::bind_list(ast::ExpressionList expressions, Scope& scope) {
   ExpressionList bound;
   bound.reserve(expressions.size());
   for (const ast::Expression* expression : expressions) bound.push_back(bind(*expression, scope));
   return bound;
 }
 
-ExpressionList StatementBinder::bind_row(const ast::Expression& expression, Scope& scope) {
+ExpressionList ExpressionBinder::bind_row(const ast::Expression& expression, Scope& scope) {
   const auto* row = expression.try_as<ast::Row>();
   if (row == nullptr) return {bind(expression, scope)};
   if (std::ranges::any_of(row->elements, is_row)) throw_not_supported("nested row constructors");
   return bind_list(row->elements, scope);
 }
 
-ExpressionPtr StatementBinder::bind_call(const ast::Call& call, Scope& scope) {
-  if (call.window != nullptr) return bind_window_call(call, scope);
-  if (is_aggregate_name(call.name)) return bind_aggregate(call, scope);
+ExpressionPtr ExpressionBinder::bind_call(const ast::Call& call, Scope& scope) {
+  if (call.window != nullptr) return binders_.aggregates.bind_window_call(call, scope);
+  if (is_aggregate_name(call.name)) return binders_.aggregates.bind_aggregate(call, scope);
   if (ExpressionPtr special = bind_special_call(call, scope)) return special;
   const auto renamed = std::ranges::find(kRenamedOperators, call.name,
                                          &std::pair<std::string_view, std::string_view>::first);
@@ -231,20 +232,20 @@ ExpressionPtr StatementBinder::bind_call(const ast::Call& call, Scope& scope) {
 }
 
 // As in MariaDB, the value of a computed constant selects the type of its negation.
-bool StatementBinder::needs_decimal_negation(const ast::Expression& syntax,
-                                             const ExpressionPtr& operand) {
+bool ExpressionBinder::needs_decimal_negation(const ast::Expression& syntax,
+                                              const ExpressionPtr& operand) {
   if (operand->type().id != TypeId::kBigInt || syntax.kind == ast::ExpressionKind::kLiteral ||
       syntax.kind == ast::ExpressionKind::kParameter || contains_node(syntax, requires_execution))
     return false;
-  if (inlines_constants_) return overflows_negation(operand, context_);
-  const ScopedValue inlines_constants(inlines_constants_, true);
-  const ScopedValue pins_literals(pins_literals_, true);
+  if (state_.inlines_constants) return overflows_negation(operand, context_);
+  const ScopedValue inlines_constants(state_.inlines_constants, true);
+  const ScopedValue pins_literals(state_.pins_literals, true);
   Scope scope{.clause = Clause::kAssignment};
   return overflows_negation(bind(syntax, scope), context_);
 }
 
 // Returns null for a call that needs nothing more than its bound arguments.
-ExpressionPtr StatementBinder::bind_special_call(const ast::Call& call, Scope& scope) {
+ExpressionPtr ExpressionBinder::bind_special_call(const ast::Call& call, Scope& scope) {
   const std::string_view name = call.name;
   const ast::ExpressionList arguments = call.arguments;
   const auto bind_argument = [&](std::size_t index) { return bind(*arguments[index], scope); };
@@ -253,7 +254,7 @@ ExpressionPtr StatementBinder::bind_special_call(const ast::Call& call, Scope& s
     return bind_row_comparison(call, scope);
   }
   if (arguments.size() == 1) {
-    if (name == "values") return bind_inserted_value(*arguments[0]);
+    if (name == "values") return binders_.inserts.bind_inserted_value(*arguments[0]);
 
     const auto* operand = arguments[0]->try_as<ast::Call>();
     if (name == "not" && operand != nullptr && operand->name == "isnull" &&
@@ -282,7 +283,7 @@ ExpressionPtr StatementBinder::bind_special_call(const ast::Call& call, Scope& s
   return nullptr;
 }
 
-ExpressionPtr StatementBinder::bind_case(const ast::Call& call, Scope& scope) {
+ExpressionPtr ExpressionBinder::bind_case(const ast::Call& call, Scope& scope) {
   ExpressionList branches = bind_list(call.arguments, scope);
   ExpressionPtr operand;
   ExpressionPtr otherwise;
@@ -298,8 +299,8 @@ ExpressionPtr StatementBinder::bind_case(const ast::Call& call, Scope& scope) {
   return factory_.make_case(std::move(operand), std::move(branches), std::move(otherwise));
 }
 
-ExpressionPtr StatementBinder::bind_null_test(const ast::Expression& operand, Scope& scope,
-                                              bool is_negated) {
+ExpressionPtr ExpressionBinder::bind_null_test(const ast::Expression& operand, Scope& scope,
+                                               bool is_negated) {
   const ExpressionPtr value = bind(operand, scope);
   ExpressionPtr test = factory_.make_call(is_negated ? "is not null" : "is null", {value});
   const auto* name = operand.try_as<ast::Column>();
@@ -311,7 +312,7 @@ ExpressionPtr StatementBinder::bind_null_test(const ast::Expression& operand, Sc
     return test;
   }
   // In a search condition, IS NULL also finds the zero date in a NOT NULL column.
-  const NamedColumn* column = find_column(*name, *scope.relation, scope.clause);
+  const NamedColumn* column = binders_.names.find_column(*name, *scope.relation, scope.clause);
   if (column == nullptr) return test;
   const Type& declared_type =
       column->origin
@@ -322,17 +323,17 @@ ExpressionPtr StatementBinder::bind_null_test(const ast::Expression& operand, Sc
   return factory_.make_call("or", {std::move(test), factory_.make_call("=", {value, zero})});
 }
 
-ExpressionPtr StatementBinder::bind_row_comparison(const ast::Call& call, Scope& scope) {
+ExpressionPtr ExpressionBinder::bind_row_comparison(const ast::Call& call, Scope& scope) {
   const ast::ExpressionList arguments = call.arguments;
   const std::string_view comparison = call.name == "in" ? "=" : call.name;
   if (arguments.size() == 2) {
     if (const ast::Query* query = find_scalar_query(*arguments[1])) {
-      return bind_subquery_comparison(Subquery::Kind::kRow, comparison, *arguments[0], *query,
-                                      scope, false);
+      return binders_.subqueries.bind_subquery_comparison(Subquery::Kind::kRow, comparison,
+                                                          *arguments[0], *query, scope, false);
     }
     if (const ast::Query* query = find_scalar_query(*arguments[0])) {
-      return bind_subquery_comparison(Subquery::Kind::kRow, mirror_comparison(comparison),
-                                      *arguments[1], *query, scope, false);
+      return binders_.subqueries.bind_subquery_comparison(
+          Subquery::Kind::kRow, mirror_comparison(comparison), *arguments[1], *query, scope, false);
     }
   }
   const bool repeats_operands = call.name != "=" && call.name != "<=>" && call.name != "<>";
@@ -344,14 +345,14 @@ ExpressionPtr StatementBinder::bind_row_comparison(const ast::Call& call, Scope&
       operands.push_back(operand);
       if (repeats_operands && operand->volatility() == Volatility::kPerCall &&
           !operand->has_dynamic_type())
-        operand = compute_into_slot(operand, computed, nullptr);
+        operand = state_.compute_into_slot(operand, computed, nullptr);
     }
     return row;
   };
   const ExpressionList left = bind_operands(*arguments[0]);
   std::vector<ExpressionList> rows;
   for (const ast::Expression* argument : arguments.subspan(1)) {
-    count_nodes(left.size());
+    state_.count_nodes(left.size());
     rows.push_back(bind_operands(*argument));
     if (rows.back().size() != left.size()) throw_operand_count_error(left.size());
   }
@@ -363,12 +364,12 @@ ExpressionPtr StatementBinder::bind_row_comparison(const ast::Call& call, Scope&
                                              std::move(result));
 }
 
-ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope) {
+ExpressionPtr ExpressionBinder::bind_match(const ast::Match& match, Scope& scope) {
   const Relation empty_relation;
   std::vector<ColumnOrigin> origins;
   for (const ast::Column* name : match.columns) {
-    const NamedColumn& column =
-        get_column(*name, scope.relation ? *scope.relation : empty_relation, scope.clause);
+    const NamedColumn& column = binders_.names.get_column(
+        *name, scope.relation ? *scope.relation : empty_relation, scope.clause);
     if (!column.origin || scope.block == nullptr) {
       throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to MATCH");
     }
@@ -408,7 +409,7 @@ ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope)
         factory_.make_cast(bind(*name, scope), make_string_type(TypeId::kLongText, collation)));
   }
   return std::make_shared<MatchNode>(FulltextSearch{
-      .state = allocate_state(),
+      .state = state_.allocate_state(),
       .table = origins.front().table,
       .index = static_cast<std::uint32_t>(index - definition.indexes.begin()),
       .row_key_slot = origins.front().first_slot + static_cast<Slot>(definition.columns.size()),

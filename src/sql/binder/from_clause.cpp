@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/planner/analyzer.h"
 
 namespace tenantdb::sql {
@@ -81,25 +81,25 @@ const NamedColumn* find_join_column(const Relation& relation, std::string_view n
 
 }  // namespace
 
-Relation StatementBinder::bind_from(const ast::TableReference& reference, const JoinContext& join) {
-  const auto depth = descend(2);
+Relation FromBinder::bind_from(const ast::TableReference& reference, const JoinContext& join) {
+  const auto depth = state_.descend(2);
   if (const auto* named = reference.try_as<ast::NamedTable>()) {
     NamedTable& table = bind_named_table(*named, join);
     table.syntax = named;
     return make_relation(table);
   }
   if (const auto* derived = reference.try_as<ast::DerivedTable>()) {
-    NamedTable& table =
-        bind_derived_table(*derived->query, derived->alias, join.scope.parent, join);
+    NamedTable& table = binders_.derived_tables.bind_derived_table(*derived->query, derived->alias,
+                                                                   join.scope.parent, join);
     table.syntax = derived;
     table.is_updatable = false;
-    name_derived_columns(table, derived->column_names);
+    DerivedTableBinder::name_derived_columns(table, derived->column_names);
     return make_relation(table);
   }
   return bind_join(reference.as<ast::Join>(), join);
 }
 
-Relation StatementBinder::bind_join(const ast::Join& syntax, const JoinContext& join) {
+Relation FromBinder::bind_join(const ast::Join& syntax, const JoinContext& join) {
   const bool is_outer = syntax.type != ast::Join::Type::kInner;
   const bool is_right = syntax.type == ast::Join::Type::kRight;
   join.scope.block->join.is_straight |= syntax.is_straight;
@@ -122,22 +122,23 @@ Relation StatementBinder::bind_join(const ast::Join& syntax, const JoinContext& 
             .columns;
   } else if (syntax.condition != nullptr) {
     const ScopedValue relation(join.scope.relation, &result);
-    add_conditions(condition_nest, bind_clause(*syntax.condition, join.scope,
-                                               is_outer ? Clause::kOuterOn : Clause::kOn));
+    add_conditions(condition_nest,
+                   binders_.expressions.bind_clause(*syntax.condition, join.scope,
+                                                    is_outer ? Clause::kOuterOn : Clause::kOn));
   }
   if (is_outer) join.nest.outer_joins.push_back(std::move(inner_nest));
   return result;
 }
 
 // The common columns come first, and are those of `outer`.
-Relation StatementBinder::bind_using(const ast::Join& syntax, const Relation& outer,
-                                     const Relation& inner, JoinNest& nest) {
+Relation FromBinder::bind_using(const ast::Join& syntax, const Relation& outer,
+                                const Relation& inner, JoinNest& nest) {
   for (const std::string_view name : syntax.using_columns) {
     if (find_join_column(outer, name) == nullptr || find_join_column(inner, name) == nullptr) {
       throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in 'FROM'", name);
     }
   }
-  ResolvedNames* names = get_resolved_names();
+  ResolvedNames* names = state_.get_resolved_names();
   if (names != nullptr) names->join_columns[&syntax].clear();
   Relation operands = outer;
   operands.append(inner);
@@ -159,8 +160,8 @@ Relation StatementBinder::bind_using(const ast::Join& syntax, const Relation& ou
     result.columns.push_back(find_join_column(outer, name));
     std::erase(inner_columns, partner);
     if (names != nullptr) {
-      names->join_columns[&syntax].emplace_back(qualify_column(*column, operands),
-                                                qualify_column(*partner, operands));
+      names->join_columns[&syntax].emplace_back(binders_.names.qualify_column(*column, operands),
+                                                binders_.names.qualify_column(*partner, operands));
     }
     add_conditions(nest, factory_.make_call("=", {column->expression, partner->expression}));
   }
@@ -169,7 +170,7 @@ Relation StatementBinder::bind_using(const ast::Join& syntax, const Relation& ou
   return result;
 }
 
-void StatementBinder::check_unique_aliases(const Relation& left, const Relation& right) {
+void FromBinder::check_unique_aliases(const Relation& left, const Relation& right) {
   for (const NamedTable* first : left.tables) {
     for (const NamedTable* second : right.tables) {
       if (first->alias != second->alias) continue;
@@ -184,33 +185,33 @@ void StatementBinder::check_unique_aliases(const Relation& left, const Relation&
   }
 }
 
-NamedTable& StatementBinder::bind_named_table(const ast::NamedTable& syntax,
-                                              const JoinContext& join) {
-  if (NamedTable* common_table = bind_common_table(syntax, join)) return *common_table;
+NamedTable& FromBinder::bind_named_table(const ast::NamedTable& syntax, const JoinContext& join) {
+  if (NamedTable* common_table = binders_.derived_tables.bind_common_table(syntax, join))
+    return *common_table;
   const std::uint32_t reference = add_table_reference(syntax.name, syntax.alias, join.access);
   NamedTable& table = plan_.tables[reference].definition->kind == TableKind::kView
-                          ? bind_view(reference, join)
+                          ? binders_.derived_tables.bind_view(reference, join)
                           : bind_base_table(reference, syntax.index_hints, join);
   table.reference = reference;
   return table;
 }
 
-std::string StatementBinder::get_plan_database(std::string_view written_name) {
+std::string FromBinder::get_plan_database(std::string_view written_name) {
   const std::string_view qualifier = input_.tables.get_qualifier();
-  if (text_.is_stored || qualifier.empty())
-    return written_name.empty() ? text_.database : std::string(written_name);
+  if (state_.text.is_stored || qualifier.empty())
+    return written_name.empty() ? state_.text.database : std::string(written_name);
   if (written_name.empty()) return plan_.session_database = input_.tables.get_session_database();
   return std::string(written_name == qualifier ? "" : written_name);
 }
 
-std::uint32_t StatementBinder::add_table_reference(const ast::TableName& name,
-                                                   std::string_view alias, std::uint8_t access) {
+std::uint32_t FromBinder::add_table_reference(const ast::TableName& name, std::string_view alias,
+                                              std::uint8_t access) {
   TableReference reference{.database = get_plan_database(name.database),
                            .name = std::string(name.name),
                            .alias = std::string(alias.empty() ? name.name : alias),
-                           .scope = text_.view_scope,
+                           .scope = state_.text.view_scope,
                            .access = access,
-                           .is_in_materialized_table = is_in_materialized_table_};
+                           .is_in_materialized_table = state_.is_in_materialized_table};
   const std::string_view database = input_.tables.resolve_database(reference.database);
   context_.host.check_table_access(database, reference.name, reference.alias, reference.access,
                                    reference.scope);
@@ -223,9 +224,8 @@ std::uint32_t StatementBinder::add_table_reference(const ast::TableName& name,
   return static_cast<std::uint32_t>(plan_.tables.size() - 1);
 }
 
-NamedTable& StatementBinder::bind_base_table(std::uint32_t reference,
-                                             ast::List<ast::IndexHint> hints,
-                                             const JoinContext& join) {
+NamedTable& FromBinder::bind_base_table(std::uint32_t reference, ast::List<ast::IndexHint> hints,
+                                        const JoinContext& join) {
   TableReference& table = plan_.tables[reference];
   const bool is_base = table.definition->kind == TableKind::kBase;
   if (is_base) {
@@ -241,17 +241,17 @@ NamedTable& StatementBinder::bind_base_table(std::uint32_t reference,
                   .column_count = static_cast<std::uint32_t>(table.definition->columns.size())},
                  join);
   NamedTable& named = name_table_columns(reference, source.first_slot, join.is_nullable);
-  recompute_virtual_columns(named, source, join.is_nullable);
+  binders_.table_expressions.recompute_virtual_columns(named, source, join.is_nullable);
   named.sources = make_source_set(join.scope.block->join.sources.size() - 1);
   named.is_updatable = is_base;
   return named;
 }
 
-NamedTable& StatementBinder::name_table_columns(std::uint32_t reference, Slot first_slot,
-                                                bool is_nullable) {
+NamedTable& FromBinder::name_table_columns(std::uint32_t reference, Slot first_slot,
+                                           bool is_nullable) {
   const TableReference& table = plan_.tables[reference];
-  NamedTable& named =
-      named_tables_.emplace_back(NamedTable{.alias = table.alias, .database = table.database});
+  NamedTable& named = state_.named_tables.emplace_back(
+      NamedTable{.alias = table.alias, .database = table.database});
   named.columns.reserve(table.definition->columns.size());
   for (std::uint32_t column = 0; column < table.definition->columns.size(); ++column) {
     ResultColumn description = describe_column(table, column);
@@ -264,13 +264,13 @@ NamedTable& StatementBinder::name_table_columns(std::uint32_t reference, Slot fi
   return named;
 }
 
-Source& StatementBinder::add_source(Source source, const JoinContext& join) {
+Source& FromBinder::add_source(Source source, const JoinContext& join) {
   std::vector<Source>& sources = join.scope.block->join.sources;
   if (sources.size() == kMaxJoinSources) {
     throw_error(ErrorNumber::kTooManyTables, "Too many tables; a join can use only {} tables",
                 kMaxJoinSources);
   }
-  source.first_slot = allocate_slots(source.get_slot_count(), join.scope.block);
+  source.first_slot = state_.allocate_slots(source.get_slot_count(), join.scope.block);
   join.nest.sources.push_back(static_cast<std::uint32_t>(sources.size()));
   return sources.emplace_back(std::move(source));
 }

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/types/ascii.h"
@@ -55,8 +55,8 @@ std::string print_for_comparison(const ast::Expression& expression) {
 }  // namespace
 
 // Replaces `bound` by the column that stores the same expression of the same row.
-void StatementBinder::use_indexed_expression(const ast::Expression& syntax, ExpressionPtr& bound,
-                                             Scope& scope) {
+void ExpressionBinder::use_indexed_expression(const ast::Expression& syntax, ExpressionPtr& bound,
+                                              Scope& scope) {
   if (get_slot(*bound) || scope.relation == nullptr) return;
   for (const NamedColumn* column : scope.relation->columns) {
     if (!column->is_invisible || !column->origin) continue;
@@ -79,10 +79,10 @@ void StatementBinder::use_indexed_expression(const ast::Expression& syntax, Expr
     const bool is_exact = !type.is_numeric() || type.is_integer();  // Storing rounds a fraction.
     if (is_own_row && is_exact && type.collation == definition.type.collation &&
         print_for_comparison(syntax) ==
-            print_for_comparison(parse_expression(definition.generated_expression, arena_))) {
-      const ScopedValue pins_literals(pins_literals_, true);
+            print_for_comparison(parse_expression(definition.generated_expression, state_.arena))) {
+      const ScopedValue pins_literals(state_.pins_literals, true);
       bind(syntax, scope);  // The plan now depends on the expression's literals.
-      Type stored_type = use_column(*column, scope)->type();
+      Type stored_type = binders_.names.use_column(*column, scope)->type();
       stored_type.coercibility = type.coercibility;
       bound = std::make_shared<SlotNode>(origin.first_slot + origin.column, stored_type);
       return;

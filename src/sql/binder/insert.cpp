@@ -1,7 +1,7 @@
 #include <algorithm>
 
+#include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
-#include "sql/binder/statement_binder.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -32,7 +32,7 @@ void list_omitted_columns(const TableDefinition& definition, InsertPlan& insert)
 
 }  // namespace
 
-InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
+InsertPlan InsertBinder::bind_insert(const ast::InsertStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
   InsertPlan insert{.is_replace = statement.is_replace};
   const Relation relation = make_relation(bind_insert_table(statement, insert));
@@ -45,13 +45,13 @@ InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
     bind_insert_query(statement, relation, insert);
   } else {
     bind_insert_rows(statement, relation, insert);
-    for (const TableReference* use : list_other_uses(insert.target.table)) {
+    for (const TableReference* use : binders_.writes.list_other_uses(insert.target.table)) {
       (use->alias == use->name ? insert.reads_target : insert.reads_aliased_target) =
           insert.row_count > 1;
     }
     bind_on_duplicate_key(statement, relation, relation, insert);
   }
-  insert.returning = bind_returning(statement.returning, relation);
+  insert.returning = binders_.writes.bind_returning(statement.returning, relation);
   if (!statement.returning.empty()) {
     SlotList read_slots;
     for (const ExpressionPtr& output : insert.returning.outputs)
@@ -62,8 +62,8 @@ InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
   return insert;
 }
 
-const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement& statement,
-                                                     InsertPlan& insert) {
+const NamedTable& InsertBinder::bind_insert_table(const ast::InsertStatement& statement,
+                                                  InsertPlan& insert) {
   const bool reads_columns = !statement.returning.empty() || !statement.on_duplicate_key.empty();
   const auto access =
       static_cast<std::uint8_t>(kAccessInsert | (statement.is_replace ? kAccessDelete : 0) |
@@ -74,20 +74,20 @@ const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement&
   Scope scope{.block = &block};
   ast::NamedTable name;
   name.name = statement.table;
-  const NamedTable& table = bind_named_table(name, {.scope = scope,
-                                                    .nest = block.join.nest,
-                                                    .lock = default_lock_,
-                                                    .access = access,
-                                                    .may_be_target = true});
+  const NamedTable& table = binders_.tables.bind_named_table(name, {.scope = scope,
+                                                                    .nest = block.join.nest,
+                                                                    .lock = state_.default_lock,
+                                                                    .access = access,
+                                                                    .may_be_target = true});
   if (!table.is_updatable || block.join.sources.size() != 1) {
     throw_error(ErrorNumber::kNotInsertable,
                 "The target table {} of the INSERT is not insertable-into", table.alias);
   }
   const Source& source = block.join.sources.front();
-  std::replace(slot_owners_.begin(), slot_owners_.end(), static_cast<const QueryBlock*>(&block),
-               static_cast<const QueryBlock*>(nullptr));
-  claim_target(table, source.table, access);
-  insert.target = bind_write_target(source.table, source.first_slot);
+  std::replace(state_.slot_owners.begin(), state_.slot_owners.end(),
+               static_cast<const QueryBlock*>(&block), static_cast<const QueryBlock*>(nullptr));
+  binders_.writes.claim_target(table, source.table, access);
+  insert.target = binders_.writes.bind_write_target(source.table, source.first_slot);
   std::ranges::copy(table.checks, std::back_inserter(insert.target.checks));
   insert.hides_generated_id = std::ranges::none_of(table.columns, [&](const NamedColumn& column) {
     return column.origin && column.origin->column == insert.target.auto_increment_column;
@@ -95,8 +95,8 @@ const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement&
   return table;
 }
 
-void StatementBinder::bind_insert_columns(const ast::InsertStatement& statement,
-                                          const Relation& relation, InsertPlan& insert) {
+void InsertBinder::bind_insert_columns(const ast::InsertStatement& statement,
+                                       const Relation& relation, InsertPlan& insert) {
   const TableDefinition& definition = *plan_.tables[insert.target.table].definition;
   std::vector<bool> is_listed(definition.columns.size());
   const auto add = [&](const NamedColumn& column) {
@@ -108,7 +108,7 @@ void StatementBinder::bind_insert_columns(const ast::InsertStatement& statement,
     insert.columns.push_back(get_stored_column(column));
   };
   for (const ast::Column* name : statement.columns)
-    add(get_column(*name, relation, Clause::kInsert));
+    add(binders_.names.get_column(*name, relation, Clause::kInsert));
   if (statement.columns.empty() &&
       (statement.query != nullptr || !statement.rows.front().empty())) {
     for (const NamedColumn* column : relation.columns) {
@@ -118,8 +118,8 @@ void StatementBinder::bind_insert_columns(const ast::InsertStatement& statement,
   list_omitted_columns(definition, insert);
 }
 
-void StatementBinder::bind_local_file(const ast::LocalFile& syntax, const Relation& relation,
-                                      InsertPlan& insert) {
+void InsertBinder::bind_local_file(const ast::LocalFile& syntax, const Relation& relation,
+                                   InsertPlan& insert) {
   const Collation& collation = syntax.character_set.empty()
                                    ? context_.host.get_database_collation()
                                    : get_default_collation(get_charset(syntax.character_set));
@@ -134,25 +134,26 @@ void StatementBinder::bind_local_file(const ast::LocalFile& syntax, const Relati
   }
   for (const ast::Expression* field : syntax.fields) {
     if (const auto* name = field->try_as<ast::Column>()) {
-      file.fields.push_back({add_column(get_column(*name, relation, Clause::kInsert))});
+      file.fields.push_back(
+          {add_column(binders_.names.get_column(*name, relation, Clause::kInsert))});
     } else {
       file.fields.push_back({.variable = field->as<ast::UserVariable>().name});
     }
   }
-  const ScopedValue current_file(file_, &file);
+  const ScopedValue current_file(state_.file, &file);
   Scope scope{.relation = &relation};
   for (const ast::Assignment& assignment : syntax.assignments) {
     file.assignments.push_back(
-        {add_column(get_column(*assignment.column, relation, Clause::kAssignment)),
-         bind_assigned_value(*assignment.value, scope)});
+        {add_column(binders_.names.get_column(*assignment.column, relation, Clause::kAssignment)),
+         binders_.writes.bind_assigned_value(*assignment.value, scope)});
   }
   list_omitted_columns(*plan_.tables[insert.target.table].definition, insert);
 }
 
-void StatementBinder::bind_insert_rows(const ast::InsertStatement& statement,
-                                       const Relation& relation, InsertPlan& insert) {
-  insert.integer_constant_type = make_general_type(Value::from_integer(0));
-  insert.string_constant_type = make_general_type(Value::from_string(""));
+void InsertBinder::bind_insert_rows(const ast::InsertStatement& statement, const Relation& relation,
+                                    InsertPlan& insert) {
+  insert.integer_constant_type = binders_.constants.make_general_type(Value::from_integer(0));
+  insert.string_constant_type = binders_.constants.make_general_type(Value::from_string(""));
   Scope scope{.relation = &relation, .clause = Clause::kInsert};
   insert.cells.reserve(statement.rows.size() * statement.rows.front().size());
   for (const ast::ExpressionList row : statement.rows) {
@@ -164,7 +165,7 @@ void StatementBinder::bind_insert_rows(const ast::InsertStatement& statement,
   }
 }
 
-InsertPlan::Cell StatementBinder::bind_insert_cell(const ast::Expression& value, Scope& scope) {
+InsertPlan::Cell InsertBinder::bind_insert_cell(const ast::Expression& value, Scope& scope) {
   if (const auto* literal = value.try_as<ast::Literal>()) {
     if (literal->type == ast::LiteralType::kNull) return {};
     if (!input_.literals && literal->type == ast::LiteralType::kString &&
@@ -173,17 +174,17 @@ InsertPlan::Cell StatementBinder::bind_insert_cell(const ast::Expression& value,
       return {.constant = Value::from_string(literal->value)};
     }
     if (!input_.literals && literal->type == ast::LiteralType::kInteger) {
-      const Value number = parse_numeric_literal(literal->value, arena_);
+      const Value number = parse_numeric_literal(literal->value, state_.arena);
       if (number.kind() == ValueKind::kInteger) return {.constant = number};
     }
   }
-  ExpressionPtr expression = bind_assigned_value(value, scope);
+  ExpressionPtr expression = binders_.writes.bind_assigned_value(value, scope);
   const bool is_default = !expression;
   return {.expression = std::move(expression), .is_default = is_default};
 }
 
-void StatementBinder::bind_insert_query(const ast::InsertStatement& statement,
-                                        const Relation& relation, InsertPlan& insert) {
+void InsertBinder::bind_insert_query(const ast::InsertStatement& statement,
+                                     const Relation& relation, InsertPlan& insert) {
   bool has_bound_update = false;
   // ON DUPLICATE KEY UPDATE may read the columns of a plain SELECT, which then yields them too.
   const auto bind_update = [&](Scope& scope) {
@@ -196,7 +197,7 @@ void StatementBinder::bind_insert_query(const ast::InsertStatement& statement,
     for (const ColumnAssignment& assignment : insert.on_duplicate_key) {
       if (!assignment.value) continue;
       visit_slots(*assignment.value, [&](Slot slot) {
-        if (slot_owners_[slot] == &block) insert.carried_slots.push_back(slot);
+        if (state_.slot_owners[slot] == &block) insert.carried_slots.push_back(slot);
       });
     }
     sort_and_deduplicate(insert.carried_slots);
@@ -204,8 +205,8 @@ void StatementBinder::bind_insert_query(const ast::InsertStatement& statement,
       block.outputs.push_back(std::make_shared<SlotNode>(slot, Type()));
     }
   };
-  insert.query = bind_query(*statement.query, nullptr, "PRIMARY", bind_update);
-  use_exact_outputs(*insert.query);
+  insert.query = binders_.queries.bind_query(*statement.query, nullptr, "PRIMARY", bind_update);
+  SelectBinder::use_exact_outputs(*insert.query);
   if (insert.query->columns.size() != insert.columns.size()) throw_column_count_mismatch(1);
   if (!has_bound_update) bind_on_duplicate_key(statement, relation, relation, insert);
 
@@ -215,31 +216,34 @@ void StatementBinder::bind_insert_query(const ast::InsertStatement& statement,
                              plan_.blocks.front()->join.sources.size() == 1 && !insert.is_replace &&
                              insert.on_duplicate_key.empty() &&
                              plan_.blocks.front()->join.nest.conditions.empty();
-  insert.reads_target = !list_other_uses(insert.target.table).empty() && !is_plain_copy;
+  insert.reads_target =
+      !binders_.writes.list_other_uses(insert.target.table).empty() && !is_plain_copy;
 }
 
-void StatementBinder::bind_on_duplicate_key(const ast::InsertStatement& statement,
-                                            const Relation& target, const Relation& visible,
-                                            InsertPlan& insert) {
+void InsertBinder::bind_on_duplicate_key(const ast::InsertStatement& statement,
+                                         const Relation& target, const Relation& visible,
+                                         InsertPlan& insert) {
   if (statement.on_duplicate_key.empty()) return;
   insert.first_inserted_slot =
-      allocate_slots(plan_.tables[insert.target.table].definition->columns.size(), nullptr);
+      state_.allocate_slots(plan_.tables[insert.target.table].definition->columns.size(), nullptr);
   const ScopedValue current_insert(insert_, &insert);
   const ScopedValue current_relation(insert_relation_, &target);
   Scope scope{.relation = &visible};
   for (const ast::Assignment& assignment : statement.on_duplicate_key) {
-    const NamedColumn& column = get_column(*assignment.column, target, Clause::kAssignment);
+    const NamedColumn& column =
+        binders_.names.get_column(*assignment.column, target, Clause::kAssignment);
     insert.on_duplicate_key.push_back(
-        {get_stored_column(column), bind_assigned_value(*assignment.value, scope)});
+        {get_stored_column(column), binders_.writes.bind_assigned_value(*assignment.value, scope)});
   }
 }
 
 // VALUES(column), which is NULL outside ON DUPLICATE KEY UPDATE.
-ExpressionPtr StatementBinder::bind_inserted_value(const ast::Expression& argument) {
+ExpressionPtr InsertBinder::bind_inserted_value(const ast::Expression& argument) {
   const auto* name = argument.try_as<ast::Column>();
   if (name == nullptr) throw_error(ErrorNumber::kSyntaxError, "VALUES() needs a column name");
   if (insert_ == nullptr) return factory_.make_literal(Value());
-  const NamedColumn& column = get_column(*name, *insert_relation_, Clause::kAssignment);
+  const NamedColumn& column =
+      binders_.names.get_column(*name, *insert_relation_, Clause::kAssignment);
   return std::make_shared<SlotNode>(insert_->first_inserted_slot + get_stored_column(column),
                                     column.description.type);
 }

@@ -1,8 +1,7 @@
 #include <algorithm>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 
-// Resolves column names as MySQL does, which differs by clause.
 namespace tenantdb::sql {
 namespace {
 
@@ -38,7 +37,7 @@ bool reads_unrounded_item(const SelectItem& item, const Scope& scope) {
 
 }  // namespace
 
-bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableName& name) {
+bool NameResolver::is_table_named(const NamedTable& table, const ast::TableName& name) {
   if (table.alias != name.name) return false;
   if (name.database.empty() || !table.database || *table.database == name.database) return true;
   if (!table.database->empty()) return false;
@@ -46,27 +45,26 @@ bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableNa
   return input_.tables.get_default_database() == name.database;
 }
 
-bool StatementBinder::is_column_named(const NamedColumn& column, const ast::Column& name,
-                                      const Scope& scope) {
+bool NameResolver::is_column_named(const NamedColumn& column, const ast::Column& name,
+                                   const Scope& scope) {
   if (!are_names_equal(column.description.name, name.name)) return false;
-  return name.table.name.empty() ? !text_.has_qualified_columns
+  return name.table.name.empty() ? !state_.text.has_qualified_columns
                                  : is_table_named(find_owner(*scope.relation, column), name.table);
 }
 
-bool StatementBinder::names_one_column(const ast::Column& name, const Scope& scope) {
+bool NameResolver::names_one_column(const ast::Column& name, const Scope& scope) {
   return std::ranges::count_if(scope.relation->columns, [&](const NamedColumn* column) {
            return is_column_named(*column, name, scope);
          }) == 1;
 }
 
-ResolvedNames::Column StatementBinder::qualify_column(const NamedColumn& column,
-                                                      const Relation& relation,
-                                                      const Scope* scope) {
+ResolvedNames::Column NameResolver::qualify_column(const NamedColumn& column,
+                                                   const Relation& relation, const Scope* scope) {
   const NamedTable& table = find_owner(relation, column);
   const auto check_aliases = [&](const Relation& visible) {
     for (const NamedTable* other : visible.tables) {
       if (other != &table && other->alias == table.alias)
-        get_resolved_names()->ambiguous_tables.insert(table.syntax);
+        state_.get_resolved_names()->ambiguous_tables.insert(table.syntax);
     }
   };
   check_aliases(relation);
@@ -76,14 +74,14 @@ ResolvedNames::Column StatementBinder::qualify_column(const NamedColumn& column,
   return {table.syntax, column.description.name};
 }
 
-void StatementBinder::record_column(const ast::Column& name, const NamedColumn& column,
-                                    const Relation& relation, const Scope* scope) {
-  if (ResolvedNames* names = get_resolved_names())
+void NameResolver::record_column(const ast::Column& name, const NamedColumn& column,
+                                 const Relation& relation, const Scope* scope) {
+  if (ResolvedNames* names = state_.get_resolved_names())
     names->columns[&name] = qualify_column(column, relation, scope);
 }
 
-const NamedColumn* StatementBinder::find_column(const ast::Column& column, const Relation& relation,
-                                                Clause clause) {
+const NamedColumn* NameResolver::find_column(const ast::Column& column, const Relation& relation,
+                                             Clause clause) {
   const NamedColumn* found = nullptr;
   const auto consider = [&](const NamedColumn& candidate) {
     if (!are_names_equal(candidate.description.name, column.name)) return;
@@ -91,7 +89,7 @@ const NamedColumn* StatementBinder::find_column(const ast::Column& column, const
     found = &candidate;
   };
   if (column.table.name.empty()) {
-    if (text_.has_qualified_columns) return nullptr;
+    if (state_.text.has_qualified_columns) return nullptr;
     for (const NamedColumn* candidate : relation.columns) consider(*candidate);
     return found;
   }
@@ -101,8 +99,8 @@ const NamedColumn* StatementBinder::find_column(const ast::Column& column, const
   return found;
 }
 
-const NamedColumn& StatementBinder::get_column(const ast::Column& column, const Relation& relation,
-                                               Clause clause) {
+const NamedColumn& NameResolver::get_column(const ast::Column& column, const Relation& relation,
+                                            Clause clause) {
   const NamedColumn* found = find_column(column, relation, clause);
   if (found == nullptr) throw_unknown_column(column, clause);
   record_column(column, *found, relation);
@@ -110,7 +108,7 @@ const NamedColumn& StatementBinder::get_column(const ast::Column& column, const 
 }
 
 // Prefers an item with that name to an item that is a column with that name under an alias.
-SelectItem* StatementBinder::find_item(const ast::Column& column, Scope& scope) {
+SelectItem* NameResolver::find_item(const ast::Column& column, Scope& scope) {
   for (const bool is_by_column : {false, true}) {
     SelectItem* found = nullptr;
     for (SelectItem& item : scope.items) {
@@ -130,13 +128,13 @@ SelectItem* StatementBinder::find_item(const ast::Column& column, Scope& scope) 
   return nullptr;
 }
 
-ExpressionPtr StatementBinder::bind_column(const ast::Column& column, Scope& scope) {
+ExpressionPtr NameResolver::bind_column(const ast::Column& column, Scope& scope) {
   for (Scope* current = &scope; current != nullptr; current = current->parent) {
     const auto [found, item] = resolve_in_scope(column, *current);
     if (found == nullptr && item == nullptr) continue;
     if (const NamedColumn* source = item != nullptr ? item->column : found) {
       record_column(column, *source, *current->relation, &scope);
-    } else if (ResolvedNames* names = get_resolved_names()) {
+    } else if (ResolvedNames* names = state_.get_resolved_names()) {
       names->columns[&column] = {.name = item->output.description.name};
     }
     if (item == nullptr) return use_column(*found, *current);
@@ -146,8 +144,7 @@ ExpressionPtr StatementBinder::bind_column(const ast::Column& column, Scope& sco
   throw_unknown_column(column, scope.clause);
 }
 
-StatementBinder::NameTarget StatementBinder::resolve_in_scope(const ast::Column& column,
-                                                              Scope& scope) {
+NameResolver::NameTarget NameResolver::resolve_in_scope(const ast::Column& column, Scope& scope) {
   if (scope.clause == Clause::kHaving && !scope.is_in_aggregate && !scope.is_in_subquery) {
     return resolve_in_having(column, scope);
   }
@@ -164,8 +161,7 @@ StatementBinder::NameTarget StatementBinder::resolve_in_scope(const ast::Column&
 }
 
 // HAVING sees the keys of GROUP BY and the select list, in that order, but no other column.
-StatementBinder::NameTarget StatementBinder::resolve_in_having(const ast::Column& column,
-                                                               Scope& scope) {
+NameResolver::NameTarget NameResolver::resolve_in_having(const ast::Column& column, Scope& scope) {
   const NamedColumn* found = nullptr;
   for (const GroupKey& key : scope.group_keys) {
     if (key.column == nullptr || !is_column_named(*key.column, column, scope)) continue;
@@ -176,12 +172,12 @@ StatementBinder::NameTarget StatementBinder::resolve_in_having(const ast::Column
   return {.item = find_item(column, scope)};
 }
 
-void StatementBinder::count_reuse(const Expression& expression) {
-  count_nodes(count_tree_nodes(expression));
-  max_depth_ = std::max(max_depth_, depth_ + expression.get_depth());
+void NameResolver::count_reuse(const Expression& expression) {
+  state_.count_nodes(count_tree_nodes(expression));
+  state_.max_depth = std::max(state_.max_depth, state_.depth + expression.get_depth());
 }
 
-ExpressionPtr StatementBinder::use_column(const NamedColumn& column, Scope& scope) {
+ExpressionPtr NameResolver::use_column(const NamedColumn& column, Scope& scope) {
   count_reuse(*column.expression);
   if (!scope.is_after_grouping()) return column.expression;
   for (const GroupKey& key : scope.group_keys) {
@@ -193,21 +189,21 @@ ExpressionPtr StatementBinder::use_column(const NamedColumn& column, Scope& scop
   // A merged derived table's expression must be NULL too when there is no row.
   const ExpressionPtr stored =
       slot ? column.expression
-           : compute_into_slot(column.expression, scope.block->computed_before_grouping,
-                               scope.block);
+           : state_.compute_into_slot(column.expression, scope.block->computed_before_grouping,
+                                      scope.block);
   return std::make_shared<SlotNode>(*get_slot(*stored), stored->type().with_nullable(true));
 }
 
-void StatementBinder::compute_item_early(SelectItem& item, Scope& scope) {
+void NameResolver::compute_item_early(SelectItem& item, Scope& scope) {
   QueryBlock& block = *scope.block;
   auto& stage = !scope.is_after_grouping() ? block.computed_before_grouping
                 : item.has_window          ? block.computed_before_distinct
                                            : block.computed_before_having;
-  item.output.expression = compute_into_slot(item.output.expression, stage, &block);
+  item.output.expression = state_.compute_into_slot(item.output.expression, stage, &block);
   item.is_computed_after_grouping = scope.is_after_grouping();
 }
 
-ExpressionPtr StatementBinder::use_item(SelectItem& item, Scope& scope) {
+ExpressionPtr NameResolver::use_item(SelectItem& item, Scope& scope) {
   const std::string& name = item.output.description.name;
   ExpressionPtr& expression = item.output.expression;
   if (!expression) {
@@ -227,7 +223,8 @@ ExpressionPtr StatementBinder::use_item(SelectItem& item, Scope& scope) {
   // The bound item reads the rollup's keys, which have no value while rows are aggregated.
   if (scope.is_in_aggregate && scope.syntax != nullptr && scope.syntax->has_rollup) {
     const ScopedValue clause(scope.clause, Clause::kSelect);
-    return item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope);
+    return item.column != nullptr ? use_column(*item.column, scope)
+                                  : binders_.expressions.bind(*item.syntax, scope);
   }
   if (scope.current_item != nullptr) {
     scope.current_item->has_aggregate |= item.has_aggregate;

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <set>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/expression/call.h"
 #include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
@@ -81,9 +81,9 @@ ExpressionPtr convert_operand_column(const ExpressionFactory& factory, Expressio
 
 }  // namespace
 
-QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std::string_view role,
-                                     BlockHook before_analysis) {
-  const auto depth = descend(kQueryDepthWeight);
+QueryPtr QueryBinder::bind_query(const ast::Query& query, Scope* outer, std::string_view role,
+                                 BlockHook before_analysis) {
+  const auto depth = state_.descend(kQueryDepthWeight);
   if (query.common_tables.size() > kMaxCommonTableCount) {
     throw_error(ErrorNumber::kTooManyCommonTables, "Too many WITH elements in WITH clause");
   }
@@ -96,11 +96,12 @@ QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std:
                   name);
     }
   }
-  const CommonTables common_tables{text_.common_tables, &query, query.common_tables.size(), outer};
-  const ScopedValue visible_tables(text_.common_tables, &common_tables);
+  const CommonTables common_tables{state_.text.common_tables, &query, query.common_tables.size(),
+                                   outer};
+  const ScopedValue visible_tables(state_.text.common_tables, &common_tables);
 
   if (const auto* select = query.try_as<ast::Select>()) {
-    return bind_select(*select, outer, role, before_analysis);
+    return binders_.selects.bind_select(*select, outer, role, before_analysis);
   }
   QueryPtr body;
   if (const auto* operation = query.try_as<ast::SetOperation>()) {
@@ -119,20 +120,20 @@ QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std:
 }
 
 // Leaves the types of a chain of set operations to be unified once, at its root.
-QueryPtr StatementBinder::bind_set_operand(const ast::Query& query, Scope* outer,
-                                           std::string_view role) {
+QueryPtr QueryBinder::bind_set_operand(const ast::Query& query, Scope* outer,
+                                       std::string_view role) {
   const auto* operation = query.try_as<ast::SetOperation>();
   if (operation == nullptr || query.has_clauses()) return bind_query(query, outer, role);
   if (query.is_grouped_operand) return wrap_query(bind_query(query, outer, role), nullptr, outer);
-  const auto depth = descend(1);
+  const auto depth = state_.descend(1);
   QueryPtr left = bind_set_operand(*operation->left, outer, role);
   return make_set_operation(
       operation->type, operation->is_distinct, std::move(left),
       bind_set_operand(*operation->right, outer, get_operand_role(operation->type)));
 }
 
-QueryPtr StatementBinder::make_set_operation(ast::SetOperation::Type type, bool is_distinct,
-                                             QueryPtr left, QueryPtr right) {
+QueryPtr QueryBinder::make_set_operation(ast::SetOperation::Type type, bool is_distinct,
+                                         QueryPtr left, QueryPtr right) {
   if (left->columns.size() != right->columns.size()) {
     throw_error(ErrorNumber::kUnionColumnCountMismatch,
                 "The used SELECT statements have a different number of columns");
@@ -153,7 +154,7 @@ QueryPtr StatementBinder::make_set_operation(ast::SetOperation::Type type, bool 
   return operation;
 }
 
-void StatementBinder::unify_set_operation(Query& root) {
+void QueryBinder::unify_set_operation(Query& root) {
   std::vector<Query*> operands;
   collect_operands(root, operands);
   std::vector<ResultColumn> columns;
@@ -174,7 +175,7 @@ void StatementBinder::unify_set_operation(Query& root) {
   convert_columns(root, columns);
 }
 
-void StatementBinder::convert_columns(Query& query, const std::vector<ResultColumn>& columns) {
+void QueryBinder::convert_columns(Query& query, const std::vector<ResultColumn>& columns) {
   const auto convert = [&](ExpressionList& outputs) {
     for (std::size_t column = 0; column < columns.size(); ++column) {
       outputs[column] = factory_.make_result(
@@ -187,14 +188,14 @@ void StatementBinder::convert_columns(Query& query, const std::vector<ResultColu
   } else if (query.kind == Query::Kind::kValues) {
     std::ranges::for_each(static_cast<ValuesQuery&>(query).rows, convert);
   } else {
-    use_exact_outputs(query);
+    SelectBinder::use_exact_outputs(query);
     convert(static_cast<QueryBlock&>(query).outputs);
   }
   query.columns = columns;
 }
 
-QueryPtr StatementBinder::bind_values(const ast::Values& syntax, Scope* outer) {
-  const ScopedValue pins_literals(pins_literals_, true);
+QueryPtr QueryBinder::bind_values(const ast::Values& syntax, Scope* outer) {
+  const ScopedValue pins_literals(state_.pins_literals, true);
   Scope scope{.parent = outer};
   auto values = std::make_shared<ValuesQuery>();
   for (const ast::ExpressionList row : syntax.rows) {
@@ -202,7 +203,8 @@ QueryPtr StatementBinder::bind_values(const ast::Values& syntax, Scope* outer) {
       throw_error(ErrorNumber::kValuesRowLengthMismatch,
                   "The used table value constructor has a different number of values");
     }
-    for (const ExpressionPtr& value : values->rows.emplace_back(bind_list(row, scope))) {
+    for (const ExpressionPtr& value :
+         values->rows.emplace_back(binders_.expressions.bind_list(row, scope))) {
       visit_slots(*value, [&](Slot slot) { values->outer_slots.push_back(slot); });
       values->is_volatile |= value->volatility() == Volatility::kPerCall;
     }
@@ -212,29 +214,30 @@ QueryPtr StatementBinder::bind_values(const ast::Values& syntax, Scope* outer) {
   for (std::size_t column = 0; column < syntax.rows.front().size(); ++column) {
     std::vector<Type> types;
     for (const ExpressionList& row : values->rows) types.push_back(row[column]->type());
-    columns.push_back({.name = make_item_name(*syntax.rows.front()[column]),
+    columns.push_back({.name = binders_.selects.make_item_name(*syntax.rows.front()[column]),
                        .type = unify_types(types, "VALUES")});
   }
   convert_columns(*values, columns);
-  if (ResolvedNames* names = get_resolved_names())
+  if (ResolvedNames* names = state_.get_resolved_names())
     record_value_names(syntax.rows.front(), columns, *names);
   return values;
 }
 
-std::shared_ptr<QueryBlock> StatementBinder::wrap_query(QueryPtr query, const ast::Query* clauses,
-                                                        Scope* outer) {
-  auto block = create_block("UNION RESULT");
+std::shared_ptr<QueryBlock> QueryBinder::wrap_query(QueryPtr query, const ast::Query* clauses,
+                                                    Scope* outer) {
+  auto block = binders_.selects.create_block("UNION RESULT");
   Scope scope{.parent = outer, .block = block.get()};
-  const Relation relation = make_relation(add_derived_source(query, "", {scope, block->join.nest}));
+  const Relation relation = make_relation(
+      binders_.derived_tables.add_derived_source(query, "", {scope, block->join.nest}));
   scope.relation = &relation;
-  expand_star({}, scope);
-  bind_items(scope);
+  binders_.selects.expand_star({}, scope);
+  binders_.selects.bind_items(scope);
   if (clauses != nullptr) {
-    bind_order_by(clauses->order_by, scope);
-    bind_limit(clauses->limit, *block);
+    binders_.selects.bind_order_by(clauses->order_by, scope);
+    binders_.selects.bind_limit(clauses->limit, *block);
     block->calculates_found_rows = calculates_found_rows(clauses);
   }
-  set_outputs(scope);
+  binders_.selects.set_outputs(scope);
   block->columns = query->columns;
   analyze_block(*block, factory_, plan_);
   block->is_volatile |= query->is_volatile;

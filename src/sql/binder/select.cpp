@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/planner/analyzer.h"
 #include "sql/types/ascii.h"
 
@@ -26,17 +26,17 @@ bool is_group_key(const Scope& scope, const NamedColumn* column) {
 
 }  // namespace
 
-std::shared_ptr<QueryBlock> StatementBinder::create_block(std::string_view role) {
+std::shared_ptr<QueryBlock> SelectBinder::create_block(std::string_view role) {
   auto block = std::make_shared<QueryBlock>();
   block->role = role;
-  block->join.state = allocate_state();
+  block->join.state = state_.allocate_state();
   plan_.blocks.push_back(block);
   return block;
 }
 
-std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& select, Scope* outer,
-                                                         std::string_view role,
-                                                         BlockHook before_analysis) {
+std::shared_ptr<QueryBlock> SelectBinder::bind_select(const ast::Select& select, Scope* outer,
+                                                      std::string_view role,
+                                                      BlockHook before_analysis) {
   const auto block = create_block(role);
   block->is_distinct = select.is_distinct;
   block->calculates_found_rows = select.calculates_found_rows;
@@ -46,7 +46,8 @@ std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& sele
               .syntax = &select,
               .has_implicit_grouping = select.group_by.empty() && has_aggregate(select)};
   Relation relation;
-  if (select.from != nullptr) relation = bind_from(*select.from, make_join_context(select, scope));
+  if (select.from != nullptr)
+    relation = binders_.tables.bind_from(*select.from, make_join_context(select, scope));
   scope.relation = &relation;
 
   list_items(select.items, scope);
@@ -56,8 +57,9 @@ std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& sele
   bind_where(select.where, scope, block->join.nest);
   if (!select.has_rollup) bind_group_by(select, scope);
   if (select.having != nullptr) {
-    const ScopedValue pins_literals(pins_literals_, pins_literals_ || select.has_rollup);
-    block->having = bind_clause(*select.having, scope, Clause::kHaving);
+    const ScopedValue pins_literals(state_.pins_literals,
+                                    state_.pins_literals || select.has_rollup);
+    block->having = binders_.expressions.bind_clause(*select.having, scope, Clause::kHaving);
   }
   bind_order_by(select.order_by, scope);
   bind_limit(select.limit, *block);
@@ -70,9 +72,8 @@ std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& sele
   return block;
 }
 
-StatementBinder::JoinContext StatementBinder::make_join_context(const ast::Select& select,
-                                                                Scope& scope) const {
-  JoinContext join{.scope = scope, .nest = scope.block->join.nest, .lock = default_lock_};
+JoinContext SelectBinder::make_join_context(const ast::Select& select, Scope& scope) const {
+  JoinContext join{.scope = scope, .nest = scope.block->join.nest, .lock = state_.default_lock};
   const ast::LockClause& clause = select.lock;
   if (clause.mode == ast::RowLock::kNone) return join;
   if (clause.timeout_seconds.value_or(0) != 0) plan_.lock_timeout_seconds = clause.timeout_seconds;
@@ -84,29 +85,30 @@ StatementBinder::JoinContext StatementBinder::make_join_context(const ast::Selec
 }
 
 // Names the items and expands stars, without binding any expression.
-void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope) {
+void SelectBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope) {
   for (const ast::SelectItem& syntax : items) {
     if (const auto* star = syntax.expression->try_as<ast::Star>()) {
       expand_star(*star, scope);
     } else {
       SelectItem& item = scope.items.emplace_back(SelectItem{.syntax = syntax.expression});
       if (const auto* name = syntax.expression->try_as<ast::Column>()) {
-        item.column = find_column(*name, *scope.relation, Clause::kSelect);
+        item.column = binders_.names.find_column(*name, *scope.relation, Clause::kSelect);
       }
       if (item.column != nullptr) {
         item.output.description = item.column->description;
         item.output.origin = item.column->origin;
-        record_column(syntax.expression->as<ast::Column>(), *item.column, *scope.relation);
+        binders_.names.record_column(syntax.expression->as<ast::Column>(), *item.column,
+                                     *scope.relation);
       }
       // As in MariaDB, a merged column keeps its own spelling, except in a new view.
       if (syntax.alias) {
         item.output.description.name =
             get_prefix(*syntax.alias, kMaxItemNameLength, Charset::kUtf8mb4);
       } else if (item.column == nullptr || !item.column->is_merged ||
-                 get_resolved_names() != nullptr) {
+                 state_.get_resolved_names() != nullptr) {
         item.output.description.name = make_item_name(*syntax.expression);
       }
-      if (ResolvedNames* names = get_resolved_names())
+      if (ResolvedNames* names = state_.get_resolved_names())
         names->item_names[syntax.expression] = item.output.description.name;
     }
     if (scope.items.size() > kMaxColumnCount) {
@@ -115,12 +117,13 @@ void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope)
   }
 }
 
-void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
-  ResolvedNames* names = star.text.empty() ? nullptr : get_resolved_names();
+void SelectBinder::expand_star(const ast::Star& star, Scope& scope) {
+  ResolvedNames* names = star.text.empty() ? nullptr : state_.get_resolved_names();
   if (names != nullptr) names->stars[&star].clear();  // A common table is bound at each use.
   const auto add = [&](const NamedColumn& column) {
     if (column.is_invisible) return;
-    if (names != nullptr) names->stars[&star].push_back(qualify_column(column, *scope.relation));
+    if (names != nullptr)
+      names->stars[&star].push_back(binders_.names.qualify_column(column, *scope.relation));
     scope.items.push_back(
         {.output = {column.description, nullptr, column.origin}, .column = &column});
   };
@@ -132,14 +135,15 @@ void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
   }
   const std::size_t previous_count = scope.items.size();
   for (const NamedTable* table : relation.tables) {
-    if (is_table_named(*table, star.table)) std::ranges::for_each(table->columns, add);
+    if (binders_.names.is_table_named(*table, star.table))
+      std::ranges::for_each(table->columns, add);
   }
   if (scope.items.size() == previous_count) {
     throw_error(ErrorNumber::kUnknownTable, "Unknown table '{}'", star.table.name);
   }
 }
 
-std::string StatementBinder::make_item_name(const ast::Expression& expression) {
+std::string SelectBinder::make_item_name(const ast::Expression& expression) {
   if (const auto* column = expression.try_as<ast::Column>()) return std::string(column->name);
   std::string_view text = expression.text;
   const std::string_view qualifier = input_.tables.get_qualifier();
@@ -150,22 +154,23 @@ std::string StatementBinder::make_item_name(const ast::Expression& expression) {
       return literal->value == "1" ? "TRUE" : "FALSE";
     if (literal->type <= ast::LiteralType::kString) text = ascii::skip_spaces(literal->value);
   }
-  const std::string name = convert_to_utf8(text.substr(0, 4 * kMaxItemNameLength));
+  const std::string name =
+      binders_.constants.convert_to_utf8(text.substr(0, 4 * kMaxItemNameLength));
   return std::string(get_prefix(name, kMaxItemNameLength, Charset::kUtf8mb3));
 }
 
-void StatementBinder::bind_items(Scope& scope) {
+void SelectBinder::bind_items(Scope& scope) {
   for (SelectItem& item : scope.items) bind_item(item, scope);
 }
 
-void StatementBinder::bind_item(SelectItem& item, Scope& scope) {
+void SelectBinder::bind_item(SelectItem& item, Scope& scope) {
   if (item.output.expression) return;  // An earlier item's window has named it.
-  const ScopedValue pins_literals(pins_literals_, true);
+  const ScopedValue pins_literals(state_.pins_literals, true);
   const ScopedValue clause(scope.clause, Clause::kSelect);
   const ScopedValue in_window(scope.is_in_window, false);
   const ScopedValue current_item(scope.current_item, &item);
-  item.exact_value =
-      item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope);
+  item.exact_value = item.column != nullptr ? binders_.names.use_column(*item.column, scope)
+                                            : binders_.expressions.bind(*item.syntax, scope);
   // Of several rollup keys on one column, an item follows the one that names it.
   const auto key = std::ranges::find(scope.group_keys, &item, &GroupKey::item);
   if (key != scope.group_keys.end() && key->rollup_value) item.exact_value = key->rollup_value;
@@ -173,18 +178,18 @@ void StatementBinder::bind_item(SelectItem& item, Scope& scope) {
   item.output.description.type = item.output.expression->type();
 }
 
-std::optional<std::size_t> StatementBinder::find_position(const ast::Expression& key,
-                                                          std::size_t count, Clause clause) {
+std::optional<std::size_t> SelectBinder::find_position(const ast::Expression& key,
+                                                       std::size_t count, Clause clause) {
   const auto* literal = key.try_as<ast::Literal>();
   const auto* parameter = key.try_as<ast::Parameter>();
   std::size_t position = 0;
   if (literal != nullptr && literal->type == ast::LiteralType::kInteger) {
     std::from_chars(literal->value.data(), literal->value.data() + literal->value.size(), position);
   } else if (literal != nullptr && literal->type == ast::LiteralType::kBoolean &&
-             literal->value == "1" && !text_.is_stored) {
+             literal->value == "1" && !state_.text.is_stored) {
     // A view stores the position, so TRUE in stored text is a constant.
     position = 1;
-    if (ResolvedNames* names = get_resolved_names()) names->key_positions[&key] = position;
+    if (ResolvedNames* names = state_.get_resolved_names()) names->key_positions[&key] = position;
   } else if (parameter != nullptr && parameter->index < input_.parameters.size() &&
              input_.parameters[parameter->index].is_integral()) {
     plan_.parameters[parameter->index].is_pinned = true;
@@ -200,23 +205,23 @@ std::optional<std::size_t> StatementBinder::find_position(const ast::Expression&
 }
 
 // The select item that a key of GROUP BY or ORDER BY stands for, if any.
-SelectItem* StatementBinder::find_key_item(const ast::Expression& key, Scope& scope) {
+SelectItem* SelectBinder::find_key_item(const ast::Expression& key, Scope& scope) {
   if (const auto index = find_position(key, scope.items.size(), scope.clause))
     return &scope.items[*index];
-  ResolvedNames* names = get_resolved_names();
+  ResolvedNames* names = state_.get_resolved_names();
   if (const auto* name = key.try_as<ast::Column>()) {
     if (!name->table.name.empty()) return nullptr;
-    SelectItem* item = find_item(*name, scope);
+    SelectItem* item = binders_.names.find_item(*name, scope);
     const bool is_alias =
         item != nullptr &&
         (item->column == nullptr || !are_names_equal(item->column->description.name, name->name));
     // GROUP BY prefers an unambiguous column of FROM to an alias; ORDER BY does not.
-    if (item == nullptr ||
-        (is_alias && scope.clause == Clause::kGroupBy && names_one_column(*name, scope))) {
+    if (item == nullptr || (is_alias && scope.clause == Clause::kGroupBy &&
+                            binders_.names.names_one_column(*name, scope))) {
       return nullptr;
     }
     if (item->column != nullptr && !(is_alias && scope.clause == Clause::kGroupBy)) {
-      record_column(*name, *item->column, *scope.relation);
+      binders_.names.record_column(*name, *item->column, *scope.relation);
     } else if (names != nullptr && scope.clause == Clause::kGroupBy) {
       names->key_positions[name] = static_cast<std::size_t>(item - scope.items.data()) + 1;
     } else if (names != nullptr) {
@@ -233,8 +238,8 @@ SelectItem* StatementBinder::find_key_item(const ast::Expression& key, Scope& sc
   return &*item;
 }
 
-void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
-  const ScopedValue pins_literals(pins_literals_, true);
+void SelectBinder::bind_group_by(const ast::Select& select, Scope& scope) {
+  const ScopedValue pins_literals(state_.pins_literals, true);
   const ScopedValue clause(scope.clause, Clause::kGroupBy);
   QueryBlock& block = *scope.block;
   for (const ast::OrderItem& syntax : select.group_by) {
@@ -243,15 +248,16 @@ void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
     if (item != nullptr) {
       key = {.syntax = item->syntax, .column = item->column, .item = item};
     } else if (const auto* name = syntax.expression->try_as<ast::Column>()) {
-      key.column = find_column(*name, *scope.relation, Clause::kGroupBy);
-      if (key.column != nullptr) record_column(*name, *key.column, *scope.relation);
+      key.column = binders_.names.find_column(*name, *scope.relation, Clause::kGroupBy);
+      if (key.column != nullptr) binders_.names.record_column(*name, *key.column, *scope.relation);
     }
-    ExpressionPtr value = item != nullptr && !select.has_rollup ? use_item(*item, scope)
-                          : key.column != nullptr               ? use_column(*key.column, scope)
-                                                                : bind(*key.syntax, scope);
+    ExpressionPtr value = item != nullptr && !select.has_rollup
+                              ? binders_.names.use_item(*item, scope)
+                          : key.column != nullptr ? binders_.names.use_column(*key.column, scope)
+                                                  : binders_.expressions.bind(*key.syntax, scope);
     value = factory_.make_result(std::move(value));
     if (select.has_rollup) {
-      block.rollup_slots.push_back(allocate_slots(1, &block));
+      block.rollup_slots.push_back(state_.allocate_slots(1, &block));
       key.rollup_value =
           std::make_shared<SlotNode>(block.rollup_slots.back(), value->type().with_nullable(true));
     }
@@ -261,7 +267,7 @@ void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
   }
 }
 
-void StatementBinder::check_full_grouping(const Scope& scope) const {
+void SelectBinder::check_full_grouping(const Scope& scope) const {
   for (const SelectItem& item : scope.items) {
     if (item.syntax != nullptr && std::ranges::any_of(scope.group_keys, [&](const GroupKey& key) {
           return key.column == nullptr && is_same_syntax(*key.syntax, *item.syntax);
@@ -282,30 +288,32 @@ void StatementBinder::check_full_grouping(const Scope& scope) const {
   }
 }
 
-void StatementBinder::bind_where(const ast::Expression* condition, Scope& scope, JoinNest& nest) {
-  if (condition != nullptr) add_conditions(nest, bind_clause(*condition, scope, Clause::kWhere));
+void SelectBinder::bind_where(const ast::Expression* condition, Scope& scope, JoinNest& nest) {
+  if (condition != nullptr)
+    add_conditions(nest, binders_.expressions.bind_clause(*condition, scope, Clause::kWhere));
 }
 
-void StatementBinder::bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope) {
-  const ScopedValue pins_literals(pins_literals_, true);
+void SelectBinder::bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope) {
+  const ScopedValue pins_literals(state_.pins_literals, true);
   const ScopedValue clause(scope.clause, Clause::kOrderBy);
   for (const ast::OrderItem& syntax : order_by) {
     SelectItem* item = find_key_item(*syntax.expression, scope);
-    const ExpressionPtr key =
-        item != nullptr ? use_item(*item, scope) : bind(*syntax.expression, scope);
+    const ExpressionPtr key = item != nullptr
+                                  ? binders_.names.use_item(*item, scope)
+                                  : binders_.expressions.bind(*syntax.expression, scope);
     if (!key->is_statement_constant()) {
       scope.block->order_by.push_back({factory_.make_result(key), syntax.is_descending});
     }
   }
 }
 
-void StatementBinder::bind_limit(const ast::Limit& limit, QueryBlock& block) {
+void SelectBinder::bind_limit(const ast::Limit& limit, QueryBlock& block) {
   Scope scope;
-  if (limit.row_count != nullptr) block.limit = bind(*limit.row_count, scope);
-  if (limit.offset != nullptr) block.offset = bind(*limit.offset, scope);
+  if (limit.row_count != nullptr) block.limit = binders_.expressions.bind(*limit.row_count, scope);
+  if (limit.offset != nullptr) block.offset = binders_.expressions.bind(*limit.offset, scope);
 }
 
-void StatementBinder::use_exact_outputs(Query& query) {
+void SelectBinder::use_exact_outputs(Query& query) {
   if (query.kind != Query::Kind::kBlock) return;
   auto& block = static_cast<QueryBlock&>(query);
   // MariaDB passes the rows of other blocks through a temporary table, which rounds them.
@@ -314,12 +322,12 @@ void StatementBinder::use_exact_outputs(Query& query) {
   }
 }
 
-void StatementBinder::set_outputs(Scope& scope) {
+void SelectBinder::set_outputs(Scope& scope) {
   QueryBlock& block = *scope.block;
   for (SelectItem& item : scope.items) {
     ExpressionPtr output = item.output.expression;
     if (block.is_distinct && !get_slot(*output)) {
-      output = compute_into_slot(std::move(output), block.computed_before_distinct, &block);
+      output = state_.compute_into_slot(std::move(output), block.computed_before_distinct, &block);
     }
     // MariaDB's ROLLUP copies, and so rounds, an item that reads neither an aggregate nor a key.
     const bool is_copied =

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/expression/call.h"
 #include "sql/planner/analyzer.h"
 
@@ -44,17 +44,17 @@ bool selects_constant_text(const Query& query, std::size_t column_index) {
 
 }  // namespace
 
-QueryPtr StatementBinder::bind_nested_query(const ast::Query& syntax, Scope& scope) {
+QueryPtr SubqueryBinder::bind_nested_query(const ast::Query& syntax, Scope& scope) {
   const ScopedValue in_subquery(scope.is_in_subquery, true);
-  const std::size_t outer_max_depth = std::exchange(max_depth_, depth_);
-  QueryPtr query = bind_query(syntax, &scope, "SUBQUERY");
-  query->depth = max_depth_ - depth_;
-  max_depth_ = std::max(max_depth_, outer_max_depth);
+  const std::size_t outer_max_depth = std::exchange(state_.max_depth, state_.depth);
+  QueryPtr query = binders_.queries.bind_query(syntax, &scope, "SUBQUERY");
+  query->depth = state_.max_depth - state_.depth;
+  state_.max_depth = std::max(state_.max_depth, outer_max_depth);
   return query;
 }
 
-ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope& scope,
-                                             bool is_null_false) {
+ExpressionPtr SubqueryBinder::bind_subquery(const ast::Subquery& syntax, Scope& scope,
+                                            bool is_null_false) {
   using Type = ast::Subquery::Type;
   if (syntax.type == Type::kAll && syntax.comparison == "<>") {
     return factory_.make_call(
@@ -67,14 +67,15 @@ ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope&
         *syntax.operand, *syntax.query, scope, is_null_false);
   }
 
-  Subquery subquery{.state = allocate_state(), .query = bind_nested_query(*syntax.query, scope)};
+  Subquery subquery{.state = state_.allocate_state(),
+                    .query = bind_nested_query(*syntax.query, scope)};
   if (syntax.type == Type::kExists) {
     if (ExpressionPtr membership = decorrelate_exists(subquery.query)) return membership;
     subquery.kind = Subquery::Kind::kExists;
     return make_subquery_node(std::move(subquery), make_boolean_type(false), {});
   }
   check_column_count(*subquery.query, 1);
-  use_exact_outputs(*subquery.query);
+  SelectBinder::use_exact_outputs(*subquery.query);
   ExpressionPtr item = find_substituted_item(*subquery.query, *syntax.query);
   if (item && is_constant_text_or_temporal(*item)) return item;  // It is coerced as a constant is.
   if (!item && subquery.query->kind == Query::Kind::kBlock) {
@@ -88,12 +89,12 @@ ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope&
   return make_subquery_node(std::move(subquery), type, {});
 }
 
-ExpressionPtr StatementBinder::bind_subquery_comparison(Subquery::Kind kind,
-                                                        std::string_view comparison,
-                                                        const ast::Expression& operand,
-                                                        const ast::Query& query, Scope& scope,
-                                                        bool is_null_false) {
-  const ExpressionList operands = bind_row(operand, scope);
+ExpressionPtr SubqueryBinder::bind_subquery_comparison(Subquery::Kind kind,
+                                                       std::string_view comparison,
+                                                       const ast::Expression& operand,
+                                                       const ast::Query& query, Scope& scope,
+                                                       bool is_null_false) {
+  const ExpressionList operands = binders_.expressions.bind_row(operand, scope);
 
   return make_subquery_comparison(
       {.kind = kind, .is_null_false = is_null_false, .query = bind_nested_query(query, scope)},
@@ -102,7 +103,7 @@ ExpressionPtr StatementBinder::bind_subquery_comparison(Subquery::Kind kind,
 
 // Rewrites EXISTS (... WHERE inner = outer AND rest) as outer IN (SELECT inner ... WHERE rest),
 // which can be materialized and can drive the outer query. Returns null for any other form.
-ExpressionPtr StatementBinder::decorrelate_exists(const QueryPtr& query) {
+ExpressionPtr SubqueryBinder::decorrelate_exists(const QueryPtr& query) {
   if (query->kind != Query::Kind::kBlock || query->outer_slots.size() != 1) return nullptr;
   const auto& original = static_cast<const QueryBlock&>(*query);
   const auto is_correlated = [](const JoinCondition& condition) { return condition.is_correlated; };
@@ -118,7 +119,7 @@ ExpressionPtr StatementBinder::decorrelate_exists(const QueryPtr& query) {
 
   auto block = std::make_shared<QueryBlock>();
   block->role = original.role;
-  block->join = copy_join(original.join, allocate_state());
+  block->join = copy_join(original.join, state_.allocate_state());
   std::vector<JoinCondition>& remaining = block->join.nest.conditions;
   remaining.erase(remaining.begin() + (link - conditions.begin()));
   block->outputs = {sides[1]};
@@ -130,18 +131,18 @@ ExpressionPtr StatementBinder::decorrelate_exists(const QueryPtr& query) {
       {.kind = Subquery::Kind::kAny, .is_null_false = true, .query = block}, "=", {sides[0]});
 }
 
-ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery,
-                                                        std::string_view comparison,
-                                                        const ExpressionList& operands) {
+ExpressionPtr SubqueryBinder::make_subquery_comparison(Subquery subquery,
+                                                       std::string_view comparison,
+                                                       const ExpressionList& operands) {
   const Subquery::Kind kind = subquery.kind;
-  subquery.state = allocate_state();
+  subquery.state = state_.allocate_state();
   const bool is_membership = kind == Subquery::Kind::kAny && comparison == "=";
   if (operands.size() > 1 && !is_membership && kind != Subquery::Kind::kRow) {
     throw_error(ErrorNumber::kOperandColumnCount, "Operand should contain 1 column(s)");
   }
   check_column_count(*subquery.query, operands.size());
 
-  subquery.first_result_slot = allocate_slots(operands.size(), nullptr);
+  subquery.first_result_slot = state_.allocate_slots(operands.size(), nullptr);
   ExpressionList left;
   ExpressionList right;
   bool is_nullable = kind == Subquery::Kind::kRow;
@@ -157,7 +158,7 @@ ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery,
     const ExpressionPtr value = keep_invalid_dates(
         factory_, is_exact ? factory_.make_result(operands[index]) : operands[index]);
     const bool is_cheap = get_slot(*value) || value->is_statement_constant();
-    left.push_back(is_cheap ? value : compute_into_slot(value, subquery.operands, nullptr));
+    left.push_back(is_cheap ? value : state_.compute_into_slot(value, subquery.operands, nullptr));
     right.push_back(std::make_shared<SlotNode>(
         subquery.first_result_slot + static_cast<Slot>(index),
         kind == Subquery::Kind::kRow ? result_type.with_nullable(true) : result_type));
@@ -181,11 +182,11 @@ ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery,
   return make_subquery_node(std::move(subquery), make_boolean_type(is_nullable), operands);
 }
 
-void StatementBinder::add_probe_join(Subquery& subquery, const ExpressionList& operands) {
+void SubqueryBinder::add_probe_join(Subquery& subquery, const ExpressionList& operands) {
   if (subquery.query->kind != Query::Kind::kBlock) return;
   const auto& block = static_cast<const QueryBlock&>(*subquery.query);
   if (!is_plain_block(block)) return;
-  auto join = std::make_unique<Join>(copy_join(block.join, allocate_state()));
+  auto join = std::make_unique<Join>(copy_join(block.join, state_.allocate_state()));
   join->is_correlated = true;
   for (std::size_t index = 0; index < operands.size(); ++index) {
     add_conditions(join->nest, factory_.make_call("=", {operands[index], block.outputs[index]}));
@@ -194,8 +195,8 @@ void StatementBinder::add_probe_join(Subquery& subquery, const ExpressionList& o
   subquery.probe_join = std::move(join);
 }
 
-ExpressionPtr StatementBinder::make_subquery_node(Subquery subquery, Type type,
-                                                  const ExpressionList& operands) {
+ExpressionPtr SubqueryBinder::make_subquery_node(Subquery subquery, Type type,
+                                                 const ExpressionList& operands) {
   bool is_volatile = subquery.query->is_volatile;
   std::size_t depth = subquery.query->depth;
   subquery.outer_slots = subquery.query->outer_slots;

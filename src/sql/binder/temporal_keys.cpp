@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/expression/call.h"
 #include "sql/planner/analyzer.h"
 
@@ -50,8 +50,7 @@ ExpressionPtr discard_invalid_key(const ExpressionPtr& text, const Type& column)
 
 }  // namespace
 
-void StatementBinder::exclude_invalid_temporal_keys(const ast::Expression& condition,
-                                                    Scope& scope) {
+void WriteBinder::exclude_invalid_temporal_keys(const ast::Expression& condition, Scope& scope) {
   if (const auto* call = condition.try_as<ast::Call>(); call != nullptr && call->name == "and") {
     for (const ast::Expression* conjunct : call->arguments)
       exclude_invalid_temporal_keys(*conjunct, scope);
@@ -64,11 +63,11 @@ void StatementBinder::exclude_invalid_temporal_keys(const ast::Expression& condi
   for (const ast::Call* equality : equalities) {
     const ast::Expression* name = *std::ranges::find_if_not(equality->arguments, is_constant);
     const NamedColumn* column =
-        find_column(name->as<ast::Column>(), *scope.relation, Clause::kWhere);
+        binders_.names.find_column(name->as<ast::Column>(), *scope.relation, Clause::kWhere);
     if (column == nullptr) return;
     const Type& type = column->expression->type();
     if (!type.is_temporal() || !type.traits.is_indexed) return;
-    ExpressionList operands = bind_list(equality->arguments, scope);
+    ExpressionList operands = binders_.expressions.bind_list(equality->arguments, scope);
     ExpressionPtr validity;  // For <=>, which would match NULL with a discarded key.
     for (ExpressionPtr& operand : operands) {
       if (!operand->type().is_string() || !operand->is_statement_constant()) continue;

@@ -3,8 +3,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
-#include "sql/binder/statement_binder.h"
 #include "sql/expression/call.h"
 #include "sql/parser/parser.h"
 
@@ -60,10 +60,10 @@ bool is_illegal_mix(const SqlError& error) {
 
 }  // namespace
 
-ExpressionPtr StatementBinder::bind_table_expression(const std::string& text,
-                                                     const TableDefinition& definition,
-                                                     const Relation& relation,
-                                                     bool is_index_expression) {
+ExpressionPtr TableExpressionBinder::bind_table_expression(const std::string& text,
+                                                           const TableDefinition& definition,
+                                                           const Relation& relation,
+                                                           bool is_index_expression) {
   const auto bind_with_collations = [&](const Collation* connection, const Collation* literal,
                                         const Collation* cast) {
     TypingOptions options{.connection_collation = connection,
@@ -74,9 +74,9 @@ ExpressionPtr StatementBinder::bind_table_expression(const std::string& text,
     options.sql_mode.flags &= ~SqlMode::kSyntaxFlags;
     const ScopedValue factory(factory_, ExpressionFactory(options));
     const ScopedValue stored_text(
-        text_, {.is_stored = true, .literal_collation = literal, .cast_collation = cast});
+        state_.text, {.is_stored = true, .literal_collation = literal, .cast_collation = cast});
     Scope scope{.relation = &relation, .clause = Clause::kAssignment};
-    return bind(parse_expression(text, arena_), scope);
+    return binders_.expressions.bind(parse_expression(text, state_.arena), scope);
   };
   // Literals and function results have the table's collation, unless it lacks a literal's character
   // or conflicts with an introducer, which MySQL's dumps give each literal. An index on an
@@ -106,8 +106,8 @@ ExpressionPtr StatementBinder::bind_table_expression(const std::string& text,
   }
 }
 
-void StatementBinder::recompute_virtual_columns(NamedTable& table, const Source& source,
-                                                bool is_nullable) {
+void TableExpressionBinder::recompute_virtual_columns(NamedTable& table, const Source& source,
+                                                      bool is_nullable) {
   for (const std::uint32_t index : list_recomputed_columns(*source.definition)) {
     const ColumnDefinition& definition = source.definition->columns[index];
     if (!definition.is_generated() || definition.is_declared_stored ||

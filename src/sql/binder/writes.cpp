@@ -1,7 +1,7 @@
 #include <algorithm>
 
+#include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
-#include "sql/binder/statement_binder.h"
 #include "sql/expression/call.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
@@ -29,7 +29,7 @@ bool is_single_table(const ast::TableReference& tables) {
 
 }  // namespace
 
-WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot first_slot) {
+WriteTarget WriteBinder::bind_write_target(std::uint32_t reference, Slot first_slot) {
   const TableDefinitionPtr definition = plan_.tables[reference].definition;
   WriteTarget target{.table = reference,
                      .first_slot = first_slot,
@@ -41,8 +41,10 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
   const auto bind_text = [&](const std::string& text,
                              bool is_index_expression = false) -> ExpressionPtr {
     if (text.empty()) return nullptr;
-    if (!relation) relation = make_relation(name_table_columns(reference, first_slot, true));
-    return bind_table_expression(text, *definition, *relation, is_index_expression);
+    if (!relation)
+      relation = make_relation(binders_.tables.name_table_columns(reference, first_slot, true));
+    return binders_.table_expressions.bind_table_expression(text, *definition, *relation,
+                                                            is_index_expression);
   };
   for (const ColumnDefinition& column : definition->columns) {
     const bool has_default_expression = column.default_kind == DefaultKind::kExpression;
@@ -74,23 +76,26 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
   return target;
 }
 
-ExpressionPtr StatementBinder::bind_default(const ast::Default& syntax, Scope& scope) {
+ExpressionPtr WriteBinder::bind_default(const ast::Default& syntax, Scope& scope) {
   if (syntax.column == nullptr || scope.relation == nullptr) {
     throw_error(ErrorNumber::kSyntaxError, "DEFAULT is not allowed here");
   }
-  const NamedColumn& named = get_column(*syntax.column, *scope.relation, scope.clause);
+  const NamedColumn& named =
+      binders_.names.get_column(*syntax.column, *scope.relation, scope.clause);
   if (!named.origin) throw_not_supported("DEFAULT() of a computed column");
   const TableDefinition& definition = *plan_.tables[named.origin->table].definition;
   const ColumnDefinition& column = definition.columns[named.origin->column];
   if (column.default_kind == DefaultKind::kExpression) {
     if (!is_constant_expression(column.default_expression, definition))
       throw_not_supported("DEFAULT() of a column whose default is not a constant");
-    return make_function(
-        column.type, {bind_table_expression(column.default_expression, definition, {}, false)},
-        [name = column.name](const Arguments& arguments) {
-          return convert_for_assignment(arguments.values[0], arguments.get_type(0),
-                                        arguments.node.type(), {name}, arguments.context);
-        });
+    return make_function(column.type,
+                         {binders_.table_expressions.bind_table_expression(
+                             column.default_expression, definition, {}, false)},
+                         [name = column.name](const Arguments& arguments) {
+                           return convert_for_assignment(arguments.values[0], arguments.get_type(0),
+                                                         arguments.node.type(), {name},
+                                                         arguments.context);
+                         });
   }
   if (column.default_kind == DefaultKind::kCurrentTimestamp) {
     return factory_.make_call("now",
@@ -107,18 +112,17 @@ ExpressionPtr StatementBinder::bind_default(const ast::Default& syntax, Scope& s
 }
 
 // Returns null for DEFAULT.
-ExpressionPtr StatementBinder::bind_assigned_value(const ast::Expression& value, Scope& scope) {
+ExpressionPtr WriteBinder::bind_assigned_value(const ast::Expression& value, Scope& scope) {
   const auto* keyword = value.try_as<ast::Default>();
   if (keyword != nullptr && keyword->column == nullptr) return nullptr;
   const ScopedValue clause(scope.clause, Clause::kAssignment);
-  return bind(value, scope);
+  return binders_.expressions.bind(value, scope);
 }
 
-Returning StatementBinder::bind_returning(ast::List<ast::SelectItem> items,
-                                          const Relation& relation) {
+Returning WriteBinder::bind_returning(ast::List<ast::SelectItem> items, const Relation& relation) {
   Scope scope{.relation = &relation};
-  list_items(items, scope);
-  bind_items(scope);
+  binders_.selects.list_items(items, scope);
+  binders_.selects.bind_items(scope);
   Returning returning;
   for (const SelectItem& item : scope.items) {
     returning.columns.push_back(item.output.description);
@@ -128,14 +132,14 @@ Returning StatementBinder::bind_returning(ast::List<ast::SelectItem> items,
 }
 
 // Marks the base table `reference` as written, and `table` if that is a view of it.
-void StatementBinder::claim_target(const NamedTable& table, std::uint32_t reference,
-                                   std::uint8_t access) {
+void WriteBinder::claim_target(const NamedTable& table, std::uint32_t reference,
+                               std::uint8_t access) {
   plan_.tables[table.reference].access |= access;
   plan_.tables[reference].access |= access;
   plan_.tables[reference].lock = ReadLock::kExclusive;
 }
 
-std::vector<const TableReference*> StatementBinder::list_other_uses(std::uint32_t reference) {
+std::vector<const TableReference*> WriteBinder::list_other_uses(std::uint32_t reference) {
   const TableReference& table = plan_.tables[reference];
   std::vector<const TableReference*> uses;
   for (const TableReference& other : plan_.tables) {
@@ -149,7 +153,7 @@ std::vector<const TableReference*> StatementBinder::list_other_uses(std::uint32_
   return uses;
 }
 
-void StatementBinder::check_primary_key_assignments(const ModifyPlan& modify) {
+void WriteBinder::check_primary_key_assignments(const ModifyPlan& modify) {
   for (const ModifyPlan::Target& entry : modify.targets) {
     const TableReference& table = plan_.tables[entry.target.table];
     const TableDefinition& definition = *table.definition;
@@ -173,8 +177,8 @@ void StatementBinder::check_primary_key_assignments(const ModifyPlan& modify) {
 }
 
 // A name without a database is an alias, or a table in the session's database.
-const NamedTable& StatementBinder::get_delete_target(const ast::TableName& name,
-                                                     const Relation& relation) {
+const NamedTable& WriteBinder::get_delete_target(const ast::TableName& name,
+                                                 const Relation& relation) {
   const NamedTable* found = nullptr;
   for (const NamedTable* table : relation.tables) {
     if (table->alias != name.name) continue;
@@ -199,31 +203,32 @@ const NamedTable& StatementBinder::get_delete_target(const ast::TableName& name,
   return *found;
 }
 
-void StatementBinder::bind_modify_where(const ast::Expression* condition, Scope& scope) {
+void WriteBinder::bind_modify_where(const ast::Expression* condition, Scope& scope) {
   Join& join = scope.block->join;
   if (condition != nullptr && join.sources.size() == 1)
     exclude_invalid_temporal_keys(*condition, scope);
-  bind_where(condition, scope, join.nest);
+  binders_.selects.bind_where(condition, scope, join.nest);
 }
 
-ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
+ModifyPlan WriteBinder::bind_update(const ast::UpdateStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
-  ModifyPlan modify{.block = create_block("PRIMARY")};
+  ModifyPlan modify{.block = binders_.selects.create_block("PRIMARY")};
   Scope scope{.block = modify.block.get()};
   const bool reads_columns =
       statement.where != nullptr || !is_single_table(*statement.tables) ||
       std::ranges::any_of(statement.assignments, reads_any_column, &ast::Assignment::value) ||
       std::ranges::any_of(statement.order_by, reads_any_column, &ast::OrderItem::expression);
-  const Relation relation =
-      bind_from(*statement.tables, {.scope = scope,
-                                    .nest = modify.block->join.nest,
-                                    .lock = default_lock_,
-                                    .access = reads_columns ? kAccessSelect : kAccessUpdate,
-                                    .may_be_target = true});
+  const Relation relation = binders_.tables.bind_from(
+      *statement.tables, {.scope = scope,
+                          .nest = modify.block->join.nest,
+                          .lock = state_.default_lock,
+                          .access = reads_columns ? kAccessSelect : kAccessUpdate,
+                          .may_be_target = true});
   scope.relation = &relation;
 
   for (const ast::Assignment& assignment : statement.assignments) {
-    const NamedColumn& column = get_column(*assignment.column, relation, Clause::kAssignment);
+    const NamedColumn& column =
+        binders_.names.get_column(*assignment.column, relation, Clause::kAssignment);
     const NamedTable& table = find_owner(relation, column);
     check_updatable(table, "UPDATE");
     if (!column.origin) {
@@ -246,25 +251,25 @@ ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
   }
   check_primary_key_assignments(modify);
   bind_modify_where(statement.where, scope);
-  bind_order_by(statement.order_by, scope);
-  bind_limit(statement.limit, *modify.block);
+  binders_.selects.bind_order_by(statement.order_by, scope);
+  binders_.selects.bind_limit(statement.limit, *modify.block);
   finish_modify(modify, scope);
   return modify;
 }
 
-ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
+ModifyPlan WriteBinder::bind_delete(const ast::DeleteStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
-  ModifyPlan modify{.is_delete = true, .block = create_block("PRIMARY")};
+  ModifyPlan modify{.is_delete = true, .block = binders_.selects.create_block("PRIMARY")};
   Scope scope{.block = modify.block.get()};
   const bool reads_columns =
       statement.where != nullptr || !statement.targets.empty() || !statement.returning.empty() ||
       std::ranges::any_of(statement.order_by, reads_any_column, &ast::OrderItem::expression);
-  const Relation relation =
-      bind_from(*statement.tables, {.scope = scope,
-                                    .nest = modify.block->join.nest,
-                                    .lock = default_lock_,
-                                    .access = reads_columns ? kAccessSelect : kAccessDelete,
-                                    .may_be_target = true});
+  const Relation relation = binders_.tables.bind_from(
+      *statement.tables, {.scope = scope,
+                          .nest = modify.block->join.nest,
+                          .lock = state_.default_lock,
+                          .access = reads_columns ? kAccessSelect : kAccessDelete,
+                          .may_be_target = true});
   scope.relation = &relation;
 
   std::vector<const NamedTable*> tables;
@@ -286,14 +291,14 @@ ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
     modify.targets.push_back({bind_write_target(source.table, source.first_slot)});
   }
   bind_modify_where(statement.where, scope);
-  bind_order_by(statement.order_by, scope);
-  bind_limit(statement.limit, *modify.block);
+  binders_.selects.bind_order_by(statement.order_by, scope);
+  binders_.selects.bind_limit(statement.limit, *modify.block);
   modify.returning = bind_returning(statement.returning, relation);
   finish_modify(modify, scope);
   return modify;
 }
 
-void StatementBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
+void WriteBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
   QueryBlock& block = *scope.block;
   const auto other_uses = list_other_uses(modify.targets.front().target.table);
   modify.is_buffered = block.join.sources.size() > 1 || !other_uses.empty();
