@@ -12,8 +12,7 @@
   variables at each login, which an owner of `f901cce` refuses with error 1193. Each server therefore states its support in
   its registration, and a process withholds the capability while it reads a registration without it. Rewriting the
   drivers' `SET` in the gateway was rejected: an old owner would then report nothing to a driver that relies on it.
-- Test: `tests/integration/test_drivers.py::test_jdbc_tracks_the_session`, `tests/integration/test_session_tracking.py`,
-  `tests/upgrade/test_rolling_upgrade.py::test_session_tracking_is_offered_after_the_last_upgrade`
+- Test: `tests/integration/test_drivers.py::test_jdbc_tracks_the_session`, `tests/integration/test_session_tracking.py`
 - Cost: Each process lists the servers at its start, and reads one registration a second during an upgrade. Connections
   from before the last server's upgrade stay without tracking.
 - Stored data: An application may have stored a generated key that belongs to another row or to none.

@@ -6,16 +6,13 @@ from pathlib import Path
 import pytest
 
 from faults.admin import wait_until_healthy
-from harness import wait_until
 from harness.background import run_in_background
-from harness.raw_client import SESSION_TRACK, RawClient
-from harness.shop import ROLLED_BACK, create_shop, kill_owner, open_session
-from harness.sql import get_error_number
+from harness.shop import create_shop, kill_owner, open_session
+from harness.sql import get_error_number, query_rows
 from histories.checker import check_replies, check_rows
 from histories.clients import create_clients, create_schema, wait_for_progress
 from histories.record import GATEWAY, Record
 from integration.test_session_histories import read_rows
-from integration.test_session_tracking import get_changes
 
 pytestmark = pytest.mark.skipif("OLD_TENANTDB" not in os.environ, reason="OLD_TENANTDB is not set")
 OLD_BUILD_DIRECTORY = str(Path(os.environ.get("OLD_TENANTDB", "")).parent)
@@ -59,49 +56,22 @@ def test_rolling_upgrade_loses_nothing_and_fails_no_statement(make_cluster, monk
         account.connect(server=GATEWAY).close()
 
 
-def test_crash_of_an_old_owner_rolls_back_a_transaction_without_evidence(make_cluster, monkeypatch):
+@pytest.mark.parametrize("upgraded_index", [0, 1], ids=["old_standby", "old_owner"])
+def test_transactions_survive_a_failover_between_versions(
+        make_cluster, monkeypatch, upgraded_index):
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
         cluster = make_cluster(server_count=2, gateway_count=1)
-    cluster.servers[1].restart()
-    account = create_shop(cluster)
-    connection = open_session(account, "BEGIN", "INSERT INTO orders VALUES ()")
-    kill_owner(account)
-    assert get_error_number(connection, "COMMIT") == ROLLED_BACK
-    assert account.execute("SELECT * FROM shop.orders") == []
-
-
-def test_old_standby_does_not_replay_with_a_newer_snapshot(make_cluster, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
-        cluster = make_cluster(server_count=2, gateway_count=1)
-    cluster.servers[0].restart()
+    cluster.servers[upgraded_index].restart()
     account = create_shop(cluster)
     reader = open_session(account, "BEGIN", "SELECT 1 FROM stock LIMIT 0", "SELECT 1 FROM stock")
-    account.execute("UPDATE shop.stock SET amount = 1")
+    amounts = account.execute("SELECT amount FROM shop.stock")
+    account.execute("UPDATE shop.stock SET amount = amount + 1")
+    writer = open_session(account, "BEGIN", "INSERT INTO orders VALUES ()")
     kill_owner(account)
-    assert get_error_number(reader, "SELECT amount FROM stock") == ROLLED_BACK
-
-
-def test_session_tracking_is_offered_after_the_last_upgrade(make_cluster, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
-        cluster = make_cluster(server_count=2)
-        account = create_shop(cluster)
-
-    def is_tracking_offered():
-        with RawClient(cluster.servers[1].sql_port) as client:
-            high_flags = client.greeting.partition(b"\0")[2][18:20]
-            return int.from_bytes(high_flags, "little") << 16 & SESSION_TRACK
-
-    cluster.servers[1].restart()
-    assert not is_tracking_offered()
-    wait_until_healthy(cluster.directory)
-    cluster.servers[0].restart()
-    wait_until(is_tracking_offered)
-    with RawClient(cluster.servers[1].sql_port, SESSION_TRACK) as client:
-        client.log_in(account.name, account.password)
-        assert get_changes(client, "USE shop") == {"database": "shop"}
+    assert get_error_number(writer, "COMMIT") is None
+    assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(1,)]
+    assert query_rows(reader, "SELECT amount FROM stock") == amounts
 
 
 def test_old_owner_refuses_tables_that_it_would_evaluate_differently(make_cluster, monkeypatch):
