@@ -24,7 +24,7 @@ ast::UserName resolve_user(SessionContext& context, const ast::UserName& user) {
   if (!user.name.empty()) {
     return user;
   }
-  const Login& login = context.get_login();
+  const Login& login = context.get_session_login().get_login();
   return {login.name, login.host};
 }
 
@@ -85,7 +85,7 @@ class LoginChange {
   }
 
   Login& create_login(const ast::UserName& user) {
-    context_.require_account_privilege(kCreateUserPrivilege);
+    context_.get_session_login().require_account_privilege(kCreateUserPrivilege);
     validate_user(user);
     std::vector<Login>& logins = load_logins(user.name);
     // A second host for the main login's name could lock it out.
@@ -112,8 +112,8 @@ class LoginChange {
   }
 
   void set_password(Login& login, const ast::UserSpecification& specification) {
-    if (!is_login(context_.get_login(), {login.name, login.host})) {
-      context_.require_account_privilege(kCreateUserPrivilege);
+    if (!is_login(context_.get_session_login().get_login(), {login.name, login.host})) {
+      context_.get_session_login().require_account_privilege(kCreateUserPrivilege);
       if (login.is_main) {
         throw_failure({login.name, login.host}, ": only the main login can change its password");
       }
@@ -132,9 +132,10 @@ class LoginChange {
     if (options == ast::LoginOptions()) {
       return;
     }
-    context_.require_account_privilege(kCreateUserPrivilege);
-    if (login.is_main && (!context_.get_login().is_main || options.is_locked == true ||
-                          options.expires_password || options.password_lifetime_days > 0)) {
+    context_.get_session_login().require_account_privilege(kCreateUserPrivilege);
+    if (login.is_main &&
+        (!context_.get_session_login().get_login().is_main || options.is_locked == true ||
+         options.expires_password || options.password_lifetime_days > 0)) {
       throw_failure({login.name, login.host}, ": the account's main login cannot be locked out");
     }
     Credentials& credentials = login.credentials;
@@ -241,7 +242,7 @@ class LoginChange {
 // it has no wildcard.
 void require_grant_option(SessionContext& context, const ast::Grant& statement,
                           std::string_view pattern, Privileges privileges) {
-  const Login& login = context.get_login();
+  const Login& login = context.get_session_login().get_login();
   Privileges held = login.account_privileges;
   if (statement.level == ast::Grant::Level::kDatabase) {
     if (pattern.find_first_of("%_\\") == std::string_view::npos) {
@@ -252,7 +253,7 @@ void require_grant_option(SessionContext& context, const ast::Grant& statement,
     }
   }
   if (((privileges | kGrantPrivilege) & ~held) != 0) {
-    context.throw_database_access_denied(pattern.empty() ? "*" : pattern);
+    context.get_session_login().throw_database_access_denied(pattern.empty() ? "*" : pattern);
   }
 }
 
@@ -294,7 +295,7 @@ void release_unused_login_names(SessionContext& context, std::span<const std::st
   TransactionControl& transactions = context.get_transactions();
   transactions.avoid_implicit_begin();
   try {
-    LoginStore store(context.get_transaction(), txn::LockMode::kExclusive);
+    LoginStore store(context.get_transactions().get_main_transaction(), txn::LockMode::kExclusive);
     for (const std::string& name : names) {
       if (store.find_logins(name).empty()) {
         get_or_throw(context.get_host().release_login_name(name));
@@ -311,7 +312,7 @@ void release_unused_login_names(SessionContext& context, std::span<const std::st
 }
 
 void create_users(SessionContext& context, const ast::CreateUser& statement) {
-  context.require_account_privilege(kCreateUserPrivilege);
+  context.get_session_login().require_account_privilege(kCreateUserPrivilege);
   LoginChange change(context, "CREATE USER");
   for (const ast::UserSpecification& specification : statement.users) {
     const ast::UserName user = resolve_user(context, specification.user);
@@ -333,8 +334,8 @@ void alter_users(SessionContext& context, const ast::AlterUser& statement) {
   LoginChange change(context, "ALTER USER");
   for (const ast::UserSpecification& specification : statement.users) {
     const ast::UserName user = resolve_user(context, specification.user);
-    if (!is_login(context.get_login(), user)) {
-      context.require_account_privilege(kCreateUserPrivilege);
+    if (!is_login(context.get_session_login().get_login(), user)) {
+      context.get_session_login().require_account_privilege(kCreateUserPrivilege);
     }
     Login* const login = change.find_login(user);
     if (login == nullptr) {
@@ -350,7 +351,7 @@ void alter_users(SessionContext& context, const ast::AlterUser& statement) {
 }
 
 void drop_users(SessionContext& context, const ast::DropUser& statement) {
-  context.require_account_privilege(kCreateUserPrivilege);
+  context.get_session_login().require_account_privilege(kCreateUserPrivilege);
   LoginChange change(context, "DROP USER");
   for (const ast::UserName& name : statement.users) {
     const ast::UserName user = resolve_user(context, name);
@@ -398,17 +399,17 @@ void change_grants(SessionContext& context, const ast::Grant& statement) {
 }
 
 std::vector<Login> list_visible_logins(SessionContext& context) {
-  if (!context.has_account_privilege(kCreateUserPrivilege)) {
-    return {context.get_login()};
+  if (!context.get_session_login().has_account_privilege(kCreateUserPrivilege)) {
+    return {context.get_session_login().get_login()};
   }
   return LoginStore(context.get_catalog_transaction(), txn::LockMode::kNone).list_logins();
 }
 
 Login get_visible_login(SessionContext& context, const ast::UserName& user) {
-  if (is_login(context.get_login(), resolve_user(context, user))) {
-    return context.get_login();
+  if (is_login(context.get_session_login().get_login(), resolve_user(context, user))) {
+    return context.get_session_login().get_login();
   }
-  context.require_account_privilege(kCreateUserPrivilege);
+  context.get_session_login().require_account_privilege(kCreateUserPrivilege);
   for (Login& login :
        LoginStore(context.get_catalog_transaction(), txn::LockMode::kNone).find_logins(user.name)) {
     if (is_login(login, user)) {

@@ -95,9 +95,10 @@ class TableAlteration {
     QualifiedName name = context_.resolve_table(statement_.new_name);
     validate_name(name.name, "table", ErrorNumber::kWrongTableName);
     if (!table_.is_temporary()) {
-      context_.require_table_privileges(old_name.database, old_name.name, kDropPrivilege);
-      context_.require_table_privileges(name.database, name.name,
-                                        kCreatePrivilege | kInsertPrivilege);
+      context_.get_session_login().require_table_privileges(old_name.database, old_name.name,
+                                                            kDropPrivilege);
+      context_.get_session_login().require_table_privileges(name.database, name.name,
+                                                            kCreatePrivilege | kInsertPrivilege);
     }
     const Database database = change_.get_database(name.database);
     if (table_.is_temporary() ? change_.find_temporary_table(name) : change_.lock_name(name)) {
@@ -440,8 +441,8 @@ void rename_view(SchemaChange& change, const Table& old_view, const QualifiedNam
     throw_not_supported("moving a view to another database");
   }
   validate_name(name.name, "table", ErrorNumber::kWrongTableName);
-  change.get_context().require_table_privileges(name.database, name.name,
-                                                kCreatePrivilege | kDropPrivilege);
+  change.get_context().get_session_login().require_table_privileges(
+      name.database, name.name, kCreatePrivilege | kDropPrivilege);
   if (change.lock_name(name) != nullptr) {
     throw_error(ErrorNumber::kTableExists, "Table '{}' already exists", name.name);
   }
@@ -515,7 +516,7 @@ void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
 void rename_tables(SessionContext& context, const ast::RenameTable& statement) {
   SchemaChange change(context, statement);
   for (const ast::RenameTable::Pair& pair : statement.pairs) {
-    context.check_interrupt();
+    context.get_timer().check_interrupt();
     const QualifiedName old_name = context.resolve_table(pair.old_name);
     const QualifiedName new_name = context.resolve_table(pair.new_name);
     TablePtr table = change.get_target(old_name, kAlterPrivilege, statement.if_exists);

@@ -63,15 +63,16 @@ class TableCreation {
 
  private:
   Database open_database() {
-    context_.require_table_privileges(name_.database, name_.name,
-                                      kCreatePrivilege |
-                                          (statement_.or_replace ? +kDropPrivilege : 0) |
-                                          (statement_.query != nullptr ? +kInsertPrivilege : 0));
+    context_.get_session_login().require_table_privileges(
+        name_.database, name_.name,
+        kCreatePrivilege | (statement_.or_replace ? +kDropPrivilege : 0) |
+            (statement_.query != nullptr ? +kInsertPrivilege : 0));
     return change_.get_database(name_.database);
   }
 
   Database open_temporary_database() {
-    context_.require_database_privilege(name_.database, kTemporaryTablesPrivilege);
+    context_.get_session_login().require_database_privilege(name_.database,
+                                                            kTemporaryTablesPrivilege);
     const Database* database = context_.get_catalog().find_database(name_.database);
     if (database == nullptr) {
       throw_error(ErrorNumber::kUnknownDatabase, "Unknown database '{}'", name_.database);
@@ -87,7 +88,8 @@ class TableCreation {
     const QualifiedName name = context_.resolve_table(statement_.like_table);
     const Table* source = context_.find_temporary_table(name.database, name.name).get();
     if (source == nullptr) {
-      context_.require_table_privileges(name.database, name.name, kSelectPrivilege);
+      context_.get_session_login().require_table_privileges(name.database, name.name,
+                                                            kSelectPrivilege);
       source = context_.get_catalog().find_table(name.database, name.name);
     }
     if (source == nullptr) {
@@ -156,11 +158,11 @@ class TableCreation {
     insert.table = {name_.database, kStatementTableName};
     insert.columns = column_list;
     insert.query = statement_.query;
-    context_.set_statement_table({&table});
+    context_.get_frame().table = {&table};
     DiscardingSink sink;
     ExecutionResult result = context_.get_executor().execute(
         insert, parameters_, context_.make_statement_context(), sink);
-    context_.set_statement_table({});
+    context_.get_frame().table = {};
     if (table.is_temporary()) {
       for (const SpaceId space : list_spaces(table)) {
         get_or_throw(change_.get_transaction(table).preserve_space({table.database, space}));

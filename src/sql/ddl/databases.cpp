@@ -17,7 +17,8 @@ void require_no_table_locks(const SessionContext& context) {
 
 // Returns the number of its tables.
 std::uint64_t remove_database(SchemaChange& change, const Database& database) {
-  change.get_context().require_database_privilege(database.name, kDropPrivilege);
+  change.get_context().get_session_login().require_database_privilege(database.name,
+                                                                      kDropPrivilege);
   const std::vector<std::string> names = change.get_store().list_table_names(database);
   for (const std::string& name : names) {
     const TablePtr table = change.get_store().find_table(database, name);
@@ -45,7 +46,7 @@ void store_database(SchemaChange& change, const Database& database) {
 
 std::uint64_t create_database(SessionContext& context, const ast::CreateDatabase& statement) {
   validate_name(statement.name, "database", ErrorNumber::kWrongDatabaseName);
-  context.require_database_privilege(statement.name, kCreatePrivilege);
+  context.get_session_login().require_database_privilege(statement.name, kCreatePrivilege);
   require_no_table_locks(context);
   const Collation& server_collation = *context.get_variables().server_collation;
   const Collation& collation =
@@ -67,7 +68,7 @@ std::uint64_t create_database(SessionContext& context, const ast::CreateDatabase
 
 void alter_database(SessionContext& context, const ast::AlterDatabase& statement) {
   const std::string_view name = context.resolve_database(statement.name);
-  context.require_database_privilege(name, kAlterPrivilege);
+  context.get_session_login().require_database_privilege(name, kAlterPrivilege);
   SchemaChange change(context, statement);
   std::optional<Database> database = change.get_store().find_database(name);
   if (!database) {
@@ -79,7 +80,7 @@ void alter_database(SessionContext& context, const ast::AlterDatabase& statement
 }
 
 std::uint64_t drop_database(SessionContext& context, const ast::DropDatabase& statement) {
-  context.require_database_privilege(statement.name, kDropPrivilege);
+  context.get_session_login().require_database_privilege(statement.name, kDropPrivilege);
   require_no_table_locks(context);
   SchemaChange change(context, statement);
   const std::optional<Database> database = change.get_store().find_database(statement.name);

@@ -17,7 +17,8 @@ TablePtr find_table_to_drop(SchemaChange& change, const ast::DropTable& statemen
   if (table != nullptr || statement.is_temporary) {
     return table;
   }
-  change.get_context().require_table_privileges(name.database, name.name, kDropPrivilege);
+  change.get_context().get_session_login().require_table_privileges(name.database, name.name,
+                                                                    kDropPrivilege);
   table = change.lock_target(name);
   if (table == nullptr || (table->definition->kind == TableKind::kView) == statement.is_view) {
     return table;

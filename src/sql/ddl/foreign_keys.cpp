@@ -308,8 +308,8 @@ void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, T
        std::span(draft.definition.foreign_keys).last(draft.added_foreign_key_count)) {
     const QualifiedName parent_name = get_parent_name(name.database, foreign_key);
     if (parent_name.database != name.database) {
-      context.require_table_privileges(parent_name.database, parent_name.name,
-                                       kReferencesPrivilege);
+      context.get_session_login().require_table_privileges(parent_name.database, parent_name.name,
+                                                           kReferencesPrivilege);
     }
     const TablePtr other = parent_name != name ? change.lock_table(parent_name) : nullptr;
     const TableDefinition* parent = other && supports_foreign_keys(other->definition->engine)

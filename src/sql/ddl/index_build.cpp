@@ -78,7 +78,7 @@ class IndexBuild {
       }
       for (const txn::SpaceWatcher::Change& change : *changes) {
         if (scan.is_complete || change.key < scan.next_key) {
-          context_.check_interrupt();
+          context_.get_timer().check_interrupt();
           set_entries(transaction, change.key, change.before, false);
           set_entries(transaction, change.key, change.after, true);
         }

@@ -47,7 +47,7 @@ class Maintenance {
     const bool is_base_table = table != nullptr && table->definition->kind == TableKind::kBase;
     // Reads the snapshot from which the table's definition came.
     const auto scan = [this, &table](txn::Space space, EntryVisitor visit) {
-      scan_space(table->is_temporary() ? context_.get_temporary_transaction()
+      scan_space(table->is_temporary() ? context_.get_transactions().get_temporary_transaction()
                                        : context_.get_catalog_transaction(),
                  space, visit);
     };
@@ -93,9 +93,11 @@ class Maintenance {
     if (TablePtr table = context_.find_temporary_table(name.database, name.name)) {
       return table;
     }
-    context_.require_table_privileges(name.database, name.name, kSelectPrivilege);
+    context_.get_session_login().require_table_privileges(name.database, name.name,
+                                                          kSelectPrivilege);
     if (operation_ != Operation::kCheck) {
-      context_.require_table_privileges(name.database, name.name, kInsertPrivilege);
+      context_.get_session_login().require_table_privileges(name.database, name.name,
+                                                            kInsertPrivilege);
     }
     CatalogStore store(context_.get_catalog_transaction(), txn::LockMode::kNone);
     const std::optional<Database> database = store.find_database(name.database);
@@ -105,12 +107,14 @@ class Maintenance {
   // Reads the table as a SELECT does.
   Cell compute_checksum(const QualifiedName& name) {
     const Table* table = context_.find_temporary_table(name.database, name.name).get();
-    txn::Transaction& transaction =
-        table != nullptr ? context_.get_temporary_transaction() : context_.get_transaction();
+    txn::Transaction& transaction = table != nullptr
+                                        ? context_.get_transactions().get_temporary_transaction()
+                                        : context_.get_transactions().get_main_transaction();
     const StatementContext statement_context = context_.make_statement_context();
     TableResolver resolver(statement_context, {});
     if (table == nullptr) {
-      context_.require_table_privileges(name.database, name.name, kSelectPrivilege);
+      context_.get_session_login().require_table_privileges(name.database, name.name,
+                                                            kSelectPrivilege);
       table = lock_base_table(name.database, name.name, txn::SpaceLockMode::kMetadata, transaction,
                               resolver);
     }
@@ -129,7 +133,7 @@ class Maintenance {
     for (std::uint64_t count = 0; get_or_throw(cursor->next()); ++count) {
       visit(cursor->key(), cursor->value());
       if (count % 256 == 0) {
-        context_.check_interrupt();
+        context_.get_timer().check_interrupt();
       }
     }
   }

@@ -113,7 +113,7 @@ txn::Transaction& SchemaChange::get_transaction(const Table& table) {
     return get_transaction();
   }
   context_.get_transactions().note_session_change();
-  return context_.get_temporary_transaction();
+  return context_.get_transactions().get_temporary_transaction();
 }
 
 std::optional<Database> SchemaChange::find_database(std::string_view name) {
@@ -222,7 +222,7 @@ TablePtr SchemaChange::get_target(const QualifiedName& name, Privileges privileg
   if (TablePtr table = find_temporary_table(name)) {
     return table;
   }
-  context_.require_table_privileges(name.database, name.name, privileges);
+  context_.get_session_login().require_table_privileges(name.database, name.name, privileges);
   TablePtr table = lock_target(name, changes);
   if (table == nullptr) {
     context_.report_failure(if_exists, ErrorNumber::kNoSuchTable,
@@ -281,7 +281,8 @@ void SchemaChange::exclude_readers(const Table& table) {
 
 void SchemaChange::put_table(Table table) {
   if (table.is_temporary()) {
-    context_.require_settings_space(estimate_definition_bytes(*table.definition));
+    context_.get_settings_store().require_settings_space(
+        estimate_definition_bytes(*table.definition));
     temporary_tables_.push_back(std::make_shared<const Table>(table));
     changes_session_ = true;
     return;

@@ -46,7 +46,7 @@ std::vector<SpaceId> SpaceBuilder::create_spaces(std::size_t count) {
 
 // Locks on whole spaces make locks on their keys unnecessary.
 void SpaceBuilder::run_batch(absl::FunctionRef<void(txn::Transaction&)> function) {
-  change_.get_context().check_interrupt();
+  change_.get_context().get_timer().check_interrupt();
   transactions_.run_batch(
       [&](txn::Transaction& transaction) {
         for (const SpaceId space : spaces_) {

@@ -25,15 +25,17 @@ struct QueryDescription {
 
 QueryDescription describe_query(SessionContext& context, const ast::Query& query) {
   QueryDescription description;
-  context.set_table_observer(
-      [&description](std::string_view database, std::string_view name, bool is_temporary) {
-        if (is_temporary) {
-          throw_error(ErrorNumber::kViewUsesTemporaryTable,
-                      "View's SELECT refers to a temporary table '{}'", name);
-        }
-        description.tables.push_back({std::string(database), std::string(name)});
-      });
-  const absl::Cleanup remove_observer = [&context] { context.set_table_observer(nullptr); };
+  context.get_frame().table_observer = [&description](std::string_view database,
+                                                      std::string_view name, bool is_temporary) {
+    if (is_temporary) {
+      throw_error(ErrorNumber::kViewUsesTemporaryTable,
+                  "View's SELECT refers to a temporary table '{}'", name);
+    }
+    description.tables.push_back({std::string(database), std::string(name)});
+  };
+  const absl::Cleanup remove_observer = [&context] {
+    context.get_frame().table_observer = nullptr;
+  };
   description.columns = context.get_executor().describe(query, context.make_statement_context(), {},
                                                         {}, &description.names);
   return description;
@@ -48,7 +50,7 @@ const ast::Query& make_view_query(const QualifiedName& view, Arena& arena) {
 // The view never gets more privileges than its creator has, or than the stated definer has. The
 // administrator of a dump's source server corresponds to the account's main login.
 void assign_definer(SessionContext& context, const ast::UserName& stated, ViewDefinition& view) {
-  const Login& creator = context.get_login();
+  const Login& creator = context.get_session_login().get_login();
   view.definer = creator.is_main ? std::string(kMainDefiner) : creator.get_qualified_name();
   const std::string stated_name = fmt::format("{}@{}", stated.name, ascii::to_lower(stated.host));
   const Login* login = find_cached_definer(context.get_catalog(), stated_name);
@@ -160,7 +162,7 @@ TableDefinition make_view_definition(SessionContext& context, const ast::CreateV
 void create_view(SessionContext& context, const ast::CreateView& statement) {
   const QualifiedName name = context.resolve_table(statement.name);
   validate_name(name.name, "table", ErrorNumber::kWrongTableName);
-  context.require_table_privileges(
+  context.get_session_login().require_table_privileges(
       name.database, name.name,
       kCreateViewPrivilege | (statement.or_replace ? +kDropPrivilege : 0));
   SchemaChange change(context, statement);

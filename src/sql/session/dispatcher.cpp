@@ -86,7 +86,9 @@ void retry_after_deadlock(SessionContext& context, absl::FunctionRef<void()> cha
     }
     context.get_transactions().discard_transaction();
     context.get_diagnostics().clear();
-    context.sleep(kDelayStepSeconds * static_cast<double>(1 + context.generate_random() % attempt));
+    context.get_timer().sleep(
+        kDelayStepSeconds *
+        static_cast<double>(1 + context.get_inputs().generate_random() % attempt));
   }
 }
 
@@ -188,7 +190,8 @@ const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement
   if (!defers_confirmation(context_, statement)) {
     context_.confirm_ownership();
   }
-  if (const ast::LocalFile* file = find_local_file(statement); file && !context_.has_local_file()) {
+  if (const ast::LocalFile* file = find_local_file(statement);
+      file && !context_.get_frame().local_file) {
     // Reports a missing table or privilege before the client sends the file.
     context_.get_transactions().avoid_implicit_begin();
     context_.get_executor().describe(statement, context_.make_statement_context());
@@ -241,7 +244,7 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
       return;
     case Kind::kMaintainTable:
       context_.get_commit_description().is_repeatable = true;
-      context_.lift_account_time_limit();
+      context_.get_timer().lift_account_time_limit();
       result_ = maintain_tables(context_, statement.as<ast::MaintainTable>(), sink);
       return;
     case Kind::kCreateTable:
@@ -273,7 +276,7 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
   if (statement.parameter_count != 0) {
     throw_not_supported("parameters in this statement");
   }
-  context_.lift_account_time_limit();
+  context_.get_timer().lift_account_time_limit();
   switch (statement.kind) {
     case Kind::kCreateDatabase:
       result_.affected_rows = create_database(context_, statement.as<ast::CreateDatabase>());
@@ -358,7 +361,7 @@ void Dispatcher::prepare_named(const ast::Prepare& statement) {
                 "A session can have {} named prepared statements", kMaxNamedStatementCount);
   }
   PreparedStatement prepared = prepare_source(*statement.source);
-  context_.require_settings_space(prepared.text.size());
+  context_.get_settings_store().require_settings_space(prepared.text.size());
   context_.change_settings().prepared_statements.emplace(name, std::move(prepared));
   result_.info = "Statement prepared";
 }

@@ -27,7 +27,7 @@ class LocalSession final : public Session {
   }
 
   const Authentication& get_authentication() const override {
-    return context_.get_authentication();
+    return context_.get_session_login().get_authentication();
   }
 
   const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) override {
@@ -38,7 +38,9 @@ class LocalSession final : public Session {
     });
   }
 
-  void set_local_file(std::string_view contents) override { context_.set_local_file(contents); }
+  void set_local_file(std::string_view contents) override {
+    context_.get_frame().local_file = contents;
+  }
 
   const Reply& execute_prepared(const PreparedStatement& statement,
                                 std::span<const Value> parameters, ResultSink& sink) override {
@@ -78,9 +80,9 @@ class LocalSession final : public Session {
   }
 
   void reset() override { context_.reset(); }
-  void cancel() override { context_.cancel(); }
-  void cancel_all_statements() override { context_.cancel_all_statements(); }
-  bool is_waiting() const override { return context_.is_waiting(); }
+  void cancel() override { context_.get_timer().cancel(); }
+  void cancel_all_statements() override { context_.get_timer().cancel_all_statements(); }
+  bool is_waiting() const override { return context_.get_timer().is_waiting(); }
 
   Duration get_interrupted_duration() const override {
     const auto& statement = context_.get_progress().recovery.get_state().interrupted_statement;
@@ -118,7 +120,7 @@ class LocalSession final : public Session {
   void export_settings(std::string& output) const override {
     exported::Settings message;
     encode_settings(context_.get_settings(), message);
-    encode_authentication(context_.get_authentication(), message);
+    encode_authentication(context_.get_session_login().get_authentication(), message);
     message.AppendToString(&output);
   }
 

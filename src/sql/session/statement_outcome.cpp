@@ -55,14 +55,15 @@ std::string encode_outcome(SessionContext& context, ResultSink& sink,
   }
   outcome.set_has_session_state(context.get_transactions().may_have_changed_session());
   if (context.has_assigned_last_insert_id()) {
-    outcome.set_last_insert_id(context.get_last_insert_id());
+    outcome.set_last_insert_id(context.get_progress().counts.last_insert_id);
   }
   if (context.get_diagnostics().count() != 0) {
     encode_diagnostics(context.get_diagnostics(), *outcome.mutable_diagnostics());
   }
-  context.visit_assigned_variables([&](const std::string& name, const UserVariable& variable) {
-    encode_user_variable(name, variable, *outcome.add_assigned_variables());
-  });
+  context.get_settings_store().visit_assigned_variables(
+      [&](const std::string& name, const UserVariable& variable) {
+        encode_user_variable(name, variable, *outcome.add_assigned_variables());
+      });
   for (const auto& [definition, value] : context.get_prefix_values()) {
     exported::Settings::Assignment& assignment = *outcome.add_prefix_values();
     assignment.set_name(std::string(definition->name));
@@ -93,7 +94,7 @@ std::optional<RestoredOutcome> restore_outcome(SessionContext& context, std::str
     context.note_session_state_loss();
   }
   if (message.has_last_insert_id()) {
-    context.set_last_insert_id(message.last_insert_id());
+    context.get_progress().counts.last_insert_id = message.last_insert_id();
   }
   for (const exported::UserVariable& variable : message.assigned_variables()) {
     context.change_settings().user_variables[variable.name()] = decode_user_variable(variable);

@@ -59,7 +59,7 @@ class StatementRunner::TrackingSink final : public ResultSink {
     unreported_bytes_ += row_bytes;
     if (unreported_bytes_ >= kProgressBytes) [[unlikely]] {
       unreported_bytes_ = 0;
-      context_.restart_account_time_limit();
+      context_.get_timer().restart_account_time_limit();
       pass_preemption_point();
     }
   }
@@ -69,10 +69,10 @@ class StatementRunner::TrackingSink final : public ResultSink {
 
  private:
   void admit_large_row(std::size_t row_bytes) const {
-    if (row_bytes > context_.get_max_row_bytes()) {
+    if (row_bytes > context_.get_memory_limits().get_max_row_bytes()) {
       throw_error(ErrorNumber::kOutOfMemory,
                   "Out of memory: a result row of {} bytes exceeds the limit of {} bytes",
-                  row_bytes, context_.get_max_row_bytes());
+                  row_bytes, context_.get_memory_limits().get_max_row_bytes());
     }
     admit_input(row_bytes);
   }
@@ -176,7 +176,8 @@ const Reply& StatementRunner::run_statement(ResultSink* sink, std::optional<std:
   bool has_run = false;
   try {
     context_.start_statement();
-    if (text && context_.get_limits().max_statement_time == Duration::zero()) [[unlikely]] {
+    if (text && context_.get_session_login().get_limits().max_statement_time == Duration::zero())
+        [[unlikely]] {
       throw_error(ErrorNumber::kStatementTimeout, "The account's limit on statement time is 0");
     }
     admit_input(text.value_or("").size());
@@ -212,7 +213,7 @@ const Reply& StatementRunner::run_statement(ResultSink* sink, std::optional<std:
 void StatementRunner::repeat_interruption() {
   const StatementRecord& inputs = context_.get_inputs();
   if (context_.is_replaying() && inputs.get_interruption()) [[unlikely]] {
-    txn::Transaction& transaction = context_.get_transaction();
+    txn::Transaction& transaction = context_.get_transactions().get_main_transaction();
     if (inputs.get_transaction_inputs().snapshot) {
       get_or_throw(transaction.prepare_snapshot());
     }
@@ -221,7 +222,7 @@ void StatementRunner::repeat_interruption() {
 }
 
 void StatementRunner::finish_statement(const ExecutionResult* result) {
-  context_.lift_memory_limits();
+  context_.get_memory_limits().lift_limits();
   context_.get_commit_description().result = result;
   context_.get_transactions().finish_statement();
   if (result != nullptr) {
@@ -234,7 +235,7 @@ void StatementRunner::finish_statement(const ExecutionResult* result) {
 
 void StatementRunner::send_deferred_rows() {
   if (!context_.get_transactions().is_writing_statement()) {
-    context_.apply_memory_limits();
+    context_.get_memory_limits().apply_limits();
   }
   try {
     context_.get_executor().send_deferred_rows(*sink_);
@@ -269,7 +270,7 @@ void StatementRunner::record_result(const ExecutionResult& result) {
 }
 
 void StatementRunner::handle_failure(SqlError error, std::optional<ErrorCode> cause) {
-  context_.lift_memory_limits();
+  context_.get_memory_limits().lift_limits();
   TransactionControl& transactions = context_.get_transactions();
   reply_ = {};
   if (cause != ErrorCode::kNotOwner && cause != ErrorCode::kOutcomeUnknown) {
@@ -294,8 +295,8 @@ void StatementRunner::handle_failure(SqlError error, std::optional<ErrorCode> ca
 }
 
 void StatementRunner::record_error(SqlError error) {
-  if (context_.has_timed_out() && (error.number() == ErrorNumber::kQueryInterrupted ||
-                                   error.number() == ErrorNumber::kLockWaitTimeout)) {
+  if (context_.get_timer().has_timed_out() && (error.number() == ErrorNumber::kQueryInterrupted ||
+                                               error.number() == ErrorNumber::kLockWaitTimeout)) {
     error = {ErrorNumber::kStatementTimeout,
              "Query execution was interrupted (max_statement_time exceeded)"};
   }

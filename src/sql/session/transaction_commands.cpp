@@ -36,15 +36,17 @@ std::vector<TableLock> plan_table_locks(SessionContext& context, const ast::Lock
     if (context.find_temporary_table(lock.table.database, lock.table.name) != nullptr) {
       continue;
     }
-    context.require_database_privilege(lock.table.database, kLockTablesPrivilege);
-    context.require_table_privileges(lock.table.database, lock.table.name, kSelectPrivilege);
+    context.get_session_login().require_database_privilege(lock.table.database,
+                                                           kLockTablesPrivilege);
+    context.get_session_login().require_table_privileges(lock.table.database, lock.table.name,
+                                                         kSelectPrivilege);
     if (lock.is_write) {
       context.get_transactions().require_writable();
     }
     locks.push_back(lock);
     const TablePtr table = get_current_table(context, lock.table);
     if (table->definition->kind == TableKind::kView) {
-      context.enable_lock_privilege_checks();
+      context.get_frame().checks_lock_privileges = true;
       for (QualifiedName& name : list_view_tables(context, lock.table)) {
         locks.push_back({std::move(name), "", item.is_write});
       }
@@ -162,7 +164,7 @@ void lock_tables(SessionContext& context, const ast::LockTables& statement) {
   unlock_tables(context);
   std::vector<TableLock> locks = plan_table_locks(context, statement);
   context.get_transactions().finish_statement();
-  context.set_lock_timeout(
+  context.get_timer().set_lock_timeout(
       statement.timeout_seconds.value_or(context.get_variables().table_lock_timeout_seconds));
   try {
     acquire_table_locks(context, locks);
@@ -193,11 +195,11 @@ void kill_connection(SessionContext& context, const ast::Kill& statement,
           : to_integer(operand.value, operand.type, context.make_conversion_context()));
   context.get_transactions().note_external_effect();
   KillRequest request{id, statement.is_query_only};
-  if (!context.has_account_privilege(kConnectionAdminPrivilege)) {
+  if (!context.get_session_login().has_account_privilege(kConnectionAdminPrivilege)) {
     request.login_name = context.get_identity().login_name;
   }
-  Result<void> result =
-      context.get_host().kill_connection(request, [&] { return context.is_interrupted(); });
+  Result<void> result = context.get_host().kill_connection(
+      request, [&] { return context.get_timer().is_interrupted(); });
   if (result.has_error(ErrorCode::kPermissionDenied)) {
     throw_error(ErrorNumber::kKillDenied, "You are not owner of thread {}", id);
   }
@@ -205,7 +207,7 @@ void kill_connection(SessionContext& context, const ast::Kill& statement,
     throw_error(ErrorNumber::kUnknownThread, "Unknown thread id: {}", id);
   }
   get_or_throw(std::move(result));
-  context.check_interrupt();
+  context.get_timer().check_interrupt();
 }
 
 }  // namespace tenantdb::sql

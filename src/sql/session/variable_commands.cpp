@@ -19,7 +19,7 @@ const VariableDefinition& get_account_variable(SessionContext& context, std::str
     throw_error(ErrorNumber::kSessionVariable,
                 "Variable '{}' is a SESSION variable and can't be used with SET GLOBAL", name);
   }
-  if (!context.get_login().is_main || definition == definitions.end() ||
+  if (!context.get_session_login().get_login().is_main || definition == definitions.end() ||
       definition->access == VariableDefinition::Access::kReadOnly) {
     throw_error(ErrorNumber::kPrivilegeRequired,
                 "Access denied; you need (at least one of) the SUPER privilege(s) for this "
@@ -86,10 +86,10 @@ class VariableChange {
       transactions.get_overrides() = overrides_;
     }
     for (const auto& [name, value] : user_values_) {
-      context_.set_user_variable(name, value.value, value.type);
+      context_.get_statement_host().set_user_variable(name, value.value, value.type);
     }
     if (last_insert_id_) {
-      context_.set_last_insert_id(*last_insert_id_);
+      context_.get_progress().counts.last_insert_id = *last_insert_id_;
     }
     if (variables_.assignments != context_.get_variables().assignments) {
       context_.change_settings().variables = std::move(variables_);
@@ -135,8 +135,9 @@ class VariableChange {
       get_or_throw(run_system_transaction(
           transactions.get_manager(), statement,
           [&](txn::Transaction& transaction) { store_defaults(transaction, *default_changes_); },
-          {.max_commits_per_second = context_.get_limits().max_commits_per_second.value_or(
-               txn::CommitLimits::kUnlimited)}));
+          {.max_commits_per_second =
+               context_.get_session_login().get_limits().max_commits_per_second.value_or(
+                   txn::CommitLimits::kUnlimited)}));
       return;
     }
     has_overrides_ = true;  // Those for the next transaction outlast this commit.
@@ -217,9 +218,10 @@ class VariableChange {
     assign("character_set_client", get_charset_name(collation.charset));
     assign("character_set_results", get_charset_name(collation.charset));
     assign("character_set_connection", get_charset_name(collation.charset));
-    assign("collation_connection", assignment.type == Assignment::Type::kNames
-                                       ? collation.name
-                                       : context_.get_database_collation().name);
+    assign("collation_connection",
+           assignment.type == Assignment::Type::kNames
+               ? collation.name
+               : context_.get_statement_host().get_database_collation().name);
   }
 
   SessionContext& context_;
@@ -251,8 +253,8 @@ void use_database(SessionContext& context, std::string_view name) {
   }
   if (is_information_schema(name)) {
     name = kInformationSchema;
-  } else if (!context.can_see_database(name)) {
-    context.throw_database_access_denied(name);
+  } else if (!context.get_session_login().can_see_database(name)) {
+    context.get_session_login().throw_database_access_denied(name);
   } else if (context.get_catalog().find_database(name) == nullptr) {
     throw_error(ErrorNumber::kUnknownDatabase, "Unknown database '{}'", name);
   }

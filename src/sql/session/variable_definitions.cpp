@@ -116,12 +116,12 @@ void write_tracked_variables(Variables& variables, std::string_view text) {
 }
 
 std::string read_last_insert_id(const Variables&, SessionContext& context) {
-  return std::to_string(context.get_last_insert_id());
+  return std::to_string(context.get_progress().counts.last_insert_id);
 }
 
 std::string read_max_connections(const Variables&, SessionContext& context) {
-  return std::to_string(
-      context.get_limits().max_connections.value_or(context.get_options().max_connections));
+  return std::to_string(context.get_session_login().get_limits().max_connections.value_or(
+      context.get_options().max_connections));
 }
 
 template <const Collation* Variables::*kMember>
@@ -298,7 +298,7 @@ std::vector<Definition> list_computed_variables() {
       define_text(
           "character_set_database",
           [](const Variables&, SessionContext& context) {
-            return format_charset(context.get_database_collation().charset);
+            return format_charset(context.get_statement_host().get_database_collation().charset);
           },
           [](Variables& variables, std::string_view text) {
             variables.database_collation =
@@ -306,7 +306,8 @@ std::vector<Definition> list_computed_variables() {
           }),
       define_computed("collation_database", Kind::kString,
                       [](const Variables&, SessionContext& context) {
-                        return std::string(context.get_database_collation().name);
+                        return std::string(
+                            context.get_statement_host().get_database_collation().name);
                       }),
       define_computed("error_count", Kind::kUnsigned,
                       [](const Variables&, SessionContext& context) {
@@ -329,7 +330,7 @@ std::vector<Definition> list_computed_variables() {
                       }),
       define_computed("pseudo_thread_id", Kind::kUnsigned,
                       [](const Variables&, SessionContext& context) {
-                        return std::to_string(context.get_connection_id());
+                        return std::to_string(context.get_identity().connection_id);
                       }),
       define_computed("have_ssl", Kind::kString,
                       [](const Variables&, SessionContext& context) {

@@ -218,12 +218,12 @@ void scan_information_table(SessionContext& context, const Table& table,
       database_filter ? database_filter : find_filter(table, filters, "CONSTRAINT_SCHEMA");
   const std::optional<std::string_view> name_filter = find_filter(table, filters, "TABLE_NAME");
   for (const std::string& database : list_database_names(context, database_filter)) {
-    if (!context.can_see_database(database)) {
+    if (!context.get_session_login().can_see_database(database)) {
       continue;
     }
     if (!name_filter || is_information_schema(database)) {
       visit_current_tables(context, database, [&](const TablePtr& subject) {
-        context.check_interrupt();
+        context.get_timer().check_interrupt();
         source.add_rows_of_table(output, *subject);
       });
     } else if (const Table* subject = context.get_catalog().find_table(database, *name_filter)) {

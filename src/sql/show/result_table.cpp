@@ -79,7 +79,7 @@ ExecutionResult ResultTable::send(SessionContext& context, ResultSink& sink,
   ast::SelectStatement statement;
   statement.query = &select;
   statement.parameter_count = static_cast<std::uint32_t>(parameters.size());
-  context.set_statement_table({&table, rows_});
+  context.get_frame().table = {&table, rows_};
   return context.get_executor().execute(statement, parameters, context.make_statement_context(),
                                         sink);
 }

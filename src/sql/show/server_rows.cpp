@@ -52,8 +52,8 @@ void add_database_rows(const RowOutput& output) {
       std::ranges::lower_bound(databases, kInformationSchema, {}, &Database::name),
       {std::string(kInformationSchema), {}, &get_default_collation(Charset::kUtf8mb3)});
   for (const Database& database : databases) {
-    if (context.can_see_database(database.name) ||
-        context.has_account_privilege(kShowDatabasesPrivilege)) {
+    if (context.get_session_login().can_see_database(database.name) ||
+        context.get_session_login().has_account_privilege(kShowDatabasesPrivilege)) {
       output.add_row({"def",
                       database.name,
                       get_charset_name(database.collation->charset),
@@ -108,7 +108,7 @@ void add_process_rows(const RowOutput& output) {
   };
   for (const ProcessInfo& process : context.get_host().list_processes()) {
     if (process.login_name == context.get_identity().login_name ||
-        context.has_account_privilege(kProcessPrivilege)) {
+        context.get_session_login().has_account_privilege(kProcessPrivilege)) {
       const bool is_idle = process.statement.empty();
       const std::string_view statement = convert_charset(process.statement, Charset::kBinary,
                                                          Charset::kUtf8mb4, context.get_arena())

@@ -103,8 +103,8 @@ class ShowRunner {
     if (!lists_rows_) {
       return name;
     }
-    if (!context_.can_see_database(name)) {
-      context_.throw_database_access_denied(name);
+    if (!context_.get_session_login().can_see_database(name)) {
+      context_.get_session_login().throw_database_access_denied(name);
     }
     if (!is_information_schema(name) && context_.get_catalog().find_database(name) == nullptr) {
       throw_error(ErrorNumber::kUnknownDatabase, "Unknown database '{}'", name);
@@ -114,11 +114,13 @@ class ShowRunner {
 
   const Table& get_visible_table() const {
     const QualifiedName name = context_.resolve_table(statement_.table);
-    if (const Table* table = context_.find_session_table(name.database, name.name)) {
+    if (const Table* table =
+            context_.get_statement_host().find_session_table(name.database, name.name)) {
       return *table;
     }
-    if (!context_.can_see_database(name.database)) {
-      context_.require_table_privileges(name.database, name.name, kSelectPrivilege);
+    if (!context_.get_session_login().can_see_database(name.database)) {
+      context_.get_session_login().require_table_privileges(name.database, name.name,
+                                                            kSelectPrivilege);
     }
     const Table* table = context_.get_catalog().find_table(name.database, name.name);
     if (table == nullptr) {
@@ -208,7 +210,8 @@ class ShowRunner {
     const Table& table = get_visible_table();
     const std::string& name = table.definition->name;
     if (table.definition->kind == TableKind::kView) {
-      context_.require_table_privileges(table.database_name, name, kShowViewPrivilege);
+      context_.get_session_login().require_table_privileges(table.database_name, name,
+                                                            kShowViewPrivilege);
       ResultTable result(
           parse_columns("View,Create View*,character_set_client,collation_connection"));
       result.add_row({name, format_create_view(context_, table), "utf8mb4",

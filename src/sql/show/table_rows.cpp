@@ -101,7 +101,7 @@ std::pair<Cell, Cell> get_maximum_lengths(const Type& type) {
 
 std::string format_column_privileges(SessionContext& context, const Table& table) {
   const Privileges privileges =
-      context.get_login().get_privileges(table.database_name) &
+      context.get_session_login().get_login().get_privileges(table.database_name) &
       (kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kReferencesPrivilege);
   return absl::AsciiStrToLower(fmt::to_string(fmt::join(list_privilege_names(privileges), ",")));
 }
@@ -235,7 +235,8 @@ void add_view_rows(const RowOutput& output, const Table& table) {
   }
   const ViewDefinition& view = table.definition->view;
   const bool shows_text =
-      (output.context.get_login().get_privileges(table.database_name) & kShowViewPrivilege) != 0;
+      (output.context.get_session_login().get_login().get_privileges(table.database_name) &
+       kShowViewPrivilege) != 0;
   output.add_row({kCatalog, table.database_name, table.definition->name,
                   shows_text ? view.query_text : "",
                   kCheckOptionNames[static_cast<std::size_t>(view.check_option)],
