@@ -149,6 +149,12 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
                       std::bind_front(&Implementation::handle_attach, this)) {
   routes.get_addresses().suggest_address(identity.name, identity.peer_address);
   routes.set_silence_handler(std::bind_front(&ReplicaService::check_owner, &replica_service));
+  routes.set_missing_commits_handler(
+      [this](const AccountRecord& record, CommitWatermark watermark) {
+        if (const auto controller = controllers.find_controller(record.name, record.id)) {
+          controller->check_watermark(watermark);
+        }
+      });
   rpc.register_stream_handler(
       kRecordHintMethod,
       std::bind_front(&Implementation::handle_hint, this, &AccountController::observe_record));

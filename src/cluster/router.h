@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/runtime.h"
+#include "cluster/commit_watermark.h"
 #include "cluster/directory/directory.h"
 #include "net/rpc.h"
 
@@ -57,6 +58,10 @@ class AccountRoute {
   // The version of the current route. One atomic load.
   virtual std::uint64_t get_version() const = 0;
 
+  // The latest commit that a session of this process has seen. Neither suspends.
+  virtual void raise_watermark(CommitWatermark watermark) = 0;
+  virtual CommitWatermark get_watermark() const = 0;
+
   // Calls `callback` after each rise of get_version(): a move, a failover (also from a paused or
   // unreachable owner) or a drop. It runs on another task, must not suspend, and must not call this
   // object. Use it to interrupt a session's blocking read.
@@ -88,6 +93,9 @@ class Router {
   // owner, and fails with kNotOwner if it is not. Never reads the directory.
   virtual Result<std::shared_ptr<txn::Account>> get_local_account(AccountId account_id,
                                                                   TimePoint deadline) = 0;
+  // For the same end, with the gateway's AccountRoute::get_watermark(). If this owner lacks those
+  // commits, it fails with kNotOwner, and the account stops serving here. Never suspends.
+  virtual Result<void> check_watermark(AccountId account_id, CommitWatermark watermark) = 0;
   // `fallback` finds a login's account while the directory is unavailable, and may suspend. Call
   // this before the first lookup.
   using LoginFallback = std::function<std::optional<AccountId>(const std::string& login)>;

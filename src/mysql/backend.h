@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "cluster/commit_watermark.h"
 #include "mysql/protocol/packet_writer.h"
 #include "sql/session.h"
 
@@ -81,6 +82,8 @@ struct Request {
   // Unless that attempt has committed, roll back and reply with error 1213.
   bool is_outcome_only = false;
 
+  cluster::CommitWatermark watermark;  // For kLogIn and kResume; see Router::check_watermark().
+
   // For kResume.
 
   Sequence known_sequence{};        // From the last SessionSummary.
@@ -122,6 +125,7 @@ struct SessionSummary {
   // hand-over.
   Epoch takeover_epoch{};
   std::uint64_t revocation_count = kUnknownRevocationCount;  // See sql::Authentication.
+  Epoch owner_epoch{};                                       // As in cluster::CommitWatermark.
 };
 
 struct Response {

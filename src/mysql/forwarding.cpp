@@ -73,6 +73,7 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
   fields.set_transaction_id(to_number(session.transaction_id));
   fields.set_revocation_count(session.revocation_count);
   fields.set_takeover_epoch(to_number(session.takeover_epoch));
+  fields.set_owner_epoch(to_number(session.owner_epoch));
 }
 
 SessionSummary decode_summary(const wire::SessionSummary& fields) {
@@ -82,7 +83,8 @@ SessionSummary decode_summary(const wire::SessionSummary& fields) {
           Sequence{fields.known_sequence()},
           TransactionId{fields.transaction_id()},
           Epoch{fields.takeover_epoch()},
-          fields.has_revocation_count() ? fields.revocation_count() : kUnknownRevocationCount};
+          fields.has_revocation_count() ? fields.revocation_count() : kUnknownRevocationCount,
+          Epoch{fields.owner_epoch()}};
 }
 
 using SessionIdField = google::protobuf::RepeatedField<std::uint64_t>;
@@ -164,6 +166,8 @@ void encode_request(const ForwardedRequest& forwarded, std::string& message) {
   fields.set_releases_account(request.releases_account);
   fields.set_is_outcome_only(request.is_outcome_only);
   fields.set_known_sequence(to_number(request.known_sequence));
+  fields.set_watermark_epoch(to_number(request.watermark.owner_epoch));
+  fields.set_watermark_sequence(to_number(request.watermark.sequence));
   fields.set_is_outcome_unknown(request.is_outcome_unknown);
   fields.set_pipelining_epoch(to_number(request.pipelining_epoch));
   std::string_view text = forwarded.continues_query ? "" : request.text;
@@ -194,6 +198,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   request.releases_account = fields.releases_account();
   request.is_outcome_only = fields.is_outcome_only();
   request.known_sequence = Sequence{fields.known_sequence()};
+  request.watermark = {Epoch{fields.watermark_epoch()}, Sequence{fields.watermark_sequence()}};
   request.is_outcome_unknown = fields.is_outcome_unknown();
   request.pipelining_epoch = Epoch{fields.pipelining_epoch()};
   request.statement = &statement;

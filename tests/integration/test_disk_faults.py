@@ -11,7 +11,9 @@ from typing import Callable, Optional
 import pytest
 
 from harness import Account, Cluster, wait_until
+from harness.cluster import Server
 from harness.raw_client import RawClient
+from harness.sql import query_rows
 from test_disk_budget import mount_small_file_system
 from test_server_process import call_admin_api
 
@@ -126,6 +128,58 @@ def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
     assert count_orders(account) == 1
 
 
+def list_data_files(server: Server) -> set[Path]:
+    return {path for path in server.data_directory.rglob("*")
+            if path.is_file() and path.name != "reserve"}
+
+
+def take_image(server: Server) -> dict[Path, bytes]:
+    server.pause()
+    image = {path: path.read_bytes() for path in list_data_files(server)}
+    server.resume()
+    return image
+
+
+def restore_image(server: Server, image: dict[Path, bytes]) -> None:
+    """Overwrites the files in place, which keeps their birth times as a block-level image does."""
+    for path in list_data_files(server) - image.keys():
+        path.unlink()
+    for path, contents in image.items():
+        path.write_bytes(contents)
+
+
+@pytest.mark.parametrize("keeps_connection", [True, False])
+def test_gateway_proves_that_a_recent_image_lacks_commits(
+    make_cluster: MakeCluster, keeps_connection: bool
+) -> None:
+    cluster = make_cluster(server_count=1, copies=1, gateway_count=1, settings={
+        "sql.routing_timeout": "1s", "storage.wal_segment_size": "1MiB",
+    })
+    account, server = create_orders(cluster), cluster.servers[0]
+    connection = account.connect(server="g0")
+    cluster.etcd_members[0].kill()  # The server cannot renew its watermark.
+    image = take_image(server)
+    query_rows(connection, "INSERT INTO shop.orders VALUES (1, 'lost')")
+    server.kill()
+    if not keeps_connection:
+        connection.close()
+    restore_image(server, image)
+    cluster.etcd_members[0].start()
+    server.start()
+    if not keeps_connection:
+        # These commits reuse the sequence of the lost one.
+        insert_orders(account, range(2, 5))
+        with pytest.raises(Exception, match="1053"):
+            account.connect(server="g0")
+    wait_for_problem(cluster, "needs_recovery")
+    assert "a gateway has seen commits that this copy lacks" in server.read_log()
+    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    for _ in range(2):
+        with account.connect(server="g0") as new_connection:
+            assert not query_rows(new_connection, "SELECT id FROM shop.orders WHERE id = 1")
+        server.restart()
+
+
 # Not strict: the server may renew its watermark between the commit and the kill.
 @pytest.mark.parametrize("stop_method", ["terminate", pytest.param("kill", marks=pytest.mark.xfail(
     reason="journal/bugs/known_recent_disk_image_is_not_detected.md", strict=False))])
@@ -134,20 +188,10 @@ def test_recent_image_that_keeps_the_birth_times_is_detected(
 ) -> None:
     cluster = make_cluster(server_count=1, copies=1)
     account, server = create_orders(cluster), cluster.servers[0]
-
-    def list_files():
-        return {path for path in server.data_directory.rglob("*")
-                if path.is_file() and path.name != "reserve"}
-
-    server.pause()
-    image = {path: path.read_bytes() for path in list_files()}
-    server.resume()
+    image = take_image(server)
     insert_orders(account, range(1))
     getattr(server, stop_method)()
-    for path in list_files() - image.keys():
-        path.unlink()
-    for path, contents in image.items():
-        path.write_bytes(contents)
+    restore_image(server, image)
     server.start()
     assert "the disk is older than the last registration" in server.read_log()
 

@@ -127,6 +127,10 @@ void AccountController::handle_cutover_end(Duration delay) {
   });
 }
 
+void AccountController::check_watermark(CommitWatermark watermark) {
+  post([this, watermark] { executor_.check_watermark(watermark); });
+}
+
 void AccountController::handle_damage() {
   post([this] {
     // An idle feed would go on looking healthy, and the owner would publish this copy again.

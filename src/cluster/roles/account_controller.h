@@ -44,6 +44,7 @@ class AccountController final : public Actor, public IncomingFeed::Host {
                      AccountRecord record, wire::Attach attach);
   void handle_rewrite_request(AccountRecord record);
   void handle_damage();
+  void check_watermark(CommitWatermark watermark);
   void observe_drop();
 
   // Finishes the controller, and leaves its copies on the disk.

@@ -199,6 +199,23 @@ Result<void> RoleExecutor::attach_feed(std::shared_ptr<IncomingFeed> feed,
   return {};
 }
 
+CommitWatermark RoleExecutor::get_inherited_log() const {
+  return {get_account().get_first_owner_epoch(), replicas_->get_base().sequence};
+}
+
+void RoleExecutor::check_watermark(CommitWatermark watermark) {
+  if (machine_.get_state() == RoleState::kServing &&
+      lacks_commits(get_inherited_log(), watermark)) {
+    TDB_PROBE("cluster.missing_commits_proven");
+    log_error(
+        "a gateway has seen commits that this copy lacks: account={} gateway_sequence={} "
+        "inherited_sequence={}",
+        machine_.get_record().name, to_number(watermark.sequence),
+        to_number(get_inherited_log().sequence));
+    dispatch([](RoleMachine& machine) { machine.handle_missing_commits(); });
+  }
+}
+
 std::optional<Error> RoleExecutor::find_owner_error() const {
   const AccountRecord& record = machine_.get_record();
   if (machine_.get_state() != RoleState::kBlocked) {
@@ -220,10 +237,11 @@ std::optional<Error> RoleExecutor::find_owner_error() const {
 void RoleExecutor::update_route() {
   if (machine_.is_dropped()) {
     route_->observe_record(std::nullopt);
+  } else if (machine_.is_serving()) {
+    route_->set_local_service(machine_.get_record(), {.account = copies_.get_named_copy(),
+                                                      .inherited = get_inherited_log()});
   } else {
-    route_->set_local_service(
-        machine_.get_record(),
-        {machine_.is_serving() ? copies_.get_named_copy() : nullptr, find_owner_error()});
+    route_->set_local_service(machine_.get_record(), {.error = find_owner_error()});
   }
 }
 

@@ -33,6 +33,8 @@ class RoleExecutor {
   void receive_handover(const IncomingFeed& feed, const AccountRecord& record,
                         wire::Handover handover, TimePoint arrival_time);
 
+  // Stops serving if this owner lacks the commits up to `watermark`.
+  void check_watermark(CommitWatermark watermark);
   // Why an owner cannot serve without an operator.
   std::optional<Error> find_owner_error() const;
   // Makes this server's router reflect the machine.
@@ -51,6 +53,8 @@ class RoleExecutor {
   };
 
   void observe();
+  // Requires: the machine is serving.
+  CommitWatermark get_inherited_log() const;
   bool is_standby_degraded() const;
   Departure find_departure();
   // Runs `request` in the background, and dispatches the event that it returns.

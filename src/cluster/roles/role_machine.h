@@ -82,6 +82,8 @@ class RoleMachine {
   void handle_cutover_end(TimePoint arrival_time, std::optional<Duration> delay);
   // Requires: the previous command has finished.
   void handle_command(Command command);
+  // The serving copy lacks acknowledged commits. The standby takes over, or an operator must act.
+  void handle_missing_commits() { require_confirmation(CopyHealth::kOutdated); }
   void handle_stop();
 
   void handle_directory_reply(const Result<DirectoryReply>& reply);

@@ -161,6 +161,29 @@ Result<std::shared_ptr<txn::Account>> RouteEntry::get_local_account(TimePoint de
   return local_.account;
 }
 
+void RouteEntry::raise_watermark(CommitWatermark watermark) {
+  const Lock lock(lock_);
+  watermark_ = std::max(watermark_, watermark);
+}
+
+CommitWatermark RouteEntry::get_watermark() const {
+  const Lock lock(lock_);
+  return watermark_;
+}
+
+Result<void> RouteEntry::check_watermark(CommitWatermark watermark) {
+  Lock lock(lock_);
+  if (local_.account && !lacks_commits(local_.inherited, watermark)) {
+    return {};
+  }
+  if (local_.account) {
+    const AccountRecord record = record_;
+    lock.unlock();
+    context_.report_missing_commits(record, watermark);
+  }
+  return make_error(ErrorCode::kNotOwner, "the account has stopped serving: account={}", name_);
+}
+
 Result<void> RouteEntry::wait_for_local_service(Lock& lock, TimePoint deadline) {
   const auto is_decided = [&]() TDB_REQUIRES(lock_) {
     return close_reason_ || get_owner() != context_.local_server || local_.account || local_.error;

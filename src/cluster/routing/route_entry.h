@@ -36,6 +36,8 @@ struct RoutingContext {
   std::function<void(const AccountRecord&)> publish_record;
   // In a server, receives the name of an owner that some router cannot reach. It must not suspend.
   std::function<void(const std::string&)> report_silence = [](const std::string&) {};
+  // In a server, receives the proof that an owner lacks commits. It must not suspend.
+  std::function<void(const AccountRecord&, CommitWatermark)> report_missing_commits;
 
   // The deadline of a directory read for a caller with `deadline`.
   TimePoint get_read_deadline(TimePoint deadline = kNoDeadline) const {
@@ -51,6 +53,7 @@ struct RoutingContext {
 struct LocalService {
   std::shared_ptr<txn::Account> account;
   std::optional<Error> error;  // Why it will not serve without an operator.
+  CommitWatermark inherited;   // The log with which `account` began to serve.
 };
 
 // One account's route. Thread-safe.
@@ -65,9 +68,12 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
                                                       TimePoint deadline) override;
   std::uint64_t get_version() const override { return version_.load(std::memory_order_acquire); }
   std::unique_ptr<RouteSubscription> subscribe(std::function<void()> callback) override;
+  void raise_watermark(CommitWatermark watermark) override;
+  CommitWatermark get_watermark() const override;
 
-  // As Router::get_local_account().
+  // As in Router.
   Result<std::shared_ptr<txn::Account>> get_local_account(TimePoint deadline);
+  Result<void> check_watermark(CommitWatermark watermark);
 
   // Ignores an older record. nullopt, or another account of the same name, means a drop.
   void observe_record(const std::optional<AccountRecord>& record);
@@ -126,6 +132,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   mutable SpinLock lock_;
   ConditionVariable changed_;
   AccountRecord record_ TDB_GUARDED_BY(lock_);
+  CommitWatermark watermark_ TDB_GUARDED_BY(lock_);
   std::string former_owner_ TDB_GUARDED_BY(lock_);
   bool is_owner_unreachable_ TDB_GUARDED_BY(lock_) = false;
   std::string relay_ TDB_GUARDED_BY(lock_);

@@ -21,6 +21,11 @@ Error make_stop_error() {
   return {ErrorCode::kUnavailable, "the router has stopped"};
 }
 
+Error make_not_owner_error(AccountId account_id) {
+  return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}",
+                    to_number(account_id));
+}
+
 Error make_unavailable(const Error& error) {
   if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kFailedPrecondition) {
     return error;
@@ -145,11 +150,12 @@ Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& lo
 Result<std::shared_ptr<txn::Account>> RouteTable::get_local_account(AccountId account_id,
                                                                     TimePoint deadline) {
   const std::shared_ptr<RouteEntry> entry = find_entry(account_id);
-  if (!entry) {
-    return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}",
-                      to_number(account_id));
-  }
-  return entry->get_local_account(deadline);
+  return entry ? entry->get_local_account(deadline) : make_not_owner_error(account_id);
+}
+
+Result<void> RouteTable::check_watermark(AccountId account_id, CommitWatermark watermark) {
+  const std::shared_ptr<RouteEntry> entry = find_entry(account_id);
+  return entry ? entry->check_watermark(watermark) : make_not_owner_error(account_id);
 }
 
 std::shared_ptr<RouteEntry> RouteTable::find_entry(AccountId account_id) const {

@@ -28,6 +28,7 @@ class RouteTable final : public Router {
                                                       TimePoint deadline) override;
   Result<std::shared_ptr<txn::Account>> get_local_account(AccountId account_id,
                                                           TimePoint deadline) override;
+  Result<void> check_watermark(AccountId account_id, CommitWatermark watermark) override;
   void set_login_fallback(LoginFallback fallback) override {
     login_fallback_ = std::move(fallback);
   }
@@ -40,6 +41,11 @@ class RouteTable final : public Router {
   // See RoutingContext::report_silence. Set it before the first lookup.
   void set_silence_handler(std::function<void(const std::string&)> handler) {
     context_.report_silence = std::move(handler);
+  }
+  // See RoutingContext::report_missing_commits. Set it before the first session.
+  void set_missing_commits_handler(
+      std::function<void(const AccountRecord&, CommitWatermark)> handler) {
+    context_.report_missing_commits = std::move(handler);
   }
   // Lets this server relay to `server`, which another router cannot reach.
   void prepare_relay(const std::string& server);

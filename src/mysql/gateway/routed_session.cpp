@@ -264,6 +264,7 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
       const bool has_next_request = next_request != nullptr && is_new_owner;
       const bool is_pipelined = has_next_request && backend_->pipeline_request(*next_request);
       first_request.pipelining_epoch = has_next_request ? route_->epoch : Epoch{};
+      first_request.watermark = account_->get_watermark();
       const Response response = run_on_backend(first_request, channel);
       if (response.completion != Completion::kAnswered || response.error_code != 0) {
         abandon_backend();
@@ -338,6 +339,12 @@ Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& cha
   release_time_.reset();
   may_leave_locks |= !has_reply(response.completion);
   if (response.session) {
+    // Before the client gets the reply. A refused session has not shown that it has those commits.
+    if (has_reply(response.completion) &&
+        (response.error_code == 0 || !opens_session(request.kind)) &&
+        response.session->known_sequence != summary_.known_sequence) {
+      account_->raise_watermark({response.session->owner_epoch, response.session->known_sequence});
+    }
     summary_ = *response.session;
     may_leave_locks |= summary_.status.has_session_state;
     has_transaction.store(summary_.transaction_id != TransactionId{}, std::memory_order_relaxed);

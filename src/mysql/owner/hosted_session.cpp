@@ -53,9 +53,13 @@ Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
       known_sequence_ = std::max({known_sequence_, transactions_->get_visible_sequence(),
                                   session_->get_last_commit_sequence()});
     }
-    response.session = {session_->get_status(), session_->get_wait_timeout(),
-                        known_sequence_,        session_->get_transaction_id(),
-                        takeover_epoch_,        session_->get_authentication().revocation_count};
+    response.session = {session_->get_status(),
+                        session_->get_wait_timeout(),
+                        known_sequence_,
+                        session_->get_transaction_id(),
+                        takeover_epoch_,
+                        session_->get_authentication().revocation_count,
+                        owner_epoch_};
   }
   return response;
 }
@@ -202,6 +206,8 @@ Result<Response> HostedSession::log_in(const Request& request, ReplyChannel& cha
   if (const auto* refusal = std::get_if<LoginRefusal>(&verdict)) {
     return reply_with_error(channel, refusal->number, refusal->message);
   }
+  // Only an authenticated client can stop its account.
+  TDB_TRY(context_.router.check_watermark(header_.account_id, request.watermark));
   TDB_ASSIGN(const auto limits, sql::get_account_limits(*transactions_));
   TDB_ASSIGN(resume_token_, compute_required_token());
   const std::size_t max_count =
@@ -241,6 +247,11 @@ Result<Response> HostedSession::resume_session(const Request& request, ReplyChan
   if (request.pipelining_epoch == Epoch{} || lacks_commits) {
     TDB_TRY(transactions_->check_ownership());
   }
+  TDB_ASSIGN(std::string token, compute_required_token());
+  const bool has_valid_token = starts_with_token(request.text, token);
+  if (has_valid_token) {
+    TDB_TRY(context_.router.check_watermark(header_.account_id, request.watermark));
+  }
   // Sequences that repeat would match one request with the receipt of another.
   if (lacks_commits) {
     log_warning(
@@ -248,8 +259,7 @@ Result<Response> HostedSession::resume_session(const Request& request, ReplyChan
         header_.account_name, to_number(request.known_sequence));
     return kClosedResponse;
   }
-  TDB_ASSIGN(std::string token, compute_required_token());
-  if (!starts_with_token(request.text, token)) {
+  if (!has_valid_token) {
     return reply_with_error(channel, kAccessDenied, "Access denied: invalid resume token");
   }
   resume_token_ = std::move(token);
@@ -320,9 +330,10 @@ Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transaction
              header_.account_name, to_number(pipelining_epoch));
     return Error{ErrorCode::kNotOwner, "the request's route is outdated"};
   }
-  if (transactions_ == nullptr && !released_state_ &&
-      !transactions->get_replay_barrier().was_handed_over()) {
-    takeover_epoch_ = account->get_first_owner_epoch();
+  if (transactions_ == nullptr && !released_state_) {
+    // This follows get_transactions(), since too low an epoch would be a false proof of a loss.
+    owner_epoch_ = account->get_first_owner_epoch();
+    takeover_epoch_ = transactions->get_replay_barrier().was_handed_over() ? Epoch{} : owner_epoch_;
   }
   return transactions;
 }

@@ -83,8 +83,9 @@ class HostedSession final : public Backend {
   bool expects_resumption_ = false;
   std::string resume_token_;
   std::shared_ptr<txn::TransactionManager> transactions_;
-  // See SessionSummary for both.
+  // See SessionSummary for these three.
   Sequence known_sequence_{};
+  Epoch owner_epoch_{};
   Epoch takeover_epoch_{};
   std::vector<std::string> traces_;
   std::optional<std::uint64_t> exported_settings_version_;

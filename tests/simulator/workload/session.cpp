@@ -38,9 +38,11 @@ class Session : public std::enable_shared_from_this<Session> {
     TDB_ASSIGN(auto route, routes->get_route(get_deadline()));
     for (TimePoint deadline = get_deadline();;) {
       const std::size_t statement_index = next_statement_;
+      watermark_ = routes->get_watermark();
       const Result<void> status = route->local_account
                                       ? run_on_owner(*gateway, *route->local_account)
                                       : forward_to_owner(route->server);
+      routes->raise_watermark(watermark_);
       if (!status.has_error(ErrorCode::kNotOwner)) {
         return status;
       }
@@ -68,10 +70,16 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Result<void> run_on_owner(Server& server, txn::Account& account) {
     TDB_ASSIGN(const auto manager, account.get_transactions());
+    const Epoch owner_epoch = account.get_first_owner_epoch();
+    // No seed loses a commit, so this must never stop an account.
+    TDB_TRY(server.node->get_router().check_watermark(account_.id, watermark_));
     TDB_ASSIGN(const auto transaction,
                carried_id_ ? manager->resume(program_.options.session_id, *carried_id_)
                            : manager->begin(program_.options));
     const Result<void> status = run_transaction(server, *transaction);
+    if (status.ok()) {
+      watermark_ = {owner_epoch, manager->get_visible_sequence()};
+    }
     if (!status.ok() && !status.has_error(ErrorCode::kNotOwner) && !has_tried_commit_) {
       failure_ = status;
     }
@@ -159,6 +167,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Program program_;
   std::size_t next_statement_ = 0;
   std::optional<TransactionId> carried_id_;
+  cluster::CommitWatermark watermark_;
   Changes changes_;
   // The locking reads of writes, which count once a later read or the transaction has ended.
   std::vector<Observation> provisional_reads_;

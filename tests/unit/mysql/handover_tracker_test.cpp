@@ -45,6 +45,8 @@ struct FakeRoute final : cluster::AccountRoute {
   RouteResult get_next_route(const cluster::Route&, TimePoint deadline) override {
     return get_route(deadline);
   }
+  void raise_watermark(cluster::CommitWatermark) override {}
+  cluster::CommitWatermark get_watermark() const override { return {}; }
   std::uint64_t get_version() const override { return version; }
   std::unique_ptr<cluster::RouteSubscription> subscribe(std::function<void()>) override {
     return nullptr;

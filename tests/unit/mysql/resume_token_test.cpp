@@ -29,6 +29,7 @@ class LocalRouter final : public cluster::Router {
   Result<std::shared_ptr<txn::Account>> get_local_account(AccountId id, TimePoint) override {
     return store_.find_copy({id, CopyId{1}});
   }
+  Result<void> check_watermark(AccountId, cluster::CommitWatermark) override { return {}; }
   void stop() override {}
 
  private:
