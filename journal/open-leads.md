@@ -7,7 +7,6 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 |---|---|
 | Transactions | One serial re-execution at `8ac2967` ended with other rows, and its first difference was not kept. It did not recur in 153,000 transactions; [two causes that MariaDB shares](interleavings.md) would explain it. |
 | | Disjoint updates of 490,000 rows beside a small writer deadlocked in 9 of 28 runs at `30549bb`, probably through lock escalation. |
-| Standbys | By reading, a feed that is retried before a promotion's record arrives can still [hide a damaged copy](bugs/damaged_candidate_is_promoted_for_ever.md) for another promotion. |
 | Replay | Django's tests got one unexplained error 1213 under failovers, and TCP resets under load gave some too. |
 | Upgrade | An old owner does not refuse new tables with `CAST(text AS TIME)` of 30 February, or with literals of 80 digits. A session with a new temporary table can get error 1053 in a move to an old server. |
 | Servers | Clients stalled for 6.3 s with gateways cut from two of three servers, 5 s after a host lost one of its addresses, and 3.5 s behind a paused relay. Some `move` commands timed out around faults. |

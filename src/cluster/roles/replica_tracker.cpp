@@ -47,7 +47,6 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   const Epoch previous_epoch = parameters_.record.epoch;
   if (is_newer(record, parameters_.record)) {
     parameters_.record = record;
-    record_standby_corruption();  // The error may have arrived during the promotion.
     if (feed_) {
       feed_->send_record(record);
     }
@@ -124,7 +123,9 @@ void ReplicaTracker::poll_feed() {
         error_->code == ErrorCode::kIoError || error_->code == ErrorCode::kCorruption ? 1 : 0;
     close_feed();
     const bool is_standby = parameters_.record.standby == parameters_.replica;
-    record_standby_corruption();
+    if (error_->code == ErrorCode::kCorruption && (is_standby || has_followed_)) {
+      corruption_ = error_;
+    }
     retry_time_ = now + (is_standby || is_transient(*error_) ? context_.get_options().retry_interval
                                                              : retry_delay_);
     retry_delay_ = std::min(kMaxRetryDelay, 2 * retry_delay_);
@@ -135,13 +136,6 @@ void ReplicaTracker::poll_feed() {
   const bool is_working = !error_ && status_.phase != FeedPhase::kAttaching;
   if (is_working || (error_ && error_->code == ErrorCode::kResourceExhausted)) {
     progress_time_ = now;
-  }
-}
-
-void ReplicaTracker::record_standby_corruption() {
-  if (parameters_.record.standby == parameters_.replica && error_ &&
-      error_->code == ErrorCode::kCorruption) {
-    standby_corruption_ = error_;
   }
 }
 
@@ -198,7 +192,7 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
     return ReplicaState::kLost;
   }
   if (status_.phase == FeedPhase::kFollowing) {
-    if (!is_standby && standby_corruption_) {
+    if (!is_standby && corruption_) {
       return ReplicaState::kUnusable;
     }
     const bool is_ready = status_.durable >= parameters_.base.sequence &&
@@ -256,7 +250,7 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .feed = status_,
           .following_feed = feed != nullptr ? std::optional(feed->get_id()) : std::nullopt,
           .has_followed = has_followed_,
-          .error = state == ReplicaState::kUnusable && !error_ ? standby_corruption_ : error_,
+          .error = state == ReplicaState::kUnusable && !error_ ? corruption_ : error_,
           .has_failed_repeatedly = has_failed_repeatedly(),
           .delay_reason = error_
                               ? fmt::format("{}: {}", parameters_.replica.server, error_->message)

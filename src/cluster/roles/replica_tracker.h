@@ -22,7 +22,6 @@ class ReplicaTracker {
   TimePoint update(const AccountRecord& record, bool is_owner_current);
   // Only takes in the feed's status.
   void poll_feed();
-  void record_standby_corruption();
 
   // `is_standby` selects the stricter timeout.
   ReplicaView make_view(bool is_standby) const;
@@ -58,9 +57,9 @@ class ReplicaTracker {
   std::shared_ptr<OutgoingFeed> feed_;
   FeedStatus status_;
   std::optional<Error> error_;
-  // The last kCorruption of the copy as a standby. A new feed does not clear it, because a damaged
-  // copy follows each feed briefly before it rejects it.
-  std::optional<Error> standby_corruption_;
+  // The last kCorruption of the whole copy. A new feed does not clear it, because a damaged copy
+  // follows each feed briefly before it rejects it.
+  std::optional<Error> corruption_;
   int copy_failure_count_ = 0;
   bool has_followed_ = false;
   bool is_destination_ = false;
