@@ -12,7 +12,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Servers | Clients stalled for 6.3 s with gateways cut from two of three servers, 5 s after a host lost one of its addresses, and 3.5 s behind a paused relay. Some `move` commands timed out around faults. |
 | | The first login to an unreadable idle account gets error 1053 before the takeover. |
 | Backups | `restore --no-replay` failed once during moves. `restore --to-sequence` fails if it is the first to meet damaged logins, and succeeds when repeated. |
-| SQL | `sql_quote_show_create=0` and `NO_TABLE_OPTIONS` are ignored. A strict `UPDATE … WHERE indexed_datetime = ''` gives error 1292. Altering a `DECIMAL` of 1.5 to `ENUM` picks another member than MariaDB. Quotients in views may differ. |
+| SQL | `SHOW CREATE` ignores `sql_quote_show_create=0`, `NO_FIELD_OPTIONS`, `NO_KEY_OPTIONS` and part of `ANSI`. A strict `UPDATE … WHERE indexed_datetime = ''` gives error 1292. Altering a `DECIMAL` of 1.5 to `ENUM` picks another member than MariaDB. Quotients in views may differ. |
 | | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
 | Restores | In-place restores under alternating table names [can repeat an id](bugs/restore_after_swap_across_databases_reissues_ids.md); one such schedule was not read. |
 | Moves | With one copy and a gateway cut off from both servers, one of three moves gave error 1213. Throttled writers under `LOCK TABLES` stalled for 4.4 s. |

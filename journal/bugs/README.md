@@ -229,6 +229,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [After a move, writes overtook a waiting `RENAME` or `TRUNCATE`](move_lets_writes_overtake_waiting_rename.md)
 - [A move repeated a `GET_LOCK` in `SET`](move_repeats_named_lock_call_in_set.md)
 - [A subquery in INSERT ... VALUES missed the earlier rows](multi_row_insert_subquery_misses_earlier_rows.md)
+- [Duplicates consumed the ids of MyISAM and Aria tables](myisam_duplicates_exhaust_auto_increment.md)
 - [Concurrent `INSERT … SELECT MAX() + 1` on `MyISAM` gave deadlocks and duplicates](myisam_statements_are_not_serialized.md)
 - [A negative `TIME` cast to `UNSIGNED` wrapped around](negative_time_wraps_in_unsigned_cast.md)
 - [Consecutive `SET STATEMENT` clauses all applied](nested_set_statement_applies_outer_clause.md)
@@ -380,6 +381,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 ## Fixed: security
 
 - [account sessions printed a password](account_sessions_prints_literals.md)
+- [A customer could take the login `root`](customer_can_create_root_login.md)
 - [A dual-stack listener ignored logins' IPv4 hosts](dual_stack_listener_ignores_ipv4_hosts.md)
 - [`--password ''` created a login without a password](empty_password_option_disables_authentication.md)
 - [A gateway's key could grant itself write access on an empty etcd](gateway_keeps_etcd_role_after_servers_start.md)
@@ -479,6 +481,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A retired copy stayed set aside after the owner's real disk had returned](diverged_copy_stays_after_disk_returns.md)
 - [The documented swap failed after it had dropped the original](documented_swap_fails_after_dropping_original.md)
 - [`drain` ended while the server held the only history of an account](drain_ends_before_history_has_arrived.md)
+- [No statement removed the values of a dropped column](dropped_column_keeps_storage_quota.md)
 - [A dropped database's change log could not be shown](dropped_database_log_is_unreadable.md)
 - [A dump whose foreign key links different types did not load](dump_with_mismatched_foreign_key_is_refused.md)
 - [MariaDB refused a dumped view with a named window](dumped_window_view_does_not_load.md)
@@ -586,6 +589,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A standby stayed in its owner's zone after the other zone had returned](standby_stays_in_zone_of_owner.md)
 - [`status` was clean while `verify` failed on the standby](status_omits_damaged_standby.md)
 - [The stop of a relay takes the locks of another gateway's sessions](stopped_relay_drops_session_locks.md)
+- [Above its storage limit, an account could not truncate a table or lock a login](storage_limit_refuses_truncate_and_drop_column.md)
 - [A stored `ESCAPE ''` failed under `NO_BACKSLASH_ESCAPES`](stored_empty_escape_follows_session_mode.md)
 - [A strict multi-row insert into a MyISAM table failed where MariaDB adjusts values](strict_myisam_insert_rejects_later_rows.md)
 - [Temporary tables' definitions escaped the session's 32 MiB](temporary_definitions_escape_session_bound.md)

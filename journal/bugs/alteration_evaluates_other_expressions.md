@@ -4,13 +4,14 @@
 - Kind: wrong answer
 - Reproducer: `tests/known_bugs/alteration_evaluates_other_expressions.sql`
 - Found by: Generated tables and alterations, compared with MariaDB.
-- Symptom: Widening an integer evaluates none, whereas MariaDB's copy recomputes them under the session's time zone
-  and can give error 4025. It also recomputes a `STORED` column that `CHANGE` renames. A new column-level check
-  applies to existing rows, and a new collation recomputes its dependants; MariaDB does neither.
-  The independent check also saw differences when an input column is replaced, and in `IGNORE` and nullable forms of
-  `AUTO_INCREMENT` alterations. These were not reduced.
+- Symptom: A new collation recomputes the `STORED` columns that depend on it, whereas MariaDB keeps values that
+  contradict their definition. The independent check also saw differences when an input column is replaced, and in
+  `IGNORE` and nullable forms of `AUTO_INCREMENT` alterations. These were not reduced.
 - Cause: The two servers copy a table for different alterations.
-- Fix: [Partial](table_copy_recomputes_stored_columns.md). The rest would have to change values unasked, or keep
-  rows that contradict their definition.
-- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[alteration_evaluates_other_expressions]`
-- Cost: None.
+- Fix: Partial. A table with checks or `STORED` columns is now copied wherever MariaDB copies it, and otherwise no
+  check is evaluated. That covers widened integers, restated `STORED` columns, column-level checks, and `VIRTUAL`
+  columns beside other changes. The rules came from 86 alterations, each run on both servers. The new collation was
+  not changed.
+- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[alteration_evaluation]`; for the rest,
+  `[alteration_evaluates_other_expressions]`
+- Cost: Widening an integer copies a table that has a check, a `JSON` column or a `STORED` column.

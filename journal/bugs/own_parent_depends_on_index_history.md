@@ -5,7 +5,7 @@
 - Reproducer: `tests/known_bugs/own_parent_depends_on_index_history.sql`
 - Found by: Generated tables and alterations, compared with MariaDB.
 - Symptom: A row that references itself through a key other than the primary one is accepted where MariaDB gives
-  error 1452 or 1451, or the reverse. This follows adding a `VIRTUAL` column beside other changes, some changes of a
+  error 1452 or 1451, or the reverse. This follows some changes of a
   unique column's nullability or length, and tables of earlier releases until `ALTER TABLE … FORCE`. Constraints
   always hold.
   In a table without a primary key, an upsert that conflicts with two rows can then update the other one (2 of 2,493

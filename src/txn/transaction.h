@@ -355,6 +355,8 @@ class Transaction {
   // Until this statement ends, other sessions wait in this call for the same space, and in
   // issue_counter_values() and raise_counter(). A move only reserves this lock.
   virtual Result<void> acquire_statement_lock(Space space) = 0;
+  // Until this statement ends, only other sessions' acquire_statement_lock() waits.
+  virtual Result<void> share_statement_lock(Space space) = 0;
 
   // GET_LOCK: exclusive, recursive and private to the account. `holder_tag`, such as a connection
   // identifier, is what get_named_lock_holder() returns.

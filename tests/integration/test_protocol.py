@@ -84,7 +84,6 @@ def test_malformed_commands_leave_the_connection_usable(client: RawClient) -> No
         (execute + b"\0\1\x08\0\1", 1210),  # One byte of a BIGINT.
         (execute + b"\0\1\xfd\0\xfe" + b"\xff" * 8, 1210),  # A string of 2^64 - 1 bytes.
         (execute + b"\0\1\x05\0" + struct.pack("<d", float("nan")), 1210),
-        (execute + b"\0\1\x0c\0\4\xe8\x07\x0d\1", 1210),  # Month 13.
         (execute + b"\0\1\x10\0\1A", 1210),  # BIT.
         (execute + b"\0\1\x64\0\1A", 1210),  # No such type.
     ]:

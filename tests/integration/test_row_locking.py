@@ -196,6 +196,27 @@ def test_myisam_writes_that_read_run_one_at_a_time(tenant: Tenant, isolation: st
     assert tenant.execute("SELECT COUNT(DISTINCT number) FROM invoices") == [(300,)]
 
 
+@pytest.mark.parametrize("other_insert", [
+    "INSERT IGNORE INTO tags (name) VALUES (1)",
+    "INSERT IGNORE INTO tags (name) SELECT 1",
+    "INSERT INTO tags (name) SELECT 1 ON DUPLICATE KEY UPDATE name = 1",
+    "REPLACE INTO tags (name) SELECT 1",
+])
+@pytest.mark.parametrize("tenant", ["tenantdb"], indirect=True)  # MariaDB's holder has no lock.
+def test_concurrent_myisam_inserts_of_one_key_succeed(tenant: Tenant, other_insert: str) -> None:
+    """The upsert gets the key first, and then needs the counter that `other_insert` requests."""
+    holder = open_session(
+        tenant, "CREATE TABLE tags (id SERIAL, name INT UNIQUE) ENGINE = MyISAM", "BEGIN",
+        "INSERT INTO tags (name) VALUES (1)")
+    inserts = [
+        start_blocked_statement(tenant, tenant.connect(), insert) for insert in
+        ["INSERT INTO tags (name) VALUES (1) ON DUPLICATE KEY UPDATE name = 1", other_insert]]
+    holder.rollback()
+    for insert in inserts:
+        insert.result()
+    assert tenant.execute("SELECT name FROM tags") == [(1,)]
+
+
 def test_read_committed_update_does_not_lock_a_derived_table(tenant: Tenant) -> None:
     with open_session(tenant, "BEGIN", "UPDATE orders SET total = 50 WHERE id = 2"):
         assert tenant.execute(

@@ -1,5 +1,4 @@
-CREATE TABLE users (id INT PRIMARY KEY, age INT);
-INSERT INTO users VALUES (1, 30);
-ALTER TABLE users ADD settings JSON NOT NULL;
-ALTER TABLE users MODIFY age BIGINT;
-ALTER TABLE users ADD history JSON NOT NULL DEFAULT 'invalid';
+CREATE TABLE users (id INT PRIMARY KEY, name VARCHAR(9), matches INT AS (name = 'A') STORED);
+INSERT INTO users (id, name) VALUES (1, 'a');
+ALTER TABLE users MODIFY name VARCHAR(9) COLLATE utf8mb4_bin;
+SELECT * FROM users;

@@ -1,3 +1,4 @@
-CREATE TABLE links (id INT PRIMARY KEY, parent INT, code INT, KEY (code), FOREIGN KEY (parent) REFERENCES links (code));
-ALTER TABLE links ADD UNIQUE (parent), ADD doubled INT AS (id * 2);
+CREATE TABLE links (id INT, parent INT, code INT, UNIQUE (code), UNIQUE (parent), FOREIGN KEY (parent) REFERENCES links (code));
+ALTER TABLE links MODIFY parent INT NOT NULL;
+ALTER TABLE links MODIFY code INT NOT NULL;
 INSERT INTO links (id, parent, code) VALUES (1, 1, 1);

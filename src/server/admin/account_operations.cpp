@@ -2,6 +2,7 @@
 
 #include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
+#include "sql/access/reserved_names.h"
 #include "sql/inspect.h"
 #include "sql/inspect/account_control.h"
 
@@ -67,6 +68,11 @@ Result<json::array> describe_databases(const txn::AccountContents& contents,
 
 OperationResult create_account(const ServerParts& server, Request& request) {
   const std::string name = get_text(request.get_parameters(), "account");
+  if (sql::is_reserved_login_name(name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the name is reserved, because clients log in with it by default: name={}",
+                      name);
+  }
   const auto password_hash = sql::hash_password(get_text(request.get_parameters(), "password"));
   const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
     TDB_ASSIGN(const auto transactions, account->get_transactions());

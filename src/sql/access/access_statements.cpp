@@ -6,9 +6,11 @@
 #include <map>
 
 #include "sql/access/patterns.h"
+#include "sql/access/reserved_names.h"
 #include "sql/catalog/annotation.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
+#include "sql/session/storage_exemption.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -53,6 +55,10 @@ void validate_user(const ast::UserName& user) {
   }
   if (std::ranges::any_of(user.name, absl::ascii_iscntrl)) {
     throw_error(ErrorNumber::kUserOperationFailed, "A user name cannot contain control characters");
+  }
+  if (is_reserved_login_name(user.name)) {
+    throw_error(ErrorNumber::kUserOperationFailed,
+                "The user name '{}' is reserved, because clients use it by default", user.name);
   }
   if (!is_supported_host(user.host)) {
     throw_not_supported("host names in logins; use an IP address, a pattern or a netmask");
@@ -161,7 +167,9 @@ class LoginChange {
   }
 
   // Names are claimed last, so that an invalid statement claims none.
-  void commit() {
+  void commit(bool adds_grants = false) {
+    const StorageExemption exemption(context_.get_transactions(),
+                                     created_users_.empty() && !adds_grants);
     try {
       claim_names();
       write_logins();
@@ -395,7 +403,7 @@ void change_grants(SessionContext& context, const ast::Grant& statement) {
       revoke_privileges(*login, statement, pattern, privileges);
     }
   }
-  change.commit();
+  change.commit(/*adds_grants=*/!statement.is_revoke);
 }
 
 std::vector<Login> list_visible_logins(SessionContext& context) {

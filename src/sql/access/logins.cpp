@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "sql/access/patterns.h"
+#include "sql/access/reserved_names.h"
 #include "sql/access/stored_logins.pb.h"
 #include "sql/storage_error.h"
 
@@ -288,8 +289,12 @@ const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
       return matches_host(client_host, login.host);
     });
   }
-  return match != logins.end() ? add_fallback_grants(catalog, logins, *match, client_host)
-                               : nullptr;
+  // An earlier release may have stored a reserved name. Only a password keeps strangers out of it.
+  if (match == logins.end() ||
+      (!match->credentials.password_hash && is_reserved_login_name(name))) {
+    return nullptr;
+  }
+  return add_fallback_grants(catalog, logins, *match, client_host);
 }
 
 const Login* find_cached_login(CatalogCache& catalog, std::string_view name,

@@ -153,6 +153,8 @@ struct TableDefinition {
   // An expression may have another result under those rules, so f901cce must not open the table.
   bool requires_current_expressions = false;
 
+  // Whether stored rows may still hold the values of dropped columns.
+  bool has_dropped_fields() const { return field_count > columns.size(); }
   bool has_primary_key() const {
     return !indexes.empty() && indexes.front().kind == IndexKind::kPrimary;
   }

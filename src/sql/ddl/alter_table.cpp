@@ -14,6 +14,7 @@
 #include "sql/ddl/space_builder.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expressions.h"
+#include "sql/session/storage_exemption.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -42,6 +43,11 @@ class TableAlteration {
 
   void repair_table() {
     is_repair_ = true;
+    run();
+  }
+
+  void optimize_table() {
+    is_optimization_ = true;
     run();
   }
 
@@ -118,6 +124,11 @@ class TableAlteration {
       throw_not_supported("foreign keys of temporary tables");
     }
     keep_recreated_indexes();
+    // It must see which indexes are new, which the next call obscures.
+    is_copy_in_mariadb_ =
+        !is_optimization_ &&
+        is_copied_in_mariadb(old_definition_, statement_,
+                             context_.get_variables().checks_foreign_keys, draft_);
     update_write_positions(old_definition_, statement_,
                            context_.get_variables().checks_foreign_keys, draft_);
     resolve_new_foreign_keys(change_, old_name, draft_);
@@ -202,6 +213,23 @@ class TableAlteration {
            });
   }
 
+  // Whether MariaDB would rewrite the rows, with an effect that a catalog change lacks: it removes
+  // the values of dropped columns, and its copy evaluates the checks and STORED columns.
+  bool requires_rewrite() const {
+    const TableDefinition& definition = draft_.definition;
+    const bool has_dropped_fields =
+        old_definition_.field_count +
+            std::ranges::count(draft_.source_columns, std::optional<std::uint32_t>()) >
+        std::ssize(definition.columns);
+    const bool has_expressions =
+        !definition.checks.empty() ||
+        std::ranges::any_of(definition.columns, [](const ColumnDefinition& column) {
+          return column.is_declared_stored || !column.check_expression.empty();
+        });
+    return (has_dropped_fields && requests_rebuild(statement_)) ||
+           ((has_dropped_fields || has_expressions) && is_copy_in_mariadb_);
+  }
+
   bool requires_copy() const {
     const TableDefinition& definition = draft_.definition;
     for (std::size_t index = 0; index < definition.columns.size(); ++index) {
@@ -214,7 +242,7 @@ class TableAlteration {
                                     : !old_definition_.has_primary_key();
     // A counter cannot decrease, and a space cannot leave its database.
     return !keeps_row_keys || removes_duplicates() || draft_.has_new_expressions ||
-           lowers_counter() || table_.database != old_table_->database ||
+           requires_rewrite() || lowers_counter() || table_.database != old_table_->database ||
            old_definition_.field_count > definition.columns.size() + kMaxFieldGapCount;
   }
 
@@ -286,9 +314,7 @@ class TableAlteration {
   }
 
   bool reevaluates_expressions() const {
-    return table_.is_temporary() || removes_duplicates() ||
-           is_copied_in_mariadb(old_definition_, statement_,
-                                context_.get_variables().checks_foreign_keys, draft_);
+    return table_.is_temporary() || removes_duplicates() || is_copy_in_mariadb_;
   }
 
   // Whether InnoDB rebuilds the table itself, because no value needs a conversion or a check.
@@ -420,13 +446,17 @@ class TableAlteration {
   TableDraft draft_;
   Table table_;
   bool is_repair_ = false;
+  bool is_optimization_ = false;
+  bool is_copy_in_mariadb_ = false;
   bool has_changed_generated_value_ = false;
 };
 
-// Dumps wrap each table's rows in DISABLE KEYS and ENABLE KEYS, which need no commit. FORCE asks to
-// defragment, which compaction does continuously.
+// Dumps wrap each table's rows in DISABLE KEYS and ENABLE KEYS, which need no commit. Compaction
+// defragments continuously, so a rebuild matters only for dropped columns and the order of indexes.
 bool changes_nothing(const ast::AlterTable& statement, const TableDefinition& definition) {
-  if (statement.forces_rebuild && !has_initial_write_positions(definition)) {
+  if ((requests_rebuild(statement) && definition.has_dropped_fields()) ||
+      (statement.forces_rebuild &&
+       (definition.engine != TableEngine::kInnoDb || !has_initial_write_positions(definition)))) {
     return false;
   }
   const ast::TableOptions& options = statement.options;
@@ -434,6 +464,15 @@ bool changes_nothing(const ast::AlterTable& statement, const TableDefinition& de
          options.defaults.character_set.empty() && options.defaults.collation.empty() &&
          !options.defaults.has_default_character_set && !options.defaults.has_default_collation &&
          !options.auto_increment && !options.comment && options.row_format.empty();
+}
+
+bool only_drops_or_renames(const ast::AlterTable& statement) {
+  using enum ast::TableChange::Type;
+  constexpr std::array kTypes{kDropColumn,     kDropIndex,    kDropForeignKey,
+                              kDropConstraint, kRenameColumn, kRenameIndex};
+  return std::ranges::all_of(statement.changes, [&](const ast::TableChange& change) {
+    return std::ranges::count(kTypes, change.type) != 0;
+  });
 }
 
 void rename_view(SchemaChange& change, const Table& old_view, const QualifiedName& name) {
@@ -493,6 +532,9 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
   ExecutionResult result{.affected_rows = row_count,
                          .info = fmt::format("Records: {}  Duplicates: 0  Warnings: {}", row_count,
                                              context.get_diagnostics().count())};
+  const StorageExemption exemption(
+      context.get_transactions(),
+      row_count == 0 && statement.options.engine.empty() && only_drops_or_renames(statement));
   commit_alteration(change, statement, context.resolve_table(statement.name), result);
   return result;
 }
@@ -506,7 +548,7 @@ void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
   rebuild.forces_rebuild = statement.operation == ast::MaintainTable::Operation::kOptimize;
   TableAlteration alteration(change, rebuild, std::move(table));
   if (rebuild.forces_rebuild) {
-    alteration.run();
+    alteration.optimize_table();
   } else {
     alteration.repair_table();
   }
@@ -515,6 +557,7 @@ void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
 
 void rename_tables(SessionContext& context, const ast::RenameTable& statement) {
   SchemaChange change(context, statement);
+  std::uint64_t row_count = 0;
   for (const ast::RenameTable::Pair& pair : statement.pairs) {
     context.get_timer().check_interrupt();
     const QualifiedName old_name = context.resolve_table(pair.old_name);
@@ -531,9 +574,10 @@ void rename_tables(SessionContext& context, const ast::RenameTable& statement) {
     } else {
       ast::AlterTable alteration;
       alteration.new_name = pair.new_name;
-      TableAlteration(change, alteration, std::move(table)).run();
+      row_count += TableAlteration(change, alteration, std::move(table)).run();
     }
   }
+  const StorageExemption exemption(context.get_transactions(), row_count == 0);
   change.commit();
 }
 

@@ -7,6 +7,7 @@
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/index_write_order.h"
 #include "sql/ddl/statements.h"
+#include "sql/session/storage_exemption.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -68,6 +69,7 @@ void drop_tables(SessionContext& context, const ast::DropTable& statement) {
         fmt::format("Unknown {} '{}'", statement.is_view ? "VIEW:" : "table",
                     fmt::join(missing_names, ",")));
   }
+  const StorageExemption exemption(context.get_transactions());
   change.commit();
 }
 
@@ -107,6 +109,7 @@ void truncate_table(SessionContext& context, const ast::TruncateTable& statement
   Table table = *old_table;
   TableDefinition definition = *table.definition;
   reset_write_positions(definition);
+  definition.reset_fields();
   table.definition = intern_definition(definition);
   ++table.version;
   change.allocate_spaces(table);
@@ -114,6 +117,7 @@ void truncate_table(SessionContext& context, const ast::TruncateTable& statement
   change.drop_spaces(*old_table);
   change.put_table(table);
   change.transfer_table_locks(*old_table, &table);
+  const StorageExemption exemption(context.get_transactions());
   change.commit();
 }
 

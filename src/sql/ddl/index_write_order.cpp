@@ -104,8 +104,7 @@ bool has_initial_write_positions(const TableDefinition& definition) {
 void update_write_positions(const TableDefinition& original, const ast::AlterTable& statement,
                             bool checks_foreign_keys, TableDraft& draft) {
   WriteOrderUpdate update(original, draft);
-  if (statement.forces_rebuild || !statement.options.engine.empty() ||
-      !statement.options.row_format.empty() ||
+  if (requests_rebuild(statement) || draft.definition.engine != TableEngine::kInnoDb ||
       is_copied_in_mariadb(original, statement, checks_foreign_keys, draft) ||
       update.columns_require_rebuild() || update.indexes_require_rebuild()) {
     reset_write_positions(draft.definition);

@@ -1,5 +1,5 @@
 // ANALYZE, CHECK, CHECKSUM, OPTIMIZE and REPAIR TABLE. Statistics are always current and compaction
-// is continuous, so only CHECK, CHECKSUM and REPAIR read the rows.
+// is continuous, so only CHECK, CHECKSUM and REPAIR read the rows, and OPTIMIZE after DROP COLUMN.
 
 #include <array>
 
@@ -69,11 +69,11 @@ class Maintenance {
     }
     const bool repairs = operation_ == Operation::kRepair;
     // The order of a table's indexes decides whether a row can reference itself.
-    const bool reorders_indexes = is_base_table && operation_ == Operation::kOptimize &&
-                                  std::ranges::count(table->child_tables, name) != 0 &&
-                                  !has_initial_write_positions(*table->definition);
-    if (reorders_indexes ||
-        (repairs && std::ranges::any_of(defects, &TableDefect::is_repairable))) {
+    const bool optimizes = is_base_table && operation_ == Operation::kOptimize &&
+                           (table->definition->has_dropped_fields() ||
+                            (std::ranges::count(table->child_tables, name) != 0 &&
+                             !has_initial_write_positions(*table->definition)));
+    if (optimizes || (repairs && std::ranges::any_of(defects, &TableDefect::is_repairable))) {
       rebuild_table(context_, statement_, name);
     }
     bool is_corrupt = false;

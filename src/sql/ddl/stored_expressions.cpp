@@ -69,11 +69,6 @@ bool keeps_values(const ColumnDefinition& old_column, const ColumnDefinition& co
          old_column.is_declared_stored == column.is_declared_stored;
 }
 
-bool validates_json(const ColumnDefinition& column) {
-  return column.check_expression.empty() ? column.type.id == TypeId::kJson
-                                         : column.check_expression == make_json_check(column.name);
-}
-
 }  // namespace
 
 void validate_evaluation_order(const TableDefinition& definition, const TableDefinition& original) {
@@ -140,28 +135,8 @@ TableDefinition keep_changed_expressions(const TableDefinition& original, const 
     unchanged_columns.insert(index);
     if (column.is_declared_stored) column.generated_expression.clear();
   }
-  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
-    ColumnDefinition& column = definition.columns[index];
-    if (!draft.source_columns[index]) {
-      if (validates_json(column) && column.default_kind == DefaultKind::kNone &&
-          !column.is_generated())
-        disable_check(column);
-      continue;
-    }
-    const ColumnDefinition& old_column = original.columns[*draft.source_columns[index]];
-    if (validates_json(column) ? validates_json(old_column) &&
-                                     (column.type.is_nullable || !old_column.type.is_nullable)
-                               : !column.check_expression.empty() &&
-                                     column.check_expression == old_column.check_expression &&
-                                     is_unaffected(column.check_expression)) {
-      disable_check(column);
-    }
-  }
-  std::erase_if(definition.checks, [&](const CheckDefinition& check) {
-    return std::ranges::count(original.checks, check.expression, &CheckDefinition::expression) !=
-               0 &&
-           is_unaffected(check.expression);
-  });
+  std::ranges::for_each(definition.columns, disable_check);
+  definition.checks.clear();
   return definition;
 }
 

@@ -26,8 +26,8 @@ void validate_evaluation_order(const TableDefinition& definition, const TableDef
 // that depend on the writer's session, and the implicit checks of JSON columns.
 TableDefinition keep_verifiable_expressions(const TableDefinition& original);
 
-// Returns the draft's definition without the checks and STORED expressions whose text, rules and
-// inputs are as in `original`. A copy into it keeps their results.
+// Returns the draft's definition without its checks, and without the STORED expressions whose text,
+// rules and inputs are as in `original`. A copy into it keeps their results.
 TableDefinition keep_changed_expressions(const TableDefinition& original, const TableDraft& draft);
 
 }  // namespace tenantdb::sql

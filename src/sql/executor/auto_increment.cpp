@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::uint64_t kMaxBatchShift = 16;
 constexpr std::uint64_t kMaxBatchSize = 65'535;
+// A statement records each reservation for its replay, so after this many rows they grow.
+constexpr std::uint64_t kMaxGaplessRowCount = 16'384;
 
 }  // namespace
 
@@ -40,14 +42,40 @@ void AutoIncrement::skip_row_value() {
   if (number > 0) next_ = std::max(next_, get_successor(static_cast<unsigned __int128>(number)));
 }
 
+bool AutoIncrement::needs_value(bool is_omitted) const {
+  const Value value = editor_.row()[column_index_];
+  return value.is_null() || is_omitted ||
+         (to_integer(value, column_.type, execution_) == 0 &&
+          !execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero));
+}
+
+void AutoIncrement::assign_value(std::uint64_t number) {
+  editor_.row()[column_index_] = column_.type.is_integer()
+                                     ? make_integer_value(number, column_.type.is_unsigned)
+                                     : Value::from_double(static_cast<double>(number));
+  editor_.propagate_generated_id();
+}
+
+std::optional<TableWriter::Conflict> AutoIncrement::find_early_conflict(bool is_omitted) {
+  TableWriter& writer = editor_.writer();
+  if (!needs_value(is_omitted) || writer.table().definition->find_numbering_index()) {
+    return std::nullopt;
+  }
+  // The counter is locked before the keys, because a wait for it while holding them could deadlock.
+  const txn::Space space = writer.table().get_row_space();
+  get_or_throw(locks_counter_ ? writer.transaction().acquire_statement_lock(space)
+                              : writer.transaction().share_statement_lock(space));
+  const auto conflict = writer.find_conflict_without(column_index_, editor_.row());
+  if (conflict) {
+    const std::uint64_t counter = get_or_throw(writer.transaction().get_counter(space));
+    assign_value(std::min<unsigned __int128>(get_successor(counter), get_maximum()));
+  }
+  return conflict;
+}
+
 std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
   ++row_number_;
-  Value& value = editor_.row()[column_index_];
-  if (!value.is_null() && !is_omitted) {
-    if (to_integer(value, column_.type, execution_) != 0 ||
-        execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero))
-      return std::nullopt;
-  }
+  if (!needs_value(is_omitted)) return std::nullopt;
   if (const auto index = editor_.writer().table().definition->find_numbering_index()) {
     next_ = get_successor(lock_group_maximum(editor_, *index, execution_));
   } else if (next_ > reserved_end_) {
@@ -62,22 +90,21 @@ std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
                 "Out of range value for column '{}' at row {}", column_.name, row_number_);
   }
   const auto generated = static_cast<std::uint64_t>(next_);
-  value = column_.type.is_integer() ? make_integer_value(generated, column_.type.is_unsigned)
-                                    : Value::from_double(static_cast<double>(generated));
-  editor_.propagate_generated_id();
+  assign_value(generated);
   return generated;
 }
 
 void AutoIncrement::reserve_values() {
   if (reservation_count_ == 0) first_reserving_row_ = row_number_;
   const std::uint64_t value_count =
-      row_count_ != 0 ? row_count_ - (row_number_ - first_reserving_row_)
-                      : std::min(std::uint64_t{1} << std::min(reservation_count_, kMaxBatchShift),
-                                 kMaxBatchSize);
+      avoids_gaps_      ? 1 + row_number_ / kMaxGaplessRowCount
+      : row_count_ != 0 ? row_count_ - (row_number_ - first_reserving_row_)
+                        : std::min(std::uint64_t{1} << std::min(reservation_count_, kMaxBatchShift),
+                                   kMaxBatchSize);
   ++reservation_count_;
   TableWriter& writer = editor_.writer();
   // A statement that reserves in several steps keeps its values consecutive.
-  if (row_count_ == 0) {
+  if (locks_counter_) {
     get_or_throw(writer.transaction().acquire_statement_lock(writer.table().get_row_space()));
   }
   const std::uint64_t previous = get_or_throw(writer.transaction().issue_counter_values(

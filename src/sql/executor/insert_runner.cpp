@@ -29,6 +29,12 @@ class InsertRunner {
     if (const auto column = plan.target.auto_increment_column) {
       auto_increment_.emplace(editor_, *column, plan.row_count, execution);
       is_counter_omitted_ = std::ranges::count(plan.columns, *column) == 0;
+      if (editor_.writer().table().definition->engine != TableEngine::kInnoDb) {
+        defers_id_ = !plan.is_replace;
+        const bool skips_rows = execution.plan().is_ignore || !plan.on_duplicate_key.empty();
+        if (skips_rows || plan.row_count == 0 || !is_counter_omitted_)
+          auto_increment_->avoid_gaps(!skips_rows && plan.row_count != 1);
+      }
     }
     if (skips_duplicates()) editor_.writer().share_duplicate_locks();
     if (!plan.on_duplicate_key.empty()) {
@@ -276,17 +282,24 @@ class InsertRunner {
     editor_.reset_row();
   }
 
+  std::optional<TableWriter::Conflict> generate_deferred_id() {
+    if (!defers_id_) return std::nullopt;
+    const auto conflict = auto_increment_->find_early_conflict(is_counter_omitted_);
+    if (!conflict) generated_id_ = auto_increment_->fill_row(is_counter_omitted_);
+    return conflict;
+  }
+
   void store_row() {
     for (const std::uint32_t column : plan_.omitted_columns) {
       if (columns_[column].default_kind > DefaultKind::kValue) editor_.assign_default(column);
     }
     if (!editor_.complete_row()) return;
-    const std::optional<std::uint64_t> generated_id =
-        auto_increment_ ? auto_increment_->fill_row(is_counter_omitted_) : std::nullopt;
+    generated_id_ = auto_increment_ && !defers_id_ ? auto_increment_->fill_row(is_counter_omitted_)
+                                                   : std::nullopt;
     if (!insert_or_resolve_conflict()) return;
     if (auto_increment_) auto_increment_->skip_row_value();
-    if (auto_increment_ && !generated_id) editor_.raise_auto_increment();
-    if (result_.generated_id == 0) result_.generated_id = generated_id.value_or(0);
+    if (auto_increment_ && !generated_id_) editor_.raise_auto_increment();
+    if (result_.generated_id == 0) result_.generated_id = generated_id_.value_or(0);
     ++result_.affected_rows;
     count_written_row();
     emit_returning(plan_.returning, execution_, consume_);
@@ -295,10 +308,11 @@ class InsertRunner {
   // A skipped row releases its absent keys. An upsert keeps them: their absence has decided which
   // row it updates, and that update may assign them.
   RowEditor::InsertOutcome insert_row() {
-    if (!skips_duplicates()) return editor_.insert_row();
+    if (!skips_duplicates()) return editor_.insert_row([this] { return generate_deferred_id(); });
     txn::Transaction& transaction = editor_.writer().transaction();
     transaction.begin_optional_insert();
-    const RowEditor::InsertOutcome outcome = editor_.insert_row();
+    const RowEditor::InsertOutcome outcome =
+        editor_.insert_row([this] { return generate_deferred_id(); });
     get_or_throw(transaction.end_optional_insert(outcome.is_inserted));
     return outcome;
   }
@@ -395,6 +409,8 @@ class InsertRunner {
   const std::vector<ColumnDefinition>& columns_;
   std::optional<AutoIncrement> auto_increment_;
   bool is_counter_omitted_ = false;
+  std::optional<std::uint64_t> generated_id_;  // Of the current row.
+  bool defers_id_ = false;  // A row gets its id only once its other unique keys are free.
   std::uint64_t record_count_ = 0;
   std::uint64_t written_count_ = 0;
   std::uint64_t duplicate_count_ = 0;

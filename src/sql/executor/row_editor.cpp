@@ -212,9 +212,12 @@ bool RowEditor::complete_updated_row(std::span<const Value> old_row) {
   return violated == target_.checks.end();
 }
 
-RowEditor::InsertOutcome RowEditor::insert_row() {
+RowEditor::InsertOutcome RowEditor::insert_row(
+    absl::FunctionRef<std::optional<TableWriter::Conflict>()> prepare) {
   InsertOutcome outcome;
   const auto write = [&] {
+    outcome.conflict = prepare();
+    if (outcome.conflict) return false;
     outcome.conflict = writer_.insert_row(row_, [&](std::uint32_t index) {
       if (foreign_keys_) foreign_keys_->lock_parents(index, {}, row_);
     });

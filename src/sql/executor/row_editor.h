@@ -54,7 +54,11 @@ class RowEditor {
   // Does both. Returns false if IGNORE skips the row for a CHECK.
   bool complete_row();
   // Requires: complete_row().
-  InsertOutcome insert_row();
+  InsertOutcome insert_row() {
+    return insert_row([] { return std::optional<TableWriter::Conflict>(); });
+  }
+  // `prepare` runs first, as a part of the insert, and ends it if it returns a conflict.
+  InsertOutcome insert_row(absl::FunctionRef<std::optional<TableWriter::Conflict>()> prepare);
   // Replaces `old_row` by the row in the slots, in which `assignments` have been made.
   UpdateOutcome update_row(const StoredRow& old_row, std::span<const ColumnAssignment> assignments);
   // As update_row(), but leaves ON UPDATE CURRENT_TIMESTAMP columns alone, as a cascade does.

@@ -98,6 +98,27 @@ std::optional<TableWriter::Conflict> TableWriter::update_row(const StoredRow& ol
   return std::nullopt;
 }
 
+std::optional<TableWriter::Conflict> TableWriter::find_conflict_without(
+    std::uint32_t column, std::span<const Value> row) {
+  for (const bool is_first_pass : {true, false}) {
+    for (std::uint32_t index = 0; index < definition_.indexes.size(); ++index) {
+      const IndexDefinition& key = definition_.indexes[index];
+      if (std::ranges::count(key.parts, column, &KeyPart::column_index) != 0 ||
+          is_first_pass != (checks_long_keys_first_ && is_long_unique_key(definition_, key))) {
+        continue;
+      }
+      if (index < first_secondary_index_) {
+        row_key_.clear();
+        append_index_key(row_key_, definition_, key, row);
+        if (is_row_key_taken()) return Conflict{0, row_key_};
+      } else if (const auto conflict = find_index_conflict(index, row, {})) {
+        return conflict;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 void TableWriter::delete_row(const StoredRow& row) {
   write_row(row.key, row.bytes, std::nullopt);
   for (std::uint32_t index = first_secondary_index_; index < definition_.indexes.size(); ++index) {

@@ -38,6 +38,8 @@ class TableWriter {
   std::optional<Conflict> insert_row(std::span<const Value> row, IndexVisitor prepare_index);
   std::optional<Conflict> update_row(const StoredRow& old_row, std::span<const Value> row,
                                      IndexVisitor prepare_index);
+  // Locks the row's unique keys that do not contain `column`, up to the first one that is taken.
+  std::optional<Conflict> find_conflict_without(std::uint32_t column, std::span<const Value> row);
   void delete_row(const StoredRow& row);
   // Adds an existing row's entries to one secondary index.
   std::optional<Conflict> add_to_index(std::uint32_t index, std::string_view row_key,

@@ -68,6 +68,7 @@ class TransactionControl {
                   .is_confirmed = is_confirmed};
   }
   void set_statement_options(const txn::StatementOptions& options) { options_ = options; }
+  const txn::CommitLimits& get_commit_limits() const { return commit_limits_; }
   void set_commit_limits(const txn::CommitLimits& limits) { commit_limits_ = limits; }
   // Whether the statement has committed the writes of the open transaction, or writes of its own.
   bool has_committed_transaction() const { return statement_.has_committed_transaction; }

@@ -4,6 +4,7 @@
 #include "sql/parser/printer.h"
 #include "sql/session/account_defaults.h"
 #include "sql/session/commands.h"
+#include "sql/session/storage_exemption.h"
 #include "sql/show/information_schema.h"
 
 namespace tenantdb::sql {
@@ -69,6 +70,7 @@ class VariableChange {
   // Everything that can report a move comes before the first change.
   void apply(bool is_prefix) {
     TransactionControl& transactions = context_.get_transactions();
+    const StorageExemption exemption(transactions, default_changes_ && !enables_autocommit_);
     if (default_changes_) [[unlikely]] {
       if (is_prefix) {
         throw_not_supported("GLOBAL in SET STATEMENT");

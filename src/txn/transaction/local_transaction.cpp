@@ -644,7 +644,7 @@ Result<std::uint64_t> LocalTransaction::issue_counter_values(Space space, std::u
   // restarted statement still needs would not follow its recorded ones.
   if (inputs != nullptr && !inputs->is_repeated && inputs->used_range_count == 0 &&
       !inputs->counter_ranges.empty() &&
-      statement_locks_.holds_lock(get_statement_lock_space(space))) [[unlikely]] {
+      statement_locks_.holds_exclusive_lock(get_statement_lock_space(space))) [[unlikely]] {
     const CounterRange& last = inputs->counter_ranges.back();
     TDB_ASSIGN(const std::uint64_t value, counters.get_value(space));
     if (value != last.previous_value + last.count) {
@@ -723,6 +723,11 @@ Result<void> LocalTransaction::lock_statement_space(LockOwner& owner, Space spac
 
 Result<void> LocalTransaction::acquire_statement_lock(Space space) {
   TDB_TRY(lock_statement_space(statement_locks_, space, SpaceLockMode::kExclusive));
+  return shared_.gate.pass();
+}
+
+Result<void> LocalTransaction::share_statement_lock(Space space) {
+  TDB_TRY(lock_statement_space(statement_locks_, space, SpaceLockMode::kMetadata));
   return shared_.gate.pass();
 }
 

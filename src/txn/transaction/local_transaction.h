@@ -123,6 +123,7 @@ class LocalTransaction final : public Transaction {
   Result<void> unlock_spaces() override;
   Result<void> unlock_space(Space space) override;
   Result<void> acquire_statement_lock(Space space) override;
+  Result<void> share_statement_lock(Space space) override;
   Result<void> acquire_named_lock(std::string_view name, std::uint64_t holder_tag,
                                   Duration timeout) override;
   Result<bool> release_named_lock(std::string_view name) override;

@@ -84,6 +84,11 @@ struct LockOwner {
     });
   }
 
+  bool holds_exclusive_lock(Space space) const {
+    return std::ranges::any_of(spaces, [space](const HeldSpace& held) {
+      return held.locks->space == space && covers(held.modes, SpaceLockMode::kExclusive);
+    });
+  }
   bool holds_lock(Space space) const {
     return std::ranges::count(metadata.spaces, space) > 0 ||
            std::ranges::any_of(

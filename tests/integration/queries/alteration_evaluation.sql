@@ -1,0 +1,17 @@
+CREATE TABLE users (id INT PRIMARY KEY, age INT);
+INSERT INTO users VALUES (1, 30);
+ALTER TABLE users ADD settings JSON NOT NULL;
+ALTER TABLE users MODIFY age BIGINT;
+ALTER TABLE users ADD history JSON NOT NULL DEFAULT 'invalid';
+SELECT * FROM users;
+CREATE TABLE visits (id INT PRIMARY KEY, hits INT, seen TIMESTAMP NULL, day DATE AS (DATE(seen)) STORED);
+SET time_zone = '+00:00';
+INSERT INTO visits (id, hits, seen) VALUES (1, 1, '2024-01-01 23:00:00');
+SET time_zone = '+05:00';
+ALTER TABLE visits MODIFY hits BIGINT;
+SELECT * FROM visits;
+ALTER TABLE visits MODIFY hits BIGINT CHECK (hits > 5);
+ALTER TABLE visits ALGORITHM=COPY;
+ALTER TABLE visits ADD doubled INT AS (id * 2), ADD note INT;
+ALTER TABLE visits ADD doubled INT AS (id * 2), ADD KEY (hits);
+ALTER TABLE visits CHANGE day first_day DATE AS (DATE(seen)) STORED;

@@ -1,0 +1,23 @@
+-- Outside InnoDB, only a stored row consumes an AUTO_INCREMENT value.
+CREATE OR REPLACE TABLE hits (id INT AUTO_INCREMENT PRIMARY KEY, page CHAR(9) UNIQUE, total INT DEFAULT 1) ENGINE=MyISAM;
+INSERT INTO hits (page) VALUES ('a');
+INSERT INTO hits (page) VALUES ('a');
+INSERT INTO hits (page) VALUES ('a') ON DUPLICATE KEY UPDATE total = VALUES(id);
+INSERT IGNORE INTO hits (page) VALUES ('a'), ('b'), ('a'), ('b');
+INSERT INTO hits (page) SELECT CONCAT(page, 'x') FROM hits ORDER BY id;
+INSERT INTO hits (id, page) VALUES (NULL, 'c'), (-1, 'd');
+REPLACE INTO hits (page) VALUES ('a');
+INSERT INTO hits (page) VALUES ('e'), ('a'), ('e') ON DUPLICATE KEY UPDATE total = total + 1;
+INSERT INTO hits (page) VALUES ('f');
+SELECT * FROM hits ORDER BY id;
+CREATE OR REPLACE TABLE hits (id INT AUTO_INCREMENT PRIMARY KEY, page CHAR(9) UNIQUE, total INT DEFAULT 1) ENGINE=Aria;
+INSERT INTO hits (page) VALUES ('a');
+INSERT INTO hits (page) VALUES ('a');
+INSERT INTO hits (page) VALUES ('a') ON DUPLICATE KEY UPDATE total = VALUES(id);
+INSERT IGNORE INTO hits (page) VALUES ('a'), ('b'), ('a'), ('b');
+INSERT INTO hits (page) SELECT CONCAT(page, 'x') FROM hits ORDER BY id;
+INSERT INTO hits (id, page) VALUES (NULL, 'c'), (-1, 'd');
+REPLACE INTO hits (page) VALUES ('a');
+INSERT INTO hits (page) VALUES ('e'), ('a'), ('e') ON DUPLICATE KEY UPDATE total = total + 1;
+INSERT INTO hits (page) VALUES ('f');
+SELECT * FROM hits ORDER BY id;
