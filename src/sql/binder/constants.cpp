@@ -39,7 +39,7 @@ class UserVariableNode final : public Expression {
 class UserVariableAssignmentNode final : public Expression {
  public:
   UserVariableAssignmentNode(std::string_view name, const ExpressionPtr& value)
-      : Expression(ExpressionKind::kUserVariable, get_result_type(value->type()), {value},
+      : Expression(ExpressionKind::kUserVariable, get_result_type(*value), {value},
                    Volatility::kPerCall),
         assigned_type_(add_variable_traits(get_assigned_type(*value))),
         name_(name) {}
@@ -61,14 +61,19 @@ class UserVariableAssignmentNode final : public Expression {
   }
 
   // Like a variable, the result is an integer, a decimal, a double or a string.
-  static Type get_result_type(const Type& operand) {
+  static Type get_result_type(const Expression& value) {
+    const Type& operand = value.type();
     Type type = operand;
     if (operand.is_floating()) {
       type.id = TypeId::kDouble;
     } else if (operand.is_numeric() && operand.id != TypeId::kDecimal) {
       // The declared width of a column does not limit its values.
+      if (operand.is_integer() && value.kind() == ExpressionKind::kColumn) {
+        type.length =
+            std::max(type.length, make_integer_type(operand.id, operand.is_unsigned).length);
+      }
       const bool is_wide =
-          operand.id == TypeId::kBigInt || get_integer_result(operand.length).id == TypeId::kBigInt;
+          operand.id == TypeId::kBigInt || get_integer_result(type.length).id == TypeId::kBigInt;
       type.id = is_wide ? TypeId::kBigInt : TypeId::kInt;
     } else if (operand.has_members()) {
       type = make_string_type_for_length(*operand.collation, operand.length);
