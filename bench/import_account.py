@@ -35,7 +35,7 @@ def time_dump(account: HostedAccount, cluster: Cluster) -> float:
         subprocess.run(writer.make_command("mariadb"), stdin=dump.stdout, check=True)
     seconds = time.monotonic() - start_time
     assert dump.returncode == 0
-    cluster.run("account", "drop", target.name)
+    cluster.run("account", "drop", "--purge", target.name)
     return round(seconds, 2)
 
 

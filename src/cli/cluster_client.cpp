@@ -112,11 +112,19 @@ Result<json::object> ClusterClient::call_server(const std::string& server_name,
 }
 
 Result<OwnerResponse> ClusterClient::call_owner(const std::string& account_name,
-                                                AdminRequest request) const {
+                                                AdminRequest request,
+                                                std::optional<AccountId> id) const {
   request.parameters.emplace("account", account_name);
+  if (id) {
+    request.parameters.emplace("account_id", to_number(*id));
+  }
   const TimePoint deadline = runtime_.now() + kOwnerTimeout;
   while (true) {
-    TDB_ASSIGN(cluster::AccountRecord record, get_account(account_name));
+    std::optional<cluster::AccountRecord> renamed;
+    if (id) {
+      TDB_ASSIGN(renamed, get_registry().find_renamed_account(*id, make_deadline()));
+    }
+    TDB_ASSIGN(cluster::AccountRecord record, get_account(renamed ? renamed->name : account_name));
     Result<json::object> body = call_server(record.owner.server, request);
     if (body) {
       return OwnerResponse{std::move(record), std::move(*body)};

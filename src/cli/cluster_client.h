@@ -48,7 +48,9 @@ class ClusterClient {
                                    const AdminRequest& request) const;
   // Adds the parameter "account" if it is missing, and follows the account through moves and
   // failovers for a bounded time. Requires: the request is safe to repeat.
-  Result<OwnerResponse> call_owner(const std::string& account_name, AdminRequest request) const;
+  // With `id`, the request goes to that account under whichever name it has by then.
+  Result<OwnerResponse> call_owner(const std::string& account_name, AdminRequest request,
+                                   std::optional<AccountId> id = {}) const;
   // Calls all `servers` in parallel, and returns their results in order.
   std::vector<Result<json::object>> call_servers(const std::vector<cluster::ServerRecord>& servers,
                                                  const AdminRequest& request) const;

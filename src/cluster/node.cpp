@@ -13,6 +13,7 @@
 #include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/replica_service.h"
 #include "cluster/roles/controller_table.h"
+#include "cluster/roles/drop_expiry.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -43,6 +44,9 @@ class Node::Implementation final : public Membership::Host {
                                        const AccountInitializer& initialize, TimePoint deadline,
                                        const AccountSeed& seed);
   Result<void> hand_over_accounts(TimePoint deadline);
+  Result<std::shared_ptr<AccountController>> get_controller(AccountId id) const;
+  Result<void> rename_account(AccountController& controller, const Command& command,
+                              TimePoint deadline);
   void wake_controllers();
 
   // Repeats `attempt` after directory errors, until `deadline` or stop().
@@ -151,7 +155,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
   routes.set_silence_handler(std::bind_front(&ReplicaService::check_owner, &replica_service));
   routes.set_missing_commits_handler(
       [this](const AccountRecord& record, CommitWatermark watermark) {
-        if (const auto controller = controllers.find_controller(record.name, record.id)) {
+        if (const auto controller = controllers.find_controller(record.id)) {
           controller->check_watermark(watermark);
         }
       });
@@ -178,6 +182,12 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   tasks.spawn("disk monitor", [this] {
     while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
       disks.take_sample();
+    }
+  });
+  tasks.spawn("drop expiry", [this] {
+    DropExpiry expiry(runtime);
+    while (!context.stopped.wait_until(runtime.now() + DropExpiry::get_check_interval(options))) {
+      expiry.advance_grace_periods(controllers.list_controllers());
     }
   });
   tasks.spawn("cluster membership", [this] { run_membership(); });
@@ -210,8 +220,8 @@ void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> 
   }
 }
 
-bool Node::Implementation::has_role(const std::string& name, AccountId id) const {
-  const auto controller = controllers.find_controller(name, id);
+bool Node::Implementation::has_role(const std::string& /*name*/, AccountId id) const {
+  const auto controller = controllers.find_controller(id);
   return controller && !controller->is_finished();
 }
 
@@ -361,7 +371,7 @@ Result<void> Node::Implementation::handle_hint(void (AccountController::*handler
   wire::Record message;
   TDB_TRY(receive_message(stream, message, runtime.now() + kHintTimeout));
   TDB_ASSIGN(AccountRecord record, from_wire(message));
-  if (const auto controller = controllers.find_controller(record.name, record.id)) {
+  if (const auto controller = controllers.find_controller(record.id)) {
     std::invoke(handler, *controller, std::move(record));
   }
   return {};
@@ -425,6 +435,27 @@ Result<void> Node::Implementation::fill_account(const std::shared_ptr<txn::Accou
   return result;
 }
 
+Result<std::shared_ptr<AccountController>> Node::Implementation::get_controller(
+    AccountId id) const {
+  if (auto controller = controllers.find_controller(id)) {
+    return controller;
+  }
+  return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}", to_number(id));
+}
+
+Result<void> Node::Implementation::rename_account(AccountController& controller,
+                                                  const Command& command, TimePoint deadline) {
+  TDB_TRY(retry_until(deadline, [&] { return controller.run_command(command); }));
+  // With the previous label, a rebuild of the directory would revert the command.
+  const AccountRecord record = controller.get_state().status.record;
+  membership.get_local_records().observe_record(record);
+  const auto copy = replication.store.find_copy({record.id, record.owner.copy_id});
+  const Result<void> result =
+      copy ? membership.get_local_records().save_label(*copy) : Result<void>();
+  // A drop must succeed on a full disk, and reverting it deletes nothing.
+  return record.drop ? Result<void>() : result;
+}
+
 Result<void> Node::Implementation::hand_over_accounts(TimePoint deadline) {
   replication.is_handing_over = true;
   wake_controllers();
@@ -478,24 +509,70 @@ Result<AccountRecord> Node::create_account(const std::string& name,
   return implementation_->create_account(name, initialize, deadline, seed);
 }
 
-Result<void> Node::drop_account(const std::string& name, TimePoint deadline) {
+Result<void> Node::drop_account(AccountId id, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const auto controller, node.get_controller(id));
+  TDB_ASSIGN(const auto servers, node.retry_until(deadline, [&] {
+    return node.registry.list_servers(node.writer.make_deadline());
+  }));
+  for (const ServerRecord& server : servers) {
+    if (!server.identity.supports_undrop) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "server={} cannot keep a dropped account; upgrade or remove it, or delete "
+                        "the account at once with --purge",
+                        server.identity.name);
+    }
+  }
+  const AccountRecord record = controller->get_state().status.record;
+  const DropState drop{
+      record.revision, node.runtime.get_wall_time(),
+      std::chrono::ceil<std::chrono::milliseconds>(node.options.drop_grace_period)};
+  return node.rename_account(
+      *controller,
+      {.kind = Command::Kind::kRename,
+       .expected_drop = record.drop,
+       .name = record.drop ? record.name : make_dropped_name(record.name, id),
+       .drop = record.drop.value_or(drop)},
+      deadline);
+}
+
+Result<void> Node::undrop_account(AccountId id, const std::string& name, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_TRY(validate_name("account", name));
+  TDB_ASSIGN(const auto controller, node.get_controller(id));
+  TDB_TRY(node.retry_until(deadline, [&]() -> Result<void> {
+    TDB_TRY(node.membership.verify_directory());
+    return node.registration.check_silent_servers();
+  }));
+  const AccountRecord record = controller->get_state().status.record;
+  if (!record.drop && record.name != name) {
+    return make_error(ErrorCode::kFailedPrecondition, "the account is not dropped: account={}",
+                      record.name);
+  }
+  return node.rename_account(
+      *controller, {.kind = Command::Kind::kRename, .expected_drop = record.drop, .name = name},
+      deadline);
+}
+
+Result<void> Node::purge_account(const std::string& name, TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotOwner));
-  TDB_TRY(
-      node.retry_until(deadline, [&] { return controller->run_command({Command::Kind::kDrop}); }));
+  const AccountRecord record = controller->get_state().status.record;
+  if (record.name != name) {
+    return make_error(ErrorCode::kNotOwner, "the account was renamed: account={}", name);
+  }
+  TDB_TRY(node.retry_until(deadline, [&] {
+    return controller->run_command({.kind = Command::Kind::kPurge, .expected_drop = record.drop});
+  }));
   // The login is free already; this only removes its key.
-  std::ignore = cluster::release_login(node.writer, controller->get_state().status.record.id, name);
+  std::ignore = cluster::release_login(node.writer, record.id, name);
   return {};
 }
 
 Result<void> Node::claim_login(AccountId account_id, const std::string& login, TimePoint deadline,
                                LoginOrigin origin) {
   Implementation& node = *implementation_;
-  const auto controller = node.controllers.find_controller(account_id);
-  if (!controller) {
-    return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}",
-                      to_number(account_id));
-  }
+  TDB_ASSIGN(const auto controller, node.get_controller(account_id));
   const LoginRecord holder{controller->get_state().status.record.name, account_id};
   return node.retry_until(deadline, [&]() -> Result<void> {
     TDB_TRY(node.membership.verify_directory());

@@ -69,7 +69,13 @@ class Node {
   Result<AccountRecord> create_account(const std::string& name,
                                        const AccountInitializer& initialize, TimePoint deadline,
                                        const AccountSeed& seed = {});
-  Result<void> drop_account(const std::string& name, TimePoint deadline);
+  // Frees the account's name and logins, and starts its grace period. Idempotent.
+  Result<void> drop_account(AccountId id, TimePoint deadline);
+  // Ends the grace period, and claims the account name and the login `name`. Idempotent. Fails with
+  // kAlreadyExists if either exists.
+  Result<void> undrop_account(AccountId id, const std::string& name, TimePoint deadline);
+  // Deletes a live or dropped account with all its copies.
+  Result<void> purge_account(const std::string& name, TimePoint deadline);
 
   // Reserves a fleet-wide login name; call it before committing CREATE USER. Succeeds if the
   // account holds the name already, and fails with kAlreadyExists if another one does.

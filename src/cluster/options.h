@@ -54,6 +54,9 @@ struct ClusterOptions {
   // A move fails after its destination has been unreachable for this long.
   Duration move_stall_timeout = 60s;
 
+  // How long a dropped account keeps its copies.
+  Duration drop_grace_period = 7 * 24h;
+
   // Snapshot transfers that a server sends, and that it receives, at a time. Others queue.
   std::size_t max_transfer_count = 6;
   // The bytes that snapshots and change log tails of outgoing transfers may pin on this server.

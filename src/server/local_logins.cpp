@@ -1,6 +1,7 @@
 #include "server/local_logins.h"
 
 #include "base/task_group.h"
+#include "cluster/directory/copy_label.h"
 #include "sql/inspect.h"
 
 namespace tenantdb::server {
@@ -45,6 +46,9 @@ void LocalLogins::read_changed_copies() {
                   });
   accounts_by_login_.clear();
   for (const auto& copy : stored_copies) {
+    if (const auto record = cluster::get_label(*copy).record; record && record->drop) {
+      continue;
+    }
     for (const std::string& name : copies_.at(copy->get_key()).names) {
       // A retired copy may still have a login that has since passed to another account.
       if (copy->is_owner() || !accounts_by_login_.contains(name)) {

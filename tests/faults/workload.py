@@ -121,7 +121,7 @@ class Workload:
 
     def drop_accounts(self) -> None:
         for account in self._accounts:
-            self._run("account", "drop", account)
+            self._run("account", "drop", "--purge", account)
 
     def _run(self, *arguments: object, **options):
         return run_tenantdb("--cluster", self._cluster_directory, *arguments, **options)

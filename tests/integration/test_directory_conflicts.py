@@ -242,7 +242,7 @@ def test_drop_ends_a_running_undecided_account(make_cluster):
     rebuild(cluster)
     owner.resume()
     wait_until(lambda: list_set_aside_copies(cluster))
-    cluster.run("account", "drop", ledger.name)
+    cluster.run("account", "drop", "--purge", ledger.name)
     wait_until(lambda: not list(owner.data_directory.glob("accounts/*")), "the copy is deleted")
     assert not ledger.try_insert("s0")
 

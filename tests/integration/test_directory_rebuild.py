@@ -72,7 +72,7 @@ def test_running_servers_serve_through_the_loss_and_the_rebuild(make_cluster, ha
     ledger, dropped = Ledger(cluster), Ledger(cluster)
     if has_backup:
         back_up_etcd(cluster)
-    cluster.run("account", "drop", dropped.name)
+    cluster.run("account", "drop", "--purge", dropped.name)
     later = Ledger(cluster, "s1")
     ledger.account.move_to("s2")
     wait_until_healthy(cluster)
@@ -161,7 +161,7 @@ def test_operator_accepts_or_discards_an_undecided_copy(make_cluster):
 
     kept.assert_complete("s0")
     assert cluster.run_json("status")["unexplained_copies"] == []
-    cluster.run("account", "drop", discarded.name)
+    cluster.run("account", "drop", "--purge", discarded.name)
     assert set(list_epochs(cluster)) == {kept.name}
 
 
@@ -169,7 +169,7 @@ def test_copy_that_missed_its_drop_does_not_return(make_cluster):
     cluster = make_cluster(server_count=2)
     dropped = Ledger(cluster)
     cluster.get_server("s1").kill()
-    cluster.run("account", "drop", dropped.name)
+    cluster.run("account", "drop", "--purge", dropped.name)
     cluster.stop(force=True)
     lose_etcd_data(cluster)
     cluster.start()
@@ -230,7 +230,7 @@ def test_new_machine_takes_the_name_of_a_removed_server(make_cluster, tmp_path):
     command = make_command(*make_duplicate_arguments(cluster, tmp_path / "empty"))
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as replacement:
         try:
-            wait_until(lambda: cluster.run("account", "drop", ledger.name) and not
+            wait_until(lambda: cluster.run("account", "drop", "--purge", ledger.name) and not
                        list_epochs(cluster), ignored=(CommandError,))
         finally:
             replacement.kill()

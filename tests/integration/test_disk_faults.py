@@ -281,7 +281,7 @@ def test_restore_replays_the_change_logs_of_a_quarantined_copy(
     cluster.run("restore", "first", "--snapshot", tmp_path / "snapshot")
     cluster.run("restore", "second", "--from-account", account.name)
     assert count_orders(Account(cluster, "second", account.password)) == 200
-    cluster.run("account", "drop", account.name)
+    cluster.run("account", "drop", "--purge", account.name)
     cluster.run("restore", account.name, "--from-account", "first")
     assert count_orders(account) == 200
 
@@ -296,7 +296,7 @@ def test_quarantined_copy_continues_the_snapshot_that_it_was_restored_from(
     if retains_snapshot_commit:
         account.execute("CREATE TABLE shop.notes (id INT)")
     cluster.run("snapshot", "create", account.name, "--output", path)
-    cluster.run("account", "drop", account.name)
+    cluster.run("account", "drop", "--purge", account.name)
     cluster.run("restore", account.name, "--snapshot", path)
     insert_orders(account, range(200))
     expected_commits = account.read_change_log("shop")
@@ -315,7 +315,7 @@ def test_quarantined_copy_does_not_continue_the_snapshot_of_another_account(
     cluster = make_cluster(server_count=1, copies=1)
     original = create_orders(cluster)
     cluster.run("snapshot", "create", original.name, "--output", tmp_path / "snapshot")
-    cluster.run("account", "drop", original.name)
+    cluster.run("account", "drop", "--purge", original.name)
     successor = create_orders(cluster, original.name)
     insert_orders(successor, range(200))
     quarantine_only_copy(successor, "*.sst")

@@ -206,5 +206,5 @@ def test_idle_session_keeps_no_file_of_a_dropped_account(make_cluster, tmp_path)
     with open_session(account, "INSERT INTO orders VALUES ()"):
         cluster.run("snapshot", "create", account.name, "--output", tmp_path / "snapshot")
         assert list(cluster.directory.glob("s*/data/accounts/*/log"))
-        cluster.run("account", "drop", account.name)
+        cluster.run("account", "drop", "--purge", account.name)
         wait_until(lambda: not list(cluster.directory.glob("s*/data/accounts/*/log")))

@@ -105,6 +105,7 @@ Scenario Scenario::draw(Random& random, const Variation& variation) {
   scenario.server_count = random.draw_chance(0.25) ? 1 : random.draw_between(2, 4);
   scenario.account_count = random.draw_between(1, 4);
   scenario.cluster.copy_count = scenario.server_count > 1 && random.draw_chance(0.65) ? 2 : 1;
+  scenario.cluster.drop_grace_period = 3s;
   scenario.cluster.rebuild_delay = random.draw_duration(200ms, 3s);
   scenario.cluster.max_transfer_count = random.draw_between(1, 4);
   scenario.duration =

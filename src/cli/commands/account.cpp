@@ -60,6 +60,9 @@ Result<void> run_show(Context& context, const AccountOptions& options) {
     TDB_ASSIGN(const OwnerResponse response, cluster->call_owner(options.name, {"account/show"}));
     account = describe_placement(response.record);
     account.insert(response.body.begin(), response.body.end());
+    if (response.record.drop) {
+      account["state"] = "dropped";
+    }
   }
   if (context.prints_json) {
     print_json(account);
@@ -97,14 +100,17 @@ Result<std::vector<cluster::AccountRecord>> read_accounts(const ClusterClient& c
   if (!options.server.empty()) {
     TDB_TRY(cluster.get_server(options.server));
     TDB_ASSIGN(records, registry.list_accounts_on_server(options.server, cluster.make_deadline()));
-    std::erase_if(records, [&](const auto& record) { return record.name <= options.start_after; });
+    std::erase_if(records, [&](const auto& record) {
+      return record.drop || record.name <= options.start_after;
+    });
     std::ranges::sort(records, {}, &cluster::AccountRecord::name);
     return records;
   }
   for (std::optional start = options.start_after; start && records.size() <= limit;) {
     TDB_ASSIGN(const auto page,
                registry.list_accounts(*start, std::min(limit, kPageSize), cluster.make_deadline()));
-    records.insert(records.end(), page.accounts.begin(), page.accounts.end());
+    std::ranges::copy_if(page.accounts, std::back_inserter(records),
+                         [](const auto& record) { return !record.drop; });
     start = page.next_start_after;
   }
   return records;
@@ -132,24 +138,6 @@ Result<void> run_list(Context& context, const ListOptions& options) {
   if (!next.is_null()) {
     print_diagnostic("More accounts follow: continue with --after " + format_cell(next));
   }
-  return {};
-}
-
-Result<void> run_drop(Context& context, const AccountOptions& options) {
-  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  TDB_ASSIGN(const cluster::AccountRecord record, cluster->get_account(options.name));
-  if (record.is_undecided) {
-    TDB_TRY(cluster->get_registry().remove_undecided_account(record, cluster->make_deadline()));
-  } else if (const auto result = cluster->call_owner(options.name, {"account/drop"}); !result) {
-    // A retry finds no account if the first attempt succeeded.
-    const Result<bool> is_dropped =
-        cluster->get_registry().has_tombstone(record.id, cluster->make_deadline());
-    if (!is_dropped.ok() || !*is_dropped) {
-      return result.error();
-    }
-  }
-  print_result(context, {{"name", options.name}, {"state", "dropped"}},
-               fmt::format("Dropped account {}.", options.name));
   return {};
 }
 
@@ -233,9 +221,7 @@ void add_account_commands(Command root) {
   list.add_parameter("--after", list_options.start_after, "Start after this name");
   list.add_parameter("--limit", list_options.limit, "The most accounts").set_range(1, 1'000'000);
 
-  Command drop = group.add_subcommand("drop", "Delete an account with all its data and history");
-  set_account_action(drop, run_drop);
-
+  add_drop_commands(group);
   add_limits_command(group);
   add_access_commands(group);
 

@@ -53,6 +53,14 @@ Result<std::vector<CopyInventory::Assignment>> CopyInventory::match_copies(Usage
       records.emplace(record->id, *record);
     }
   }
+  for (const auto& [id, account] : stored_accounts) {
+    if (!records.contains(id)) {
+      TDB_ASSIGN(const auto record, writer_.find_renamed_account(id));
+      if (record) {
+        records.emplace(id, *record);
+      }
+    }
+  }
 
   std::map<AccountId, UnexplainedCopy> unexplained_copies;
   std::vector<AccountId> displaced_accounts;
@@ -268,6 +276,10 @@ Result<void> CopyInventory::adopt_copy(const std::string& name) {
                        .id = best->account_id,
                        .epoch = advance_epoch(epoch, {.recovery_count = 1}),
                        .owner = best->location};
+  if (const auto& known = is_same_account ? existing : best->label.record) {
+    record.drop = known->drop;
+    record.was_renamed = known->was_renamed;
+  }
   if (!is_undecided) {
     TDB_TRY(claim_account(writer_, record));
     return {};

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cluster/directory/record_codec.h"
+#include "cluster/directory/registry.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -107,6 +108,10 @@ Result<DirectoryEntry> DirectoryWriter::read_entry(const std::string& key) {
   return entry;
 }
 
+Result<std::optional<AccountRecord>> DirectoryWriter::find_renamed_account(AccountId id) {
+  return Registry(directory_).find_renamed_account(id, make_deadline());
+}
+
 Result<bool> DirectoryWriter::read_tombstone(AccountId id) {
   TDB_ASSIGN(const DirectoryEntry entry, read_entry(make_tombstone_key(id)));
   if (entry.revision != kAbsent && observer_ != nullptr) {
@@ -125,6 +130,13 @@ Result<std::optional<AccountRecord>> DirectoryWriter::read_account(const std::st
 
 Result<std::optional<AccountRecord>> DirectoryWriter::accept_record(
     std::optional<AccountRecord> record, AccountId id, Revision key_revision) {
+  if (!record || record->id != id) {
+    TDB_ASSIGN(record, find_renamed_account(id));
+    // Unlike that lookup, this read shows that the record is not meant for a successor process.
+    if (record) {
+      TDB_TRY(read_entry(make_name_key(id)));
+    }
+  }
   if (!record || record->id != id || record->is_undecided) {
     TDB_ASSIGN(const bool is_dropped, read_tombstone(id));
     if (is_dropped) {
@@ -145,8 +157,9 @@ Result<std::optional<AccountRecord>> DirectoryWriter::accept_record(
   return record;
 }
 
-Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(const AccountRecord& before,
-                                                                       const AccountRecord* after) {
+Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(
+    const AccountRecord& before, const AccountRecord* after,
+    const DirectoryTransaction* name_claim) {
   if (after != nullptr && observer_ != nullptr) {
     TDB_TRY(observer_->prepare_write(before, *after));
   }
@@ -157,8 +170,9 @@ Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(const Acc
       choose_priority(before, after) == Priority::kUrgent ? urgent_writes_ : normal_writes_;
   const bool deposes_owner = after != nullptr && before.owner.server != server_ &&
                              is_recovered_between(before.epoch, after->epoch);
-  const Result<void> result =
-      deposes_owner ? write_recovery(write) : writes.execute(write, write.key_writes.size());
+  const Result<void> result = name_claim != nullptr ? write_in_transaction(write, *name_claim)
+                              : deposes_owner       ? write_recovery(write)
+                                              : writes.execute(write, write.key_writes.size());
   if (!write.outcome) {
     return result.error();
   }
@@ -214,26 +228,33 @@ Result<void> DirectoryWriter::write_accounts(Priority priority,
 Result<void> DirectoryWriter::write_recovery(AccountWrite& write) {
   TDB_ASSIGN(const DirectoryEntry entry,
              read_entry(make_incarnation_key(write.before.owner.server)));
-  TDB_TRY(
-      attempt_writes(Priority::kUrgent, {&write}, entry.revision == kAbsent ? nullptr : &entry));
+  DirectoryTransaction transaction;
+  if (entry.revision != kAbsent) {
+    transaction = {.conditions = {{entry.key, entry.revision}},
+                   .writes = {{entry.key, entry.value}}};
+  }
+  return write_in_transaction(write, std::move(transaction));
+}
+
+Result<void> DirectoryWriter::write_in_transaction(AccountWrite& write,
+                                                   DirectoryTransaction transaction) {
+  TDB_TRY(attempt_writes(Priority::kUrgent, {&write}, std::move(transaction)));
   if (!write.outcome) {
-    return make_error(ErrorCode::kAborted, "concurrent change in the directory: key={}", entry.key);
+    return make_error(ErrorCode::kAborted, "concurrent change in the directory: account={}",
+                      write.before.name);
   }
   return {};
 }
 
 Result<void> DirectoryWriter::attempt_writes(Priority priority,
                                              const std::vector<AccountWrite*>& writes,
-                                             const DirectoryEntry* rewritten_entry) {
-  DirectoryTransaction transaction{.priority = priority};
+                                             DirectoryTransaction transaction) {
+  transaction.priority = priority;
+  const std::size_t first_index = transaction.conditions.size();
   for (const AccountWrite* write : writes) {
     transaction.conditions.push_back(
         {make_account_key(write->before.name), write->before.revision});
     std::ranges::copy(write->key_writes, std::back_inserter(transaction.writes));
-  }
-  if (rewritten_entry != nullptr) {
-    transaction.conditions.push_back({rewritten_entry->key, rewritten_entry->revision});
-    transaction.writes.push_back({rewritten_entry->key, rewritten_entry->value});
   }
   TDB_ASSIGN(const DirectoryOutcome outcome, commit(std::move(transaction)));
   for (std::size_t index = 0; index < writes.size(); ++index) {
@@ -245,9 +266,10 @@ Result<void> DirectoryWriter::attempt_writes(Priority priority,
         result.record->revision = outcome.revision;
       }
       write.outcome = std::move(result);
-    } else if (outcome.current_entries[index].revision != write.before.revision) {
+    } else if (outcome.current_entries[first_index + index].revision != write.before.revision) {
       TDB_PROBE("cluster.record_conflict");
-      if (auto record = decode_optional_account(outcome.current_entries[index]); record.ok()) {
+      if (auto record = decode_optional_account(outcome.current_entries[first_index + index]);
+          record.ok()) {
         write.outcome = AccountOutcome{.record = std::move(*record)};
       } else {
         write.outcome = record.error();

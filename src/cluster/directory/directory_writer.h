@@ -60,14 +60,18 @@ class DirectoryWriter {
   // The errors of these are those of Directory.
   Result<DirectoryOutcome> commit(DirectoryTransaction transaction);
   Result<DirectoryEntry> read_entry(const std::string& key);
+  // As in Registry.
+  Result<std::optional<AccountRecord>> find_renamed_account(AccountId id);
   // Returns whether the account was dropped.
   Result<bool> read_tombstone(AccountId id);
 
   // In the results of these, no record means that the account was dropped. An account that is
   // undecided, or is missing without a tombstone, fails as if the directory were down.
   Result<std::optional<AccountRecord>> read_account(const std::string& name, AccountId id);
-  // Replaces `before` if it is still at its revision. `after` == nullptr deletes it.
-  Result<AccountOutcome> write_account(const AccountRecord& before, const AccountRecord* after);
+  // Replaces `before` if it is still at its revision. `after` == nullptr deletes it. The write
+  // includes `name_claim`, and fails with kAborted if only a condition of that does not hold.
+  Result<AccountOutcome> write_account(const AccountRecord& before, const AccountRecord* after,
+                                       const DirectoryTransaction* name_claim = nullptr);
 
  private:
   struct AccountWrite {
@@ -84,10 +88,12 @@ class DirectoryWriter {
   Error make_unregistered_error(ErrorCode code) const;
   Result<void> read_entries(const std::vector<DirectoryEntry*>& entries);
   Result<void> write_accounts(Priority priority, const std::vector<AccountWrite*>& writes);
+  Result<void> write_in_transaction(AccountWrite& write, DirectoryTransaction transaction);
   Result<void> write_recovery(AccountWrite& write);
-  // Sets the outcome of at least one of `writes`, unless it fails or `rewritten_entry` has changed.
+  // Sets the outcome of at least one of `writes`, unless it fails or a condition of `transaction`
+  // does not hold.
   Result<void> attempt_writes(Priority priority, const std::vector<AccountWrite*>& writes,
-                              const DirectoryEntry* rewritten_entry = nullptr);
+                              DirectoryTransaction transaction = {});
 
   Runtime& runtime_;
   Directory& directory_;

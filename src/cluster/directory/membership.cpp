@@ -71,8 +71,9 @@ Result<void> Membership::verify_newest_record() {
   // A stale read, or one of another generation, proves nothing.
   if (entry.revision < record.revision && entry.read_revision >= record.revision &&
       get_generation(entry.read_revision) == get_generation(record.revision)) {
+    TDB_ASSIGN(const auto renamed, writer_.find_renamed_account(record.id));
     TDB_ASSIGN(const bool is_dropped, writer_.read_tombstone(record.id));
-    if (!is_dropped) {
+    if (!is_dropped && (!renamed || renamed->revision < record.revision)) {
       return registration_.request_rebuild(
           fmt::format("a record is older than an earlier answer: account={}", record.name));
     }

@@ -115,11 +115,23 @@ Result<void> check_login_prefix(const std::string& account_name, const std::stri
   return {};
 }
 
+Result<DirectoryTransaction> prepare_name_claim(DirectoryWriter& directory,
+                                                const AccountRecord& record) {
+  TDB_ASSIGN(const DirectoryEntry creation, directory.read_entry(make_creation_key(record.name)));
+  TDB_TRY(check_account_name(directory, record.name));
+  TDB_ASSIGN(const DirectoryEntry login, find_free_login(directory, record.id, record.name));
+  return DirectoryTransaction{
+      .conditions = {{creation.key, creation.revision}, {login.key, login.revision}},
+      .writes = {{creation.key, std::string()},
+                 {login.key, encode_record(LoginRecord{record.name, record.id})}}};
+}
+
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
                          const std::string& login, LoginOrigin origin) {
   TDB_ASSIGN(const DirectoryEntry entry, find_free_login(directory, holder.account_id, login));
   const Result<LoginRecord> current = decode_login(entry);
-  const bool is_unchanged = current.ok() && current->account_id == holder.account_id;
+  const bool is_unchanged = current.ok() && current->account_id == holder.account_id &&
+                            current->account_name == holder.account_name;
   if (!is_unchanged && origin == LoginOrigin::kCreated) {
     const auto has_account = [&](const std::string& name) -> Result<bool> {
       TDB_ASSIGN(const auto account, find_account(directory, name));

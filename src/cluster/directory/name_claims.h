@@ -29,7 +29,13 @@ Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord re
 
 // kAlreadyExists if `login` starts with the name of another account and an underscore.
 Result<void> check_login_prefix(const std::string& account_name, const std::string& login,
-                                absl::FunctionRef<Result<bool>(const std::string&)> has_account);
+                                absl::FunctionRef<Result<bool>(const std::string&)>
+                                    has_account);  // The conditions and writes that give `record`
+                                                   // its name and the login of that name, for
+// DirectoryWriter::write_account(). Fails as check_account_name() does.
+Result<DirectoryTransaction> prepare_name_claim(DirectoryWriter& directory,
+                                                const AccountRecord& record);
+
 // kAlreadyExists if another account holds `login`.
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
                          const std::string& login, LoginOrigin origin = LoginOrigin::kCreated);

@@ -70,7 +70,7 @@ Result<std::vector<ServerRecord>> DirectoryRebuild::list_servers() const {
 Result<void> DirectoryRebuild::finish(const DirectoryContents& contents) {
   std::map<std::string, std::optional<std::string>> values;
   for (const std::string_view prefix :
-       {kAccountPrefix, kCopyIndexPrefix, kLoginPrefix, kRebuildRequestPrefix}) {
+       {kAccountPrefix, kCopyIndexPrefix, kLoginPrefix, kNamePrefix, kRebuildRequestPrefix}) {
     TDB_ASSIGN(const auto entries, read_prefix(prefix));
     for (const DirectoryEntry& entry : entries) {
       values.emplace(entry.key, std::nullopt);

@@ -370,9 +370,13 @@ void add_logins(const DirectoryContents& previous, const std::map<AccountId, Evi
                 RebuildPlan& plan) {
   std::map<std::string, LoginRecord>& logins = plan.contents.logins;
   const auto add_login = [&](const std::string& login, const AccountRecord& account) {
+    if (account.drop) {
+      return;
+    }
     LoginRecord record{account.name, account.id};
-    if (const auto old = previous.logins.find(login);
-        old != previous.logins.end() && old->second.account_id == account.id) {
+    if (const auto old = previous.logins.find(login); old != previous.logins.end() &&
+                                                      old->second.account_id == account.id &&
+                                                      old->second.account_name == account.name) {
       record = old->second;
     }
     const LoginRecord& holder = logins.emplace(login, std::move(record)).first->second;

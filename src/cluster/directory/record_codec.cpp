@@ -60,6 +60,10 @@ std::string make_login_key(std::string_view login) {
   return fmt::format("{}{}", kLoginPrefix, login);
 }
 
+std::string make_name_key(AccountId id) {
+  return fmt::format("{}{:016x}", kNamePrefix, to_number(id));
+}
+
 std::string make_server_key(std::string_view name) {
   return fmt::format("{}{:08x}/{}", kServerPrefix, XXH32(name.data(), name.size(), 0), name);
 }
@@ -143,6 +147,13 @@ std::string encode_record(const AccountRecord& record) {
   }
   message.set_needs_recovery(record.needs_recovery);
   message.set_is_undecided(record.is_undecided);
+  message.set_was_renamed(record.was_renamed);
+  if (record.drop) {
+    wire::DropState& drop = *message.mutable_drop();
+    drop.set_revision(to_number(record.drop->revision));
+    drop.set_time_us(record.drop->time.time_since_epoch().count());
+    drop.set_remaining_ms(record.drop->remaining_time.count());
+  }
   return message.SerializeAsString();
 }
 
@@ -154,10 +165,16 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
                        .owner = decode_location(message.owner()),
                        .needs_recovery = message.needs_recovery(),
                        .is_undecided = message.is_undecided(),
+                       .was_renamed = message.was_renamed(),
                        .unknown_fields = get_unknown_fields(message),
                        .revision = entry.revision};
   if (message.owner_incarnation_epoch() == message.epoch()) {
     record.owner.incarnation = Incarnation{message.owner_incarnation()};
+  }
+  if (message.has_drop()) {
+    const wire::DropState& drop = message.drop();
+    record.drop = {Revision{drop.revision()}, WallTime(std::chrono::microseconds(drop.time_us())),
+                   std::chrono::milliseconds(drop.remaining_ms())};
   }
   if (message.has_standby()) {
     record.standby = decode_location(message.standby());
@@ -206,6 +223,7 @@ std::string encode_record(const ServerRecord& record) {
   message.mutable_hardware_addresses()->Assign(record.identity.hardware_addresses.begin(),
                                                record.identity.hardware_addresses.end());
   message.set_supports_session_tracking(true);
+  message.set_supports_undrop(record.identity.supports_undrop);
   message.set_total_disk_bytes(record.load.total_disk_bytes);
   message.set_available_disk_bytes(record.load.available_disk_bytes);
   message.set_owner_count(record.load.owner_count);
@@ -251,7 +269,8 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                    .machine_id = message.machine_id(),
                    .peer_listen_address = message.peer_listen_address(),
                    .hardware_addresses = {message.hardware_addresses().begin(),
-                                          message.hardware_addresses().end()}},
+                                          message.hardware_addresses().end()},
+                   .supports_undrop = message.supports_undrop()},
       .load = {.total_disk_bytes = message.total_disk_bytes(),
                .available_disk_bytes = message.available_disk_bytes(),
                .owner_count = message.owner_count(),
@@ -294,6 +313,15 @@ std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord
   } else {
     writes.push_back({make_account_key(before->name), std::nullopt});
     writes.push_back({make_tombstone_key(before->id), std::string()});
+  }
+  const bool is_rename = before != nullptr && after != nullptr && before->name != after->name;
+  if (is_rename) {
+    writes.push_back({make_account_key(before->name), std::nullopt});
+  }
+  if (is_rename || (before == nullptr && after->was_renamed)) {
+    writes.push_back({make_name_key(after->id), after->name});
+  } else if (after == nullptr && before->was_renamed) {
+    writes.push_back({make_name_key(before->id), std::nullopt});
   }
   std::set<std::string> obsolete_keys = get_index_keys(before);
   for (const std::string& key : get_index_keys(after)) {

@@ -20,6 +20,7 @@ inline constexpr std::string_view kGenerationKey = "generation";
 inline constexpr std::string_view kAccountPrefix = "accounts/";
 inline constexpr std::string_view kServerPrefix = "servers/";
 inline constexpr std::string_view kLoginPrefix = "logins/";
+inline constexpr std::string_view kNamePrefix = "names/";
 inline constexpr std::string_view kCopyIndexPrefix = "copies/";
 inline constexpr std::string_view kCreationPrefix = "creations/";
 inline constexpr std::string_view kTombstonePrefix = "dropped/";
@@ -27,6 +28,8 @@ inline constexpr std::string_view kRebuildRequestPrefix = "rebuild_requests/";
 
 std::string make_account_key(std::string_view name);
 std::string make_login_key(std::string_view login);
+// Holds the current name of an account that has been renamed.
+std::string make_name_key(AccountId id);
 // Starts with a hash of the name, so that key order is the order of the hash ring.
 std::string make_server_key(std::string_view name);
 // Rewritten by each start of the server. Every write by that server is conditional on its revision.

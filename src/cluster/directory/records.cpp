@@ -28,6 +28,10 @@ std::vector<std::string> get_copy_servers(const AccountRecord& record) {
   return servers;
 }
 
+std::string make_dropped_name(std::string_view name, AccountId id) {
+  return fmt::format("{}{}{:016x}", name, kDroppedNameSeparator, to_number(id));
+}
+
 bool is_dropped(const AccountRecord& record, const DroppedAccounts& dropped_accounts) {
   const auto drop = dropped_accounts.find(record.id);
   return drop != dropped_accounts.end() && drop->second >= get_generation(record.revision);

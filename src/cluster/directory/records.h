@@ -53,6 +53,17 @@ struct MoveRequest {
   bool operator==(const MoveRequest&) const = default;
 };
 
+// The grace period of a dropped account, during which it keeps its copies but serves no client.
+struct DropState {
+  // Of the record that the drop replaced. It orders the drops of one name without a clock.
+  Revision revision = kAbsent;
+  WallTime time{};  // Only for display.
+  // The owner subtracts the time that its monotonic clock has measured.
+  std::chrono::milliseconds remaining_time{};
+
+  bool operator==(const DropState&) const = default;
+};
+
 // The placement of one account. Its copies are on distinct servers.
 struct AccountRecord {
   std::string name;
@@ -68,6 +79,10 @@ struct AccountRecord {
   bool needs_recovery = false;
   // A rebuild could not tell which copy is the newest. The record only reserves the name.
   bool is_undecided = false;
+  // Set exactly while `name` is a result of make_dropped_name().
+  std::optional<DropState> drop;
+  // Never reset. The directory then maps `id` to `name`, for servers that know an earlier name.
+  bool was_renamed = false;
   std::string unknown_fields;
   // Of the directory entry; not part of its value.
   Revision revision = kAbsent;
@@ -83,6 +98,10 @@ bool is_newer(const AccountRecord& record, const AccountRecord& other);
 bool allows_handover(const AccountRecord& record);
 // The servers on which `record` places a copy, the owner first.
 std::vector<std::string> get_copy_servers(const AccountRecord& record);
+
+// "NAME~ID", the name of a dropped account in its grace period. validate_name() refuses it.
+inline constexpr char kDroppedNameSeparator = '~';
+std::string make_dropped_name(std::string_view name, AccountId id);
 
 // The dropped accounts that a server has held, with the generation in which it learned of each.
 using DroppedAccounts = std::map<AccountId, Generation>;
@@ -122,6 +141,7 @@ struct ServerIdentity {
   std::string machine_id;
   std::string peer_listen_address;
   std::vector<std::string> hardware_addresses;  // Of the network interfaces.
+  bool supports_undrop = true;                  // False only in the record of an earlier release.
 };
 
 struct ServerLoad {

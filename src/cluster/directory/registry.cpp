@@ -79,6 +79,46 @@ Result<ServerRecord> Registry::get_server(const std::string& name, TimePoint dea
   return decode_server(entry);
 }
 
+Result<std::optional<AccountRecord>> Registry::find_renamed_account(AccountId id,
+                                                                    TimePoint deadline) const {
+  TDB_ASSIGN(const auto entries, directory_.get_entries({make_name_key(id)}, deadline));
+  if (entries.front().revision == kAbsent) {
+    return std::nullopt;
+  }
+  TDB_ASSIGN(auto records, get_accounts({entries.front().value}, deadline));
+  if (records.front() && records.front()->id == id) {
+    return std::move(records.front());
+  }
+  // `account recover` can give the name to another account, which leaves the key unchanged.
+  TDB_ASSIGN(const auto current_entries, directory_.get_entries({make_name_key(id)}, deadline));
+  if (current_entries.front().revision == entries.front().revision) {
+    return std::nullopt;
+  }
+  return make_error(ErrorCode::kUnavailable, "the account was renamed concurrently: name={}",
+                    entries.front().value);
+}
+
+Result<std::vector<AccountRecord>> Registry::list_dropped_accounts(
+    const std::optional<std::string>& name, TimePoint deadline) const {
+  TDB_ASSIGN(const auto entries, list_entries(name ? make_account_key(*name + kDroppedNameSeparator)
+                                                   : std::string(kNamePrefix),
+                                              deadline));
+  std::vector<std::string> names;
+  for (const DirectoryEntry& entry : entries) {
+    names.push_back(name ? entry.key.substr(kAccountPrefix.size()) : entry.value);
+  }
+  TDB_ASSIGN(auto records, get_accounts(names, deadline));
+  std::vector<AccountRecord> accounts;
+  for (auto& record : records) {
+    if (record && record->drop) {
+      accounts.push_back(std::move(*record));
+    }
+  }
+  std::ranges::stable_sort(accounts, std::greater(),
+                           [](const AccountRecord& record) { return record.drop->revision; });
+  return accounts;
+}
+
 Result<std::vector<std::optional<AccountRecord>>> Registry::get_accounts(
     const std::vector<std::string>& names, TimePoint deadline) const {
   std::vector<std::optional<AccountRecord>> records;

@@ -31,6 +31,13 @@ class Registry {
   Result<LoginRecord> get_login(const std::string& login, TimePoint deadline) const;
   Result<ServerRecord> get_server(const std::string& name, TimePoint deadline) const;
 
+  // The record of an account that is missing under a name it once had, if it has been renamed.
+  // Fails with kUnavailable if it is renamed during the call.
+  Result<std::optional<AccountRecord>> find_renamed_account(AccountId id, TimePoint deadline) const;
+  // The accounts in their grace period, the last dropped first. With `name`, only those dropped
+  // under it.
+  Result<std::vector<AccountRecord>> list_dropped_accounts(const std::optional<std::string>& name,
+                                                           TimePoint deadline) const;
   // One element per name, empty for an account that does not exist.
   Result<std::vector<std::optional<AccountRecord>>> get_accounts(
       const std::vector<std::string>& names, TimePoint deadline) const;

@@ -10,10 +10,12 @@ namespace tenantdb::cluster {
 
 AccountController::AccountController(NodeContext& context, const AccountRecord& record,
                                      std::vector<std::shared_ptr<txn::Account>> copies,
-                                     std::optional<CopyHealth> restart_health)
+                                     std::optional<CopyHealth> restart_health,
+                                     std::function<void(const AccountRecord&)> handle_rename)
     : Actor(context.replication.runtime, context.replication.tasks),
       context_(context),
       name_(record.name),
+      handle_rename_(std::move(handle_rename)),
       copies_(context.replication, std::move(copies)),
       machine_(context.get_options(), context.get_server(), record, restart_health, context.now()),
       executor_(context, *this, machine_, copies_),
@@ -97,7 +99,7 @@ Result<void> AccountController::delete_diverged_copies() {
 void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
                                       AccountRecord record, wire::Attach attach) {
   auto feed = std::make_shared<IncomingFeed>(
-      context_.replication, link, feed_id, name_,
+      context_.replication, link, feed_id, record.name,
       std::static_pointer_cast<AccountController>(shared_from_this()));
   // On a failed link, the controller still learns the record.
   if (!link->get_link().add_endpoint(feed).ok()) {
@@ -232,6 +234,10 @@ TimePoint AccountController::maintain_copies() {
 }
 
 void AccountController::publish_state() {
+  if (name_ != machine_.get_record().name && !is_finished_) {
+    name_ = machine_.get_record().name;
+    handle_rename_(machine_.get_record());
+  }
   executor_.update_route();
   const MoveStatus* const move = machine_.get_move_status();
   if (move != nullptr) {

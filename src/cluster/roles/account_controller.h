@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,10 +26,11 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   };
 
   // `copies` are all of the account's in the store. With `restart_health`, the record is confirmed
-  // first.
+  // first. `handle_rename` runs before a state with a new name is published.
   AccountController(NodeContext& context, const AccountRecord& record,
                     std::vector<std::shared_ptr<txn::Account>> copies,
-                    std::optional<CopyHealth> restart_health);
+                    std::optional<CopyHealth> restart_health,
+                    std::function<void(const AccountRecord&)> handle_rename);
 
   State get_state() const;
   bool is_finished() const { return is_finished_; }
@@ -72,7 +74,8 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   void publish_state();
 
   NodeContext& context_;
-  const std::string name_;
+  std::string name_;  // Only the actor uses it.
+  const std::function<void(const AccountRecord&)> handle_rename_;
   LocalCopies copies_;
   RoleMachine machine_;
   RoleExecutor executor_;

@@ -6,20 +6,29 @@ std::shared_ptr<AccountController> ControllerTable::open_controller(
     const AccountRecord& record, std::vector<std::shared_ptr<txn::Account>> copies,
     std::optional<CopyHealth> restart_health) {
   const std::lock_guard guard(mutex_);
-  std::shared_ptr<AccountController>& controller = controllers_[{record.name, record.id}];
-  if (!controller || controller->is_finished()) {
-    controller =
-        std::make_shared<AccountController>(context_, record, std::move(copies), restart_health);
-    controller->wake();
+  std::string& name = names_[record.id];
+  if (const auto entry = controllers_.find({name, record.id}); entry != controllers_.end()) {
+    if (!entry->second->is_finished()) {
+      return entry->second;
+    }
+    controllers_.erase(entry);
   }
+  name = record.name;
+  auto controller =
+      std::make_shared<AccountController>(context_, record, std::move(copies), restart_health,
+                                          std::bind_front(&ControllerTable::update_name, this));
+  controllers_[{name, record.id}] = controller;
+  controller->wake();
   return controller;
 }
 
-std::shared_ptr<AccountController> ControllerTable::find_controller(const std::string& name,
-                                                                    AccountId id) const {
+void ControllerTable::update_name(const AccountRecord& record) {
   const std::lock_guard guard(mutex_);
-  const auto entry = controllers_.find({name, id});
-  return entry == controllers_.end() ? nullptr : entry->second;
+  if (const auto name = names_.find(record.id); name != names_.end()) {
+    auto entry = controllers_.extract({std::exchange(name->second, record.name), record.id});
+    entry.key().first = record.name;
+    controllers_.insert(std::move(entry));
+  }
 }
 
 Result<std::shared_ptr<AccountController>> ControllerTable::find_controller(
@@ -44,18 +53,16 @@ Result<std::shared_ptr<AccountController>> ControllerTable::find_controller(
 
 std::shared_ptr<AccountController> ControllerTable::find_controller(AccountId id) const {
   const std::lock_guard guard(mutex_);
-  for (const auto& [key, controller] : controllers_) {
-    if (key.second == id) {
-      return controller;
-    }
-  }
-  return nullptr;
+  const auto name = names_.find(id);
+  return name == names_.end() ? nullptr : controllers_.at({name->second, id});
 }
 
 std::vector<std::shared_ptr<AccountController>> ControllerTable::list_controllers() const {
   std::vector<std::shared_ptr<AccountController>> controllers;
   const std::lock_guard guard(mutex_);
-  std::erase_if(controllers_, [](const auto& entry) { return entry.second->is_finished(); });
+  std::erase_if(controllers_, [&](const auto& entry) {
+    return entry.second->is_finished() && names_.erase(entry.first.second) != 0;
+  });
   for (const auto& [key, controller] : controllers_) {
     controllers.push_back(controller);
   }

@@ -22,19 +22,21 @@ class ControllerTable {
       const AccountRecord& record, std::vector<std::shared_ptr<txn::Account>> copies = {},
       std::optional<CopyHealth> restart_health = std::nullopt);
   // nullptr if there is none.
-  std::shared_ptr<AccountController> find_controller(const std::string& name, AccountId id) const;
+  std::shared_ptr<AccountController> find_controller(AccountId id) const;
   // Fails with `error_code` if there is none.
   Result<std::shared_ptr<AccountController>> find_controller(const std::string& name,
                                                              ErrorCode error_code) const;
-  std::shared_ptr<AccountController> find_controller(AccountId id) const;
   // In account name order. Forgets those that have finished.
   std::vector<std::shared_ptr<AccountController>> list_controllers() const;
 
  private:
+  void update_name(const AccountRecord& record);
+
   NodeContext& context_;
   mutable std::mutex mutex_;
   mutable std::map<std::pair<std::string, AccountId>, std::shared_ptr<AccountController>>
       controllers_;
+  mutable std::map<AccountId, std::string> names_;  // Of the keys of `controllers_`.
 };
 
 }  // namespace tenantdb::cluster

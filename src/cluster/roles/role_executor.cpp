@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/directory/name_claims.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/log_inspection.h"
 
@@ -36,8 +37,12 @@ Result<void> check_peer_process(NodeContext& context, const std::string& server,
 }
 
 Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRecord& write) {
-  auto outcome = context.replication.directory.write_account(write.before,
-                                                             write.after ? &*write.after : nullptr);
+  std::optional<DirectoryTransaction> name_claim;
+  if (write.before.drop && write.after && !write.after->drop) {
+    TDB_ASSIGN(name_claim, prepare_name_claim(context.replication.directory, *write.after));
+  }
+  auto outcome = context.replication.directory.write_account(
+      write.before, write.after ? &*write.after : nullptr, name_claim ? &*name_claim : nullptr);
   if (!outcome.ok()) {
     context.route_publisher.report_isolation();
     return outcome.error();
@@ -237,7 +242,12 @@ std::optional<Error> RoleExecutor::find_owner_error() const {
 void RoleExecutor::update_route() {
   if (machine_.is_dropped()) {
     route_->observe_record(std::nullopt);
-  } else if (machine_.is_serving()) {
+    return;
+  }
+  if (route_->is_renamed() || route_->get_account_name() != machine_.get_record().name) {
+    route_ = context_.routes.observe_record(machine_.get_record());
+  }
+  if (machine_.is_serving()) {
     route_->set_local_service(machine_.get_record(), {.account = copies_.get_named_copy(),
                                                       .inherited = get_inherited_log()});
   } else {

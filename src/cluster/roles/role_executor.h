@@ -91,7 +91,7 @@ class RoleExecutor {
   Actor& actor_;
   RoleMachine& machine_;
   LocalCopies& copies_;
-  const std::shared_ptr<RouteEntry> route_;
+  std::shared_ptr<RouteEntry> route_;
   std::shared_ptr<IncomingFeed> feed_;
   std::optional<ReplicaSet> replicas_;
   TimePoint observation_time_ = kNoDeadline;  // When the observation changes without a wake-up.

@@ -44,11 +44,22 @@ struct Observation {
 
 // An operator's request; see Node.
 struct Command {
-  enum class Kind : std::uint8_t { kStartMove, kCancelMove, kMoveStandby, kDrop, kRecover };
+  enum class Kind : std::uint8_t {
+    kStartMove,
+    kCancelMove,
+    kMoveStandby,
+    kPurge,
+    kRecover,
+    kRename
+  };
 
   Kind kind = Kind::kStartMove;
   std::string destination;  // For kStartMove and kMoveStandby.
   CopyId copy_id{};         // For kRecover.
+  // kPurge and kRename fail unless the record has this state, so no expiry follows an undrop.
+  std::optional<DropState> expected_drop;
+  std::string name;               // For kRename.
+  std::optional<DropState> drop;  // For kRename.
 };
 
 enum class RecordChange : std::uint8_t {

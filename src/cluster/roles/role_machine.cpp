@@ -475,7 +475,7 @@ std::optional<Result<void>> RoleMachine::advance_command() {
   if (command_->kind == kRecover) {
     return advance_recovery();
   }
-  if (command_->kind == kDrop && is_dropped_) {
+  if (command_->kind == kPurge && is_dropped_) {
     return Result<void>();
   }
   if (get_role() != CopyRole::kOwner) {
@@ -485,9 +485,10 @@ std::optional<Result<void>> RoleMachine::advance_command() {
   if (!can_write() || state_ == kConfirming) {
     return std::nullopt;
   }
-  if (command_->kind == kDrop) {
-    write_record(std::nullopt, RecordChange::kCommand);
-  } else if (command_->kind == kCancelMove) {
+  if (command_->kind == kPurge || command_->kind == kRename) {
+    return advance_drop_change();
+  }
+  if (command_->kind == kCancelMove) {
     if (!record_.move) {
       return make_error(ErrorCode::kNotFound, "the account is not moving: account={}",
                         record_.name);
@@ -507,6 +508,28 @@ std::optional<Result<void>> RoleMachine::advance_command() {
   } else {
     return Result<void>();
   }
+  return std::nullopt;
+}
+
+std::optional<Result<void>> RoleMachine::advance_drop_change() {
+  const bool is_purge = command_->kind == Command::Kind::kPurge;
+  if (!is_purge && record_.name == command_->name && record_.drop == command_->drop) {
+    return Result<void>();
+  }
+  if (record_.drop != command_->expected_drop) {
+    return make_error(ErrorCode::kNotOwner, "the record changed concurrently: account={}",
+                      record_.name);
+  }
+  if (is_purge) {
+    write_record(std::nullopt, RecordChange::kCommand);
+    return std::nullopt;
+  }
+  const bool has_new_name = record_.name != command_->name;
+  AccountRecord next = has_new_name && record_.move ? cancel_move(record_) : record_;
+  next.name = command_->name;
+  next.drop = command_->drop;
+  next.was_renamed = true;
+  write_record(std::move(next), RecordChange::kCommand);
   return std::nullopt;
 }
 

@@ -142,6 +142,7 @@ class RoleMachine {
   // Returns nullopt until the command has a result.
   std::optional<Result<void>> advance_command();
   std::optional<Result<void>> advance_standby_move(const std::string& destination);
+  std::optional<Result<void>> advance_drop_change();
   std::optional<Result<void>> advance_recovery();
   void finish_command(Result<void> result);
 

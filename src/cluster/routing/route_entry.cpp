@@ -66,7 +66,11 @@ class RouteEntry::Subscription final : public RouteSubscription {
 };
 
 RouteEntry::RouteEntry(RoutingContext& context, const AccountRecord& record)
-    : context_(context), name_(record.name), id_(record.id), record_(record) {
+    : context_(context),
+      name_(record.name),
+      id_(record.id),
+      is_dropped_(record.drop.has_value()),
+      record_(record) {
   if (record.is_undecided) {
     record_.revision = kAbsent;  // It is only a guess, which any running server's record replaces.
   }
@@ -218,6 +222,10 @@ void RouteEntry::observe_record(const std::optional<AccountRecord>& record) {
     close(make_error(ErrorCode::kNotFound, "the account was dropped: account={}", name_));
     return;
   }
+  if (record->name != name_ && is_newer(*record, get_record())) {
+    is_renamed_ = true;
+    return observe_record(std::nullopt);
+  }
   if (Lock lock(lock_); apply_record(*record)) {
     raise_version(lock);
   }
@@ -229,6 +237,12 @@ void RouteEntry::observe_record(const std::optional<AccountRecord>& record) {
 void RouteEntry::observe_lookup(const std::optional<AccountRecord>& record) {
   if (record && record->id == id_) {
     observe_record(record);
+  } else if (const auto renamed =
+                 context_.registry.find_renamed_account(id_, context_.get_read_deadline());
+             !renamed.ok()) {
+    return;
+  } else if (*renamed) {
+    observe_record(*renamed);
   } else if (const Result<bool> is_dropped =
                  context_.registry.has_tombstone(id_, context_.get_read_deadline());
              is_dropped.ok() && *is_dropped) {
@@ -256,7 +270,7 @@ void RouteEntry::set_local_service(const AccountRecord& record, LocalService ser
 }
 
 bool RouteEntry::apply_record(const AccountRecord& record) {
-  if (record.is_undecided || !is_newer(record, record_)) {
+  if (record.is_undecided || record.name != name_ || !is_newer(record, record_)) {
     return false;
   }
   const bool has_new_owner = record.owner.server != get_owner();

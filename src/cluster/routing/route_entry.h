@@ -88,6 +88,10 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   // new entry then replaces this one.
   void displace();
   bool is_displaced() const { return is_displaced_; }
+  // An entry closes when its account gets another name, and a new entry replaces it.
+  bool is_renamed() const { return is_renamed_; }
+  // The account is in its grace period. Servers exchange its record, but no session may reach it.
+  bool is_dropped() const { return is_dropped_; }
 
   AccountRecord get_record() const;
   bool is_owned_by(const std::string& server) const;
@@ -126,8 +130,10 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   RoutingContext& context_;
   const std::string name_;
   const AccountId id_;
+  const bool is_dropped_;
   std::atomic<std::uint64_t> version_ = 1;  // Written under `lock_`.
   std::atomic<bool> is_displaced_ = false;
+  std::atomic<bool> is_renamed_ = false;
 
   mutable SpinLock lock_;
   ConditionVariable changed_;

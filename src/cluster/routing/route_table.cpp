@@ -101,7 +101,7 @@ std::shared_ptr<RouteEntry> RouteTable::find_login_locally(const std::string& lo
       entry = find_entry(*account_id);
     }
   }
-  if (!entry) {
+  if (!entry || entry->is_dropped()) {
     return find_entry(&RouteTable::accounts_by_login_, login);
   }
   const std::lock_guard guard(mutex_);
@@ -150,7 +150,8 @@ Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& lo
 Result<std::shared_ptr<txn::Account>> RouteTable::get_local_account(AccountId account_id,
                                                                     TimePoint deadline) {
   const std::shared_ptr<RouteEntry> entry = find_entry(account_id);
-  return entry ? entry->get_local_account(deadline) : make_not_owner_error(account_id);
+  return entry && !entry->is_dropped() ? entry->get_local_account(deadline)
+                                       : make_not_owner_error(account_id);
 }
 
 Result<void> RouteTable::check_watermark(AccountId account_id, CommitWatermark watermark) {
@@ -188,16 +189,22 @@ std::shared_ptr<RouteEntry> RouteTable::observe_record(const AccountRecord& reco
     evict_unused_entries();
   }
   std::shared_ptr<RouteEntry>& slot = entries_[record.id];
-  if (!slot || slot->is_displaced()) {
-    slot = std::make_shared<RouteEntry>(context_, record);
+  std::shared_ptr<RouteEntry> replaced_entry;
+  if (!slot || slot->is_displaced() || slot->is_renamed() ||
+      (slot->get_account_name() != record.name && !slot->is_closed() &&
+       is_newer(record, slot->get_record()))) {
+    replaced_entry = std::exchange(slot, std::make_shared<RouteEntry>(context_, record));
   }
   std::shared_ptr<RouteEntry> entry = slot;
   if (is_stopped_) {
     entry->close(make_stop_error());
-  } else if (!entry->is_closed()) {
+  } else if (!entry->is_closed() && !record.drop) {
     accounts_by_name_[record.name] = record.id;
   }
   lock.unlock();
+  if (replaced_entry) {
+    replaced_entry->observe_record(record);
+  }
   entry->observe_record(record);
   return entry;
 }
@@ -210,7 +217,11 @@ std::shared_ptr<RouteEntry> RouteTable::find_entry(NameIndex RouteTable::*index,
     return nullptr;
   }
   const auto entry = entries_.find(account_id->second);
-  return entry == entries_.end() || entry->second->is_closed() ? nullptr : entry->second;
+  if (entry == entries_.end() || entry->second->is_closed() || entry->second->is_dropped() ||
+      (index == &RouteTable::accounts_by_name_ && entry->second->get_account_name() != name)) {
+    return nullptr;
+  }
+  return entry->second;
 }
 
 void RouteTable::evict_unused_entries() {

@@ -82,17 +82,6 @@ OperationResult create_account(const ServerParts& server, Request& request) {
   return json::object();
 }
 
-OperationResult drop_account(const ServerParts& server, Request& request) {
-  const std::string name = get_text(request.get_parameters(), "account");
-  const Result<LocalCopy> copy = get_owned_copy(server, name);
-  TDB_TRY(server.node.drop_account(name, server.runtime.now() + kOperationTimeout));
-  if (copy) {
-    // Each session keeps the copy's files on the disk.
-    server.sessions->kill_all_connections(copy->status.record.id);
-  }
-  return json::object();
-}
-
 OperationResult show_account(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const LocalCopy copy,
              get_owned_copy(server, get_text(request.get_parameters(), "account")));

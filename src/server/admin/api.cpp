@@ -21,7 +21,8 @@ struct Operation {
 constexpr Operation kOperations[] = {
     {"account/create", create_account, true},
     {"account/discard", discard_copies, true},
-    {"account/drop", drop_account, true},
+    {"account/drop", purge_account, true},
+    {"account/drop_with_grace_period", drop_account, true},
     {"account/import", exchange_import_record, true},
     {"account/kill", kill_sessions, true},
     {"account/limits", update_account_limits, true},
@@ -36,6 +37,7 @@ constexpr Operation kOperations[] = {
     {"account/sessions", list_sessions},
     {"account/show", show_account},
     {"account/suspend", suspend_account, true},
+    {"account/undrop", undrop_account, true},
     {"account/verify", verify_copy, true, true},
     {"archive/restore", restore_from_archive, true},
     {"archive/status", get_archive_status},

@@ -16,6 +16,9 @@ constexpr Duration kRetryInterval = 50ms;
 Result<void> claim_logins(const ServerParts& server, const std::string& account_name,
                           TimePoint deadline) {
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, account_name));
+  if (copy.status.record.drop) {
+    return {};
+  }
   TDB_TRY(copy.account->get_transactions());  // Waits for the commits that were in doubt.
   TDB_ASSIGN(const auto logins, list_logins(*copy.account));
   Result<void> first_error;

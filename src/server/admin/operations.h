@@ -12,6 +12,8 @@ inline constexpr Duration kOperationTimeout = 10s;
 
 OperationResult create_account(const ServerParts& server, Request& request);
 OperationResult drop_account(const ServerParts& server, Request& request);
+OperationResult undrop_account(const ServerParts& server, Request& request);
+OperationResult purge_account(const ServerParts& server, Request& request);
 OperationResult show_account(const ServerParts& server, Request& request);
 OperationResult update_account_limits(const ServerParts& server, Request& request);
 OperationResult recover_account(const ServerParts& server, Request& request);

@@ -399,7 +399,7 @@ TEST(AccountNameTest, LoginBelongsToOneAccountUntilItIsReleasedOrTheAccountIsDro
 
     cluster
         .call_node("s0", [](Node& node,
-                            TimePoint deadline) { return node.drop_account("first", deadline); })
+                            TimePoint deadline) { return node.purge_account("first", deadline); })
         .value();
     EXPECT_TRUE(cluster.insert_key("first", "key").has_error(ErrorCode::kNotFound));
     EXPECT_TRUE(claim_login("second", "web").ok());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "simulator/simulation.h"
 #include "simulator/workload/session.h"
 
@@ -95,24 +96,49 @@ void Clients::probe_writes(SimulatedAccount& account, TimePoint end) {
   }
 }
 
-// Outcomes may be unknown, but in the end the account must be gone, with all its copies.
+// Outcomes may be unknown, but in the end the account must be gone, with all its copies. Without a
+// purge, none may get a tombstone within its grace period.
 void Clients::create_and_drop_accounts(TimePoint end) {
   const std::string name = "transient";
+  std::map<AccountId, TimePoint> earliest_expiry_times;
   while (true) {
     world_.root.sleep_for(world_.random.draw_duration(50ms, 3s));
-    const Result<cluster::AccountRecord> record =
-        world_.get_registry().get_account(name, kNoDeadline);
-    if (record.ok()) {
+    const cluster::Registry registry = world_.get_registry();
+    for (const auto& [id, time] : earliest_expiry_times) {
+      const Result<bool> is_purged = registry.has_tombstone(id, kNoDeadline);
+      TDB_CHECK(!is_purged.ok() || !*is_purged || world_.root.now() >= time,
+                "an account was purged within its grace period: account_id={:016x}", to_number(id));
+    }
+    const Result<cluster::AccountRecord> record = registry.get_account(name, kNoDeadline);
+    const auto dropped = registry.list_dropped_accounts(name, kNoDeadline);
+    const bool has_dropped = dropped.ok() && !dropped->empty();
+    if (has_dropped && world_.root.now() < end && world_.random.draw_chance(0.5)) {
+      const cluster::AccountRecord& last = dropped->front();
+      world_.get_machine(last.owner.server).call("undrop_account", [&](Server& server) {
+        if (server.node->undrop_account(last.id, name, server.process.now() + 1s)) {
+          TDB_PROBE("simulator.account_undropped");
+        }
+      });
+    } else if (record.ok()) {
+      const bool purges = world_.root.now() >= end || world_.random.draw_chance(0.3);
+      TimePoint& expiry_time =
+          earliest_expiry_times
+              .emplace(record->id, world_.root.now() + world_.scenario.cluster.drop_grace_period)
+              .first->second;
+      expiry_time = purges ? TimePoint::min() : expiry_time;
       world_.get_machine(record->owner.server).call("drop_account", [&](Server& server) {
-        const Result<void> status = server.node->drop_account(name, server.process.now() + 1s);
-        log_info("drop account: {}", status.ok() ? "done" : status.error().message);
+        const TimePoint deadline = server.process.now() + 1s;
+        const Result<void> status = purges ? server.node->purge_account(name, deadline)
+                                           : server.node->drop_account(record->id, deadline);
+        log_info("drop account: purges={} result={}", purges,
+                 status.ok() ? "done" : status.error().message);
       });
     } else if (world_.root.now() < end) {
       world_.pick_machine().call("create_account", [&](Server& server) {
         std::ignore = server.node->create_account(
             name, [](const auto&) { return Result<void>(); }, server.process.now() + 1s);
       });
-    } else if (world_.directory.get_pending_commit_count() == 0 &&
+    } else if (!has_dropped && world_.directory.get_pending_commit_count() == 0 &&
                !world_.directory.has_lost_data()) {
       return;
     }
