@@ -33,6 +33,9 @@ class Stream {
   // Whether sent data awaits a retransmission after repeated timeouts. Later data then waits too,
   // for up to as long as the outage has lasted.
   virtual bool is_in_backoff() const { return false; }
+  // Declares that no client waits for what this side writes. Its writes then keep to a rate that
+  // builds no queue on the path; see RateController. Call it before any concurrent write.
+  virtual void mark_as_bulk() {}
   virtual std::string get_peer_address() const = 0;
   // Whether it holds one of the process's last file descriptors, which files and peers need.
   virtual bool has_reserved_descriptor() const { return false; }

@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "base/log.h"
+#include "net/bulk_pacer.h"
 #include "net/host_cache.h"
 #include "net/polled_socket.h"
 #include "net/socket_address.h"
@@ -72,8 +73,9 @@ Result<Descriptor> create_socket(const SocketAddress& address) {
 
 class SocketStream final : public Stream {
  public:
-  SocketStream(SystemRuntime& runtime, Descriptor descriptor, const SocketAddress& peer)
-      : socket_(runtime, std::move(descriptor)), peer_(peer) {}
+  SocketStream(SystemRuntime& runtime, BulkPacers& pacers, Descriptor descriptor,
+               const SocketAddress& peer)
+      : pacers_(pacers), socket_(runtime, std::move(descriptor)), peer_(peer) {}
 
   Result<void> start_connection() {
     if (connect(socket_.get_descriptor(), peer_.get_pointer(), peer_.length) == 0) {
@@ -124,20 +126,20 @@ class SocketStream final : public Stream {
   }
 
   Result<void> write_all(std::string_view data, TimePoint deadline) override {
-    while (!data.empty()) {
-      const std::uint64_t edge_count = socket_.get_edge_count(PolledSocket::kWrite);
-      const ssize_t count = send(socket_.get_descriptor(), data.data(), data.size(), MSG_NOSIGNAL);
-      if (count >= 0) {
-        data.remove_prefix(count);
-      } else if (socket_.is_shut_down()) {
-        return make_closed_error();
-      } else if (errno == EAGAIN) {
-        TDB_TRY(wait_for_edge(PolledSocket::kWrite, edge_count, deadline));
-      } else {
-        return make_socket_error("send", get_peer_address());
-      }
+    while (pacer_ != nullptr && !data.empty()) {
+      TDB_ASSIGN(const std::size_t byte_count,
+                 pacer_->wait_for_turn(socket_.get_descriptor(), data.size(), deadline));
+      TDB_TRY(send_bytes(data.substr(0, byte_count), deadline));
+      data.remove_prefix(byte_count);
     }
-    return {};
+    return send_bytes(data, deadline);
+  }
+
+  void mark_as_bulk() override {
+    if (peer_.get_family() != AF_UNIX) {
+      pacer_ =
+          &pacers_.add_socket(socket_.get_descriptor(), split_address(get_peer_address())->host);
+    }
   }
 
   void shut_down() override { socket_.shut_down(); }
@@ -155,6 +157,23 @@ class SocketStream final : public Stream {
   void set_has_reserved_descriptor(bool value) { has_reserved_descriptor_ = value; }
 
  private:
+  Result<void> send_bytes(std::string_view data, TimePoint deadline) {
+    while (!data.empty()) {
+      const std::uint64_t edge_count = socket_.get_edge_count(PolledSocket::kWrite);
+      const ssize_t count = send(socket_.get_descriptor(), data.data(), data.size(), MSG_NOSIGNAL);
+      if (count >= 0) {
+        data.remove_prefix(count);
+      } else if (socket_.is_shut_down()) {
+        return make_closed_error();
+      } else if (errno == EAGAIN) {
+        TDB_TRY(wait_for_edge(PolledSocket::kWrite, edge_count, deadline));
+      } else {
+        return make_socket_error("send", get_peer_address());
+      }
+    }
+    return {};
+  }
+
   Result<void> wait_for_edge(PolledSocket::Direction direction, std::uint64_t edge_count,
                              TimePoint deadline) {
     Result<void> result = socket_.wait_for_edge(direction, edge_count, deadline);
@@ -167,6 +186,8 @@ class SocketStream final : public Stream {
   // Names no address, because formatting one would slow every ordinary disconnection.
   static Error make_closed_error() { return {ErrorCode::kEndOfStream, "connection closed"}; }
 
+  BulkPacers& pacers_;
+  BulkPacer* pacer_ = nullptr;
   PolledSocket socket_;
   const SocketAddress peer_;
   bool is_connecting_ = false;
@@ -176,8 +197,8 @@ class SocketStream final : public Stream {
 
 class SocketListener final : public Listener {
  public:
-  SocketListener(SystemRuntime& runtime, Descriptor descriptor)
-      : runtime_(runtime), socket_(runtime, std::move(descriptor)) {
+  SocketListener(SystemRuntime& runtime, BulkPacers& pacers, Descriptor descriptor)
+      : runtime_(runtime), pacers_(pacers), socket_(runtime, std::move(descriptor)) {
     getsockname(socket_.get_descriptor(), address_.get_pointer(), &address_.length);
   }
 
@@ -196,7 +217,8 @@ class SocketListener final : public Listener {
       if (descriptor.is_valid()) {
         const DescriptorRange range = get_descriptor_range(descriptor.get());
         if (range != DescriptorRange::kReservedForFiles) {
-          auto stream = std::make_unique<SocketStream>(runtime_, std::move(descriptor), peer);
+          auto stream =
+              std::make_unique<SocketStream>(runtime_, pacers_, std::move(descriptor), peer);
           stream->set_has_reserved_descriptor(range != DescriptorRange::kShared);
           return stream;
         }
@@ -217,13 +239,15 @@ class SocketListener final : public Listener {
 
  private:
   SystemRuntime& runtime_;
+  BulkPacers& pacers_;
   PolledSocket socket_;
   SocketAddress address_;
 };
 
 class SocketNetwork final : public Network {
  public:
-  explicit SocketNetwork(SystemRuntime& runtime) : runtime_(runtime), hosts_(runtime) {}
+  explicit SocketNetwork(SystemRuntime& runtime)
+      : runtime_(runtime), hosts_(runtime), pacers_(runtime) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
     TDB_ASSIGN(const auto candidates, resolve_address(runtime_, address));
@@ -239,7 +263,7 @@ class SocketNetwork final : public Network {
         ::listen(descriptor.get(), SOMAXCONN) != 0) {
       return make_socket_error("listen", address);
     }
-    return std::make_unique<SocketListener>(runtime_, std::move(descriptor));
+    return std::make_unique<SocketListener>(runtime_, pacers_, std::move(descriptor));
   }
 
   Result<std::unique_ptr<Stream>> connect(const std::string& address, TimePoint deadline) override {
@@ -292,7 +316,7 @@ class SocketNetwork final : public Network {
     TDB_ASSIGN(Descriptor descriptor, create_socket(peer));
     set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_USER_TIMEOUT,
                       kUnacknowledgedTimeoutMilliseconds);
-    auto stream = std::make_unique<SocketStream>(runtime_, std::move(descriptor), peer);
+    auto stream = std::make_unique<SocketStream>(runtime_, pacers_, std::move(descriptor), peer);
     TDB_TRY(stream->start_connection());
     return stream;
   }
@@ -308,6 +332,7 @@ class SocketNetwork final : public Network {
 
   SystemRuntime& runtime_;
   HostCache hosts_;
+  BulkPacers pacers_;
 };
 
 }  // namespace

@@ -1,0 +1,54 @@
+# Pacing bulk data on a limited link
+
+## Problem
+
+On a link of 1 Gbit/s with a FIFO, the standard move [stalled clients for 5 s](bugs/copy_fills_queue_of_limited_link.md). A window
+needs a queue as its signal, and `DelayWindow` aimed at 20 ms. A transaction crosses that queue six times and has 10.7 ms. To be
+invisible, a copy must keep the queue below about 0.3 ms, which is 37 kB.
+
+**Invariant.** Pacing changes only when bytes are sent. Its rate has a floor, so a transfer always proceeds.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A shorter target for `DelayWindow` | [Tried before](io-scheduler.md#separate-machines): at 2 ms the stall was still 0.25 to 1.7 s, and jitter collapsed the window. Its receipts pass through two low-priority threads, so a busy CPU looks like a queue. |
+| A fixed rate | 90 MB/s gave stalls of 29 to 45 ms, but an operator must know each link and its other traffic. It remains as `moves.transfer_rate`. |
+| A low-priority mark | As good, at the full rate, if every queue honours it. The sockets are marked, and nothing relies on that. |
+| `SO_MAX_PACING_RATE` | Not built. It is per socket, and near peers get bursts of 64 KiB, so four sockets could queue 2 ms. |
+| **One rate for each host, from the kernel's round trip** | Chosen. It needs nothing from the peer, so it also works towards an older release and an object store. |
+
+## Design
+
+`BulkPacer` splits the writes of all bulk sockets to one host into bursts of 200 µs, and spaces them. Before each burst it reads
+`tcpi_rtt`. `RateController` takes the lowest sample of each 4 ms.
+
+- Two intervals in a row above the delay limit, and not falling, are a queue. Its growth tells by how much the rate exceeds the capacity.
+  The rate falls to 85% of that capacity, returns quickly to 92%, and leaves that slowly and then ever faster.
+- The limit is 0.3 ms, plus four times the jitter, plus the time of two minimal bursts. The last term lets a slower sender accept more
+  delay, which evens out the shares.
+- The rate rises only while writers wait for it, so a copy that its disk limits gains no rate that it has never tested.
+- A delay that outlasts the decreases becomes the new base.
+
+## A model of the link
+
+`tests/unit/net/rate_controller_test.cpp` runs the controller for 10 s in virtual time. The link has 1 Gbit/s and 0.25 ms unless a row says otherwise.
+
+| Path | Utilization | Median queue, ms | p99, ms | Smallest share of an even one |
+|---|---|---|---|---|
+| One sender | 94% | 0 | 1.2 | |
+| 10 Gbit/s | 93% | 0 | 0.9 | |
+| 10 Mbit/s | 92% | 0 | 54, at the start | |
+| A round trip of 30 ms | 91% | 0 | 36, at the start | |
+| 2, 6 and 20 senders | 94%, 94%, 95% | 0.03, 0.05, 0.12 | 1.3, 1.9, 8.5 | 0.83, 0.81, 0.93 |
+| 3 ms of jitter | 81% | 0 | 2.5 | |
+| Writers that wake up to 3 ms late | 90% | 0.5 | 1.9 | |
+| The round trip rises to 10 ms | 92% | 0 | 2.6 | |
+
+Three first guesses failed in that model:
+
+- With intervals of 4 ms for everyone, 20 senders used 65%. The kernel averages over eight bursts, which a slow sender spreads over more
+  time, so each queue caused several decreases. An interval now spans at least 12 bursts.
+- A timeout for the new base that counted intervals never expired, because intervals grow as the rate falls: 32% after a route change.
+- At 10 Mbit/s the first rate is ten times too high, and the windows stop the sender before the pacer does. The delay then stays
+  constant, and steps of 15% were too slow. A decrease now also counts how little the writers waited.
