@@ -17,7 +17,6 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A `SELECT` with an impossible `WHERE` can take the transaction's snapshot](impossible_where_takes_snapshot.md)
 - [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
 - [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)
-- [A move to a disk with slow and varying syncs may not end](move_to_disk_with_varying_syncs_never_ends.md)
 - [Very long literals and date arithmetic on strings have other digits inside further expressions](nested_extreme_scales_differ.md)
 - [An account that is created on a new disk and an emptied etcd makes valid logins fail](new_disk_on_emptied_etcd_starts_new_cluster.md)
 - [A binary date or time parameter with a field out of range gets error 1210](out_of_range_temporal_parameter_is_refused.md)
@@ -419,6 +418,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A long replay ended in error 1053 although the account had an owner](long_replay_closes_connection.md)
 - [After one slow step, a computation ignored its time limit](long_step_ends_time_limit_checks.md)
 - [All commits hung after a used WAL segment was deleted](missing_old_wal_segment_hangs_commits.md)
+- [A move to a disk with slow and varying syncs did not always end](move_to_disk_with_varying_syncs_never_ends.md)
 - [A move to a slow disk never ended, and throttled its account](move_to_slow_disk_throttles_account_for_ever.md)
 - [Many GET_LOCK calls stopped a server during a move](named_lock_calls_stop_server_during_move.md)
 - [One account's missing change log stopped the commits of all accounts](one_accounts_missing_log_blocks_all_commits.md)
@@ -471,6 +471,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A crash during `ALTER TABLE` left the copied rows](crashed_alter_keeps_copied_rows.md)
 - [`CREATE TABLE … SELECT` from two swapped tables could get error 1213](create_select_deadlocks_with_swap.md)
 - [CREATE TABLE ... SELECT added a JSON check](create_table_select_adds_json_check.md)
+- [A copy over a link of 1 Gbit/s stalled clients for 5 s](copy_fills_queue_of_limited_link.md)
 - [A move to a server that had been cut off stalled writes for 4.5 s](cutover_stalls_on_stale_session_connection.md)
 - [A damaged owner kept failing reads although its intact standby had returned](damaged_owner_ignores_returned_intact_standby.md)
 - [Schema changes exceeded the storage limit](ddl_bypasses_storage_limit.md)
@@ -527,6 +528,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A long `SET` ignored its time limit](long_set_ignores_time_limit.md)
 - [A second wave of slow readers exceeded `limits.server_memory`](mixed_slow_readers_exceed_server_memory.md)
 - [A move just after a cut link had healed gave error 1213](move_after_healed_link_loses_session_state.md)
+- [A long copy limited its account to 16 KiB/s](long_copy_throttles_account.md)
 - [A move after a healed partition stalled writes and lost named locks](move_after_healed_partition_stalls_writes.md)
 - [A move turned the wait of one `INSERT … SELECT` for another into a deadlock](move_deadlocks_insert_select.md)
 - [A move erased the evidence against a late replay](move_erases_lock_history_before_replay.md)

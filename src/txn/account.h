@@ -156,6 +156,8 @@ struct AccountStatistics {
   std::uint64_t unapplied_bytes = 0;
   // An upper bound of the change log bytes after the oldest pin or stream.
   std::uint64_t pinned_bytes = 0;
+  // Those of them that retention could otherwise remove.
+  std::uint64_t pinned_excess_bytes = 0;
   TransactionStatistics transactions;
 };
 

@@ -3,8 +3,6 @@
 import os
 from pathlib import Path
 
-import pytest
-
 from harness import query_rows, wait_until
 from harness.background import run_in_background
 from harness.commands import get_build_directory
@@ -36,10 +34,8 @@ def restart_with_slow_syncs(server, monkeypatch, flag_path, delay_ms=600, jitter
         server.restart()
 
 
-@pytest.mark.xfail(
-    strict=False, reason="journal/bugs/move_to_disk_with_varying_syncs_never_ends.md")
 def test_move_of_a_busy_account_to_a_slow_disk_ends(make_cluster, monkeypatch, tmp_path):
-    cluster = make_cluster(server_count=2, copies=1)
+    cluster = make_cluster(server_count=2, copies=1, settings={"moves.stall_timeout": "10s"})
     restart_with_slow_syncs(cluster.get_server("s1"), monkeypatch, tmp_path / "slow", 300, 500)
     account = cluster.create_account(server="s0")
     account.execute("CREATE DATABASE shop", "CREATE TABLE shop.files (body BLOB)")

@@ -85,10 +85,12 @@ void WriteThrottle::adjust_limit(const Sample& start, const Sample& end) {
   double replay_rate = 0;
   bool is_lagging = false;
   catch_up_time_.reset();
+  lag_bytes_.reset();
   if (end.replica_applied) {
     const double applied_bytes = estimate_bytes(*end.replica_applied);
     replay_rate = std::max(0.0, applied_bytes - estimate_bytes(*start.replica_applied)) / seconds;
     const double lag = std::max(0.0, estimate_bytes(end.sequenced) - applied_bytes);
+    lag_bytes_ = static_cast<std::uint64_t>(lag);
     // A longer lag than kMaxPauseLimit would prevent the fence.
     const double acceptable_lag_seconds = std::min(
         kAcceptableLagSeconds + to_seconds(end.link_round_trip), to_seconds(kMaxPauseLimit));

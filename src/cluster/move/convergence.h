@@ -30,6 +30,8 @@ class WriteThrottle {
   std::uint64_t get_rate_limit() const { return static_cast<std::uint64_t>(rate_limit_); }
   // Empty unless the lag is shrinking.
   std::optional<Duration> get_catch_up_time() const { return catch_up_time_; }
+  // As of the last window. Empty unless the replica was replaying.
+  std::optional<std::uint64_t> get_lag_bytes() const { return lag_bytes_; }
 
  private:
   void adjust_limit(const Sample& start, const Sample& end);
@@ -45,6 +47,7 @@ class WriteThrottle {
   // Twice the writes minus the replay since then, so that one burst does not reset that time.
   double deficit_bytes_ = 0;
   std::optional<Duration> catch_up_time_;
+  std::optional<std::uint64_t> lag_bytes_;
 };
 
 // Decides when to fence. A probe does the work of a cutover without stopping writes, so its latency

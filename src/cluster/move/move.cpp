@@ -12,6 +12,8 @@ constexpr Duration kInitialBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
 // The backoff after a lifted fence grows to at most this multiple of its pause.
 constexpr int kMaxBackoffPerPause = 100;
+// A lag counts as shorter once it has fallen by this fraction, so that its noise is no progress.
+constexpr std::uint64_t kLagProgressDivisor = 256;
 // A tail below this size is not what exhausts the pinned-bytes budget.
 constexpr std::uint64_t kMinAbortedTailBytes = std::uint64_t{1} << 20;
 
@@ -35,11 +37,6 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
   if (!failure_) {
     failure_ = find_failure(now, destination);
   }
-  // A slow disk can end every feed before its first answer. One loss may be a mere restart.
-  if (std::exchange(was_following_, destination.following_feed.has_value()) &&
-      !destination.following_feed && ++lost_feed_count_ > 1) {
-    feed_loss_time_ = std::min(feed_loss_time_, now);
-  }
   Step step = Step::kWait;
   if (failure_ || !destination.following_feed) {
     has_converged_ = false;
@@ -53,10 +50,39 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
   }
   if (destination.feed.phase == FeedPhase::kQueued ||
       destination.feed.phase == FeedPhase::kCopying) {
-    slow_probe_time_ = feed_loss_time_ = kNoDeadline;
+    slow_probe_time_ = kNoDeadline;
   }
+  track_lag(now, destination);
   update_status(now, destination);
   return step;
+}
+
+// A slow disk can keep a destination from ever catching up, or end each feed before its first
+// answer. Every feed then makes progress, so only a new minimum of the lag counts.
+void Move::track_lag(TimePoint now, const ReplicaView& destination) {
+  const FeedPhase phase = destination.feed.phase;
+  // One loss may be a mere restart, after which the lag starts high.
+  const bool is_first_loss =
+      std::exchange(was_following_, destination.following_feed.has_value()) &&
+      !destination.following_feed && !std::exchange(has_lost_feed_, true);
+  if (phase == FeedPhase::kQueued || phase == FeedPhase::kCopying || is_first_loss) {
+    reset_lag();
+  } else if (phase == FeedPhase::kCatchingUp || phase == FeedPhase::kFollowing) {
+    const auto lower_minimum = [&](std::uint64_t& minimum, std::uint64_t value) {
+      if (value < minimum - minimum / kLagProgressDivisor) {
+        minimum = value;
+        lag_progress_time_ = now;
+      }
+    };
+    // While large commits are replayed, only the bytes shrink.
+    lower_minimum(min_lag_commits_, destination.lag_commits);
+    lower_minimum(min_lag_bytes_, destination.lag_bytes.value_or(min_lag_bytes_));
+  }
+}
+
+void Move::reset_lag() {
+  min_lag_commits_ = min_lag_bytes_ = std::numeric_limits<std::uint64_t>::max();
+  lag_progress_time_ = kNoDeadline;
 }
 
 std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& destination) const {
@@ -71,10 +97,11 @@ std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& 
   }
   const Duration timeout = options_.move_stall_timeout;
   if (destination.stall_duration > timeout ||
-      now - std::min({progress_time_, slow_probe_time_, feed_loss_time_}) > timeout) {
+      now - std::min({progress_time_, slow_probe_time_, lag_progress_time_}) > timeout) {
     return fmt::format("no progress for {:.0f} s: {}", to_seconds(timeout),
-                       status_.detail.empty() && lost_feed_count_ > 1
-                           ? "the destination keeps losing its feed"
+                       status_.detail.empty()
+                           ? fmt::format("the destination does not catch up: lag_commits={}",
+                                         destination.lag_commits)
                            : status_.detail);
   }
   if (destination.pinned_tail_bytes >= kMinAbortedTailBytes && destination.exceeds_pinned_budget) {
@@ -116,8 +143,8 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
     next_probe_time_ = now + options_.retry_interval;
     return Step::kWait;
   }
-  lost_feed_count_ = 0;
-  feed_loss_time_ = kNoDeadline;
+  has_lost_feed_ = false;
+  reset_lag();
   if (has_unexported_transactions_) {
     // A refusal restarts the export, so a move that is always refused at one point must time out.
     if (++partial_probe_count_ > max_partial_probe_count_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <string>
 
@@ -52,6 +53,8 @@ class Move {
 
  private:
   std::optional<std::string> find_failure(TimePoint now, const ReplicaView& destination) const;
+  void track_lag(TimePoint now, const ReplicaView& destination);
+  void reset_lag();
   Step choose_probe_step(TimePoint now, FeedId feed_id, const FeedStatus& feed);
   Step evaluate_probe(TimePoint now, const FeedStatus& feed);
   void update_status(TimePoint now, const ReplicaView& destination);
@@ -78,8 +81,11 @@ class Move {
   // feed does not reset it.
   TimePoint slow_probe_time_ = kNoDeadline;
   bool was_following_ = false;
-  int lost_feed_count_ = 0;                 // Since the destination last accepted a probe.
-  TimePoint feed_loss_time_ = kNoDeadline;  // Of the second of those.
+  // These cover the time since the destination last accepted a probe.
+  bool has_lost_feed_ = false;
+  std::uint64_t min_lag_commits_ = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t min_lag_bytes_ = std::numeric_limits<std::uint64_t>::max();
+  TimePoint lag_progress_time_ = kNoDeadline;  // When either minimum last fell.
   Duration backoff_;
   std::string delay_reason_;
   std::optional<TimePoint> first_fence_time_;

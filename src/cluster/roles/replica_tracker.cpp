@@ -173,7 +173,7 @@ void ReplicaTracker::sample_lag(TimePoint now) {
       std::min(progress.sequenced_bytes, parameters_.progress->initial_sequenced_bytes.load());
   tail_bytes_.set_size(status_.phase == FeedPhase::kFollowing
                            ? 0
-                           : std::min(new_bytes, account.get_statistics().pinned_bytes));
+                           : std::min(new_bytes, account.get_statistics().pinned_excess_bytes));
   throttle_.add_sample(
       {.time = now,
        .sequenced = progress.sequenced.sequence,
@@ -263,6 +263,7 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .exceeds_pinned_budget =
               context_.replication.transfers.get_disk_pressure() == DiskPressure::kAbortTransfers,
           .lag_commits = get_lag_commits(),
+          .lag_bytes = throttle_.get_lag_bytes(),
           .write_rate_limit = throttle_.get_rate_limit(),
           .catch_up_time = throttle_.get_catch_up_time()};
 }

@@ -117,6 +117,11 @@ AccountStatistics AccountCopy::get_statistics() const {
       pinned.has_value() && *pinned < log_.get_applied_head().sequence) {
     statistics.pinned_bytes =
         storage != nullptr ? storage->get_logs().get_bytes_after(*pinned) : summary.log_bytes;
+    const std::uint64_t kept_bytes =
+        storage != nullptr ? storage_manager_.get_retention().count_kept_bytes(storage->get_logs())
+                           : 0;
+    statistics.pinned_excess_bytes =
+        statistics.pinned_bytes - std::min(statistics.pinned_bytes, kept_bytes);
   }
   std::unique_lock lock(lock_);
   const std::shared_ptr<Sequencer> sequencer = sequencer_;

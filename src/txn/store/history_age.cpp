@@ -21,7 +21,11 @@ Sequence HistoryAge::update_marks(Sequence applied, TimePoint now) {
   while (marks_.size() > 1 && marks_[1].age >= min_age_) {
     marks_.erase(marks_.begin());
   }
-  return marks_.front().age >= min_age_ ? marks_.front().sequence : Sequence{0};
+  return get_last_old_sequence();
+}
+
+Sequence HistoryAge::get_last_old_sequence() const {
+  return !marks_.empty() && marks_.front().age >= min_age_ ? marks_.front().sequence : Sequence{0};
 }
 
 }  // namespace tenantdb::txn

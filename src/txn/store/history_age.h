@@ -25,6 +25,8 @@ class HistoryAge {
   // Notes that the commits through `applied` exist at `now`. Returns the last commit that is known
   // to be `min_age` old, which lags by up to a quarter of `min_age`.
   Sequence update_marks(Sequence applied, TimePoint now);
+  // The result of the last update_marks().
+  Sequence get_last_old_sequence() const;
   const std::vector<Mark>& get_marks() const { return marks_; }
 
  private:

@@ -23,8 +23,12 @@ class Retention {
   // Whether the policy may remove anything, so that a closed copy is worth opening.
   bool is_due(const StorageSummary& summary);
   std::vector<HistoryAge::Mark> get_age_marks() const;
+  // A lower bound of the newest bytes of `logs` that stay without any pin.
+  std::uint64_t count_kept_bytes(const changelog::LogSet& logs) const;
 
  private:
+  std::uint64_t get_max_database_bytes() const;
+
   StoreContext& context_;
   const AccountLog& log_;
 

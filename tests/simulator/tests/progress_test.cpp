@@ -236,6 +236,18 @@ TEST(ProgressTest, OtherPinsDoNotCountAsTheTailOfAMove) {
   });
 }
 
+TEST(ProgressTest, TailThatRetentionKeepsAnywayDoesNotSlowTheAccount) {
+  Scenario scenario = make_slow_scenario(2, 1);
+  scenario.cluster.pinned_bytes_budget = kAccountBytes;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", kAccountBytes);
+    Writer writer(cluster, "shop", 50ms, 8 << 10);
+    EXPECT_EQ(cluster.move_account("shop", "s1")->phase, MovePhase::kCompleted);
+    writer.stop();
+    EXPECT_LT(writer.get_longest_stall(), 100ms);
+  });
+}
+
 TEST(ProgressTest, StandbyReturnsToTheOtherZone) {
   ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
     for (Machine& machine : cluster.machines) {

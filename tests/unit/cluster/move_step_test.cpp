@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "cluster/move/move.h"
@@ -5,20 +6,46 @@
 namespace tenantdb::cluster {
 namespace {
 
+ReplicaView make_lagging_view(std::uint64_t lag_commits, std::uint64_t lag_bytes = 1000) {
+  return {.feed = {.phase = FeedPhase::kCatchingUp},
+          .lag_commits = lag_commits,
+          .lag_bytes = lag_bytes};
+}
+
 TEST(MoveStepTest, FailsIfEveryFeedEndsBeforeAProbeIsAnswered) {
   const ClusterOptions options;
   TimePoint now;
   Move move(options, {.move = MoveRequest{MoveId{1}, "s1"}}, now);
-  const ReplicaView catching_up{.feed = {.phase = FeedPhase::kCatchingUp}};
-  for (const FeedId feed : {FeedId{1}, FeedId{2}}) {
-    EXPECT_FALSE(move.get_failure());
-    move.choose_step(now, {.feed = {.phase = FeedPhase::kFollowing}, .following_feed = feed},
-                     false);
-    for (const TimePoint end = now + options.move_stall_timeout + 2s; now < end; now += 1s) {
-      move.choose_step(now, catching_up, false);
+  for (std::uint64_t feed = 1; feed <= 10; ++feed) {
+    EXPECT_TRUE(feed > 5 || !move.get_failure());
+    move.choose_step(
+        now, {.feed = {.phase = FeedPhase::kFollowing}, .following_feed = FeedId{feed}}, false);
+    for (std::uint64_t lag_commits = 10; lag_commits > 0; --lag_commits) {
+      move.choose_step(now += 1s, make_lagging_view(lag_commits), false);
     }
   }
   EXPECT_TRUE(move.get_failure());
+}
+
+TEST(MoveStepTest, FailsIfTheDestinationNeverCatchesUp) {
+  const ClusterOptions options;
+  Move move(options, {.move = MoveRequest{MoveId{1}, "s1"}}, {});
+  for (int second = 0; second < 70; ++second) {
+    move.choose_step(TimePoint(second * 1s), make_lagging_view(1000 - 100 * (second % 5)), false);
+  }
+  EXPECT_THAT(move.get_failure().value_or(""), testing::HasSubstr("does not catch up"));
+}
+
+TEST(MoveStepTest, ContinuesWhileTheLagShrinksInCommitsOrInBytes) {
+  const ClusterOptions options;
+  Move move(options, {.move = MoveRequest{MoveId{1}, "s1"}}, {});
+  for (int second = 0; second < 600; ++second) {
+    move.choose_step(TimePoint(second * 1s),
+                     second < 300 ? make_lagging_view(1000 - second)
+                                  : make_lagging_view(1000 + second, 1300 - second),
+                     false);
+  }
+  EXPECT_FALSE(move.get_failure());
 }
 
 TEST(MoveStepTest, KeepsSendingOpenTransactionsAfterTwoLostFeeds) {

@@ -153,6 +153,7 @@ TEST_F(DiskTest, RetentionWaitsForPins) {
     server.get_store().run_checkpoint().value();
   }
   EXPECT_GT(account.get_statistics().pinned_bytes, 200'000);
+  EXPECT_GT(account.get_statistics().pinned_excess_bytes, 180'000);
   verify_history(server.get_store(), account).value();
 
   pin.reset();
