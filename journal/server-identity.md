@@ -4,7 +4,7 @@
 
 About 50 fixed bugs came from records that named servers but not processes. `registration.cpp` mixed the
 resulting special cases with I/O, and three files read meaning into epoch differences of 3, 10^6 and 10^9.
-One loss remains: [an identical clone](bugs/identical_clone_is_taken_for_a_reboot.md) serves beside its original.
+With one copy, [an identical clone](bugs/identical_clone_is_taken_for_a_reboot.md) also served beside its original.
 
 ## Terms
 
@@ -16,8 +16,8 @@ One loss remains: [an identical clone](bugs/identical_clone_is_taken_for_a_reboo
 
 ## Registration
 
-`registration_policy.cpp` has three decision tables without I/O: is the name free, has the directory lost data,
-and is the disk rolled back. They keep the previous decisions.
+`registration_policy.cpp` has four decision tables without I/O: is the name free, has the directory lost data,
+is the disk rolled back, and may the predecessor hold a lease. The first three keep the previous decisions.
 
 MAC addresses and the machine identifier stay: they refuse a recognizable clone.
 The 24 hours for a new disk stay. They answer another question, whether a volume is unmounted, which no record can.
@@ -33,49 +33,42 @@ The gap of 3 guessed whether ownership could have left a server and returned to 
 its incarnation into each record, and trusts a later epoch from a peer only if that still names it. Release 0.3.0 keeps
 unknown fields when it changes the owner, so the field is stored with its epoch and void in any other.
 
-## A lease against clones: tried, not adopted
+## A lease against clones
 
-A prototype of the design below passed its own model check, scripted clone tests, a test on real processes and 300
-simulator seeds. But it failed three existing tests, which expect an owner without a standby to serve promptly after a power loss:
-`RestartedOwnerDoesNotWaitForAStandbyThatItHasRemoved` and two cases of `StagingFaultTest`. The wait for one lease is inherent.
-The wait for a grantor whose process is dead is not: if each grantor read all incarnation keys at its start, a refused
-connection could count as a fence, and fences would need no disk. That was not tried.
-A *grantor* is a server that renews another's lease while etcd does not.
+It applies to servers with `replication.copies = 1`. With a standby, the predecessor needs that standby, since it can no longer write the record.
 
-**Invariant.** Of the processes of a server that has grantors, at most one at a time acknowledges commits or answers
-reads of an account without a standby.
+**Invariant.** When a process begins to serve, its predecessor has stopped acknowledging commits and answering reads,
+unless the predecessor and all peers that it reaches are cut off from the etcd that the successor reaches.
 
-1. A process serves such accounts for 8 s from the *start* of a request that etcd answered with its incarnation, or
-   that at least half of its registered grantors, at most three, granted. It checks again after each commit is durable.
-2. A successor changes the incarnation key, which ends renewals by etcd.
-3. Unless it has proof that its predecessor has ended, it fences more than half of the grantors, and waits 8.5 s.
-   Proof is an orderly stop noted on the disk, or the same kernel boot and lock file inode. So `kill -9` costs no wait.
-4. A grantor syncs a fence to its disk. The duty to fence is in the registration, and passes to the next process.
-5. While a change of grantors has no known outcome, a renewal needs both sets.
-
-Only accounts that were without a standby at the start wait. For any other, the predecessor needs its standby, since it
-can no longer write the record. Rule 5 was not modelled.
+1. A process serves for 8 s from the *start* of a request that etcd answered with its incarnation, directly or through
+   one of four peers. It checks again after each commit is durable.
+2. If neither it nor any peer that answers can reach etcd, it extends a lease that has not expired. An expired one needs etcd.
+   Silence from all peers extends nothing; a refused connection counts as an answer.
+3. A successor changes the incarnation key, which ends the renewals of rule 1.
+4. Unless it has proof that its predecessor has ended, it then waits until etcd has answered it for 8.5 s without a failure, so that
+   rule 2 has not applied meanwhile. Proof is an orderly stop noted on the disk, or the same kernel boot and lock file inode. So `kill -9` costs no wait.
+5. It writes its registration after the wait, so a crash during the wait passes the duty on.
 
 | Option | Result |
 |---|---|
 | A lease in etcd alone | Each outage of etcd stops accounts with one copy |
 | Any peer renews, and the successor fences all | One dead server in the fleet blocks each reboot |
-| Fences in memory; a grantor reads etcd before its first grant | A grantor that restarts while etcd is lost renews nothing |
-| A refused connection counts as a grant | The original regains its lease when a fenced grantor dies |
-| Quorums of three grantors | Chosen |
+| Three registered grantors that renew without etcd, and of which the successor fences two on their disks | Built, and it passed a model check and 300 simulator seeds. It also covers a partition that contains the grantors. But in a cluster of two or three servers, a reboot then waits for an operator whenever another server is down, which is far more common than a clone. |
+| Peers relay etcd's answer | Chosen: no stored state, and a reboot depends on no other server |
 
-**Cost.** Accounts without a standby stop after 8 s without both etcd and the grantors, which is what a cut-off original
-sees. After a crash of the machine they wait 8.5 s, and for the grantors: two of three, but all in a cluster of two or three servers.
+The simulator's `ReplacementTest` crashes the clone and the peers at 18 moments of the clone's start. The rules have no model check of their own.
+
+**Cost.** A start after a crash of the machine takes 8.5 s longer. A server stops after 8 s without both etcd and its peers, which is what a cut-off original sees.
 
 **What remains.**
 
 | Case | Why |
 |---|---|
-| The original commits after the image was taken, before its lease ends | It was the rightful owner. This is [a recent disk image](../docs/replication.md#restarts-old-disks-and-damage); if the original was cut off, only it and its clients have evidence. |
-| A server without grantors, such as a cluster's only one, is cut off from etcd | It cannot tell that from an outage of etcd, through which it must commit. A paused one asks etcd before it goes on. |
-| The original's monotonic clock stops, as in a suspended machine | It serves until its next request to etcd, or for the rest of its lease. Only a message for each commit, which is a second copy, avoids that. |
+| The original commits after the image was taken, before its lease ends | It was the rightful owner. This is [a recent disk image](../docs/replication.md#restarts-old-disks-and-damage). |
+| The original, and every peer that it reaches, is cut off from etcd; a cluster's only server has no peers | They cannot tell that from an outage of etcd, through which they must commit. The successor cannot tell it from their failure. |
+| An account that should have a standby has none | Its owner must serve promptly after a reboot, so it has no lease |
+| The original's monotonic clock stops, as in a suspended machine | It serves until its next request to etcd. Only a message for each commit, which is a second copy, avoids that. |
 | The clone includes the memory | Both are the same process to every observer |
-| The directory, or the disk of a fenced grantor, is lost too, while the original reaches that grantor but not etcd | The fence is lost with it. A copy of the lease record on the server's own disk would cover the first; it is not built. |
 
 ## Records for density and durability
 

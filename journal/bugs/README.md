@@ -13,7 +13,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [MariaDB skips further ids after some explicit ones](generated_ids_have_other_gaps.md)
 - [Three generated queries differ from MariaDB](generated_queries_differ_in_rare_cases.md)
 - [Quotients under `ROLLUP` differ with a join or `DISTINCT`](grouped_quotient_is_rounded.md)
-- [With one copy, an identical clone of a hung server is taken for its reboot](identical_clone_is_taken_for_a_reboot.md)
+- [With one copy, an identical clone of a server that is cut off from etcd with its peers is taken for its reboot](identical_clone_is_taken_for_a_reboot.md)
 - [A `SELECT` with an impossible `WHERE` can take the transaction's snapshot](impossible_where_takes_snapshot.md)
 - [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
 - [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)

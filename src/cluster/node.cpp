@@ -72,6 +72,8 @@ class Node::Implementation final : public Membership::Host {
   Membership membership;
   DirectoryWriter& writer;
   Registration& registration;
+  ServerLease lease;
+  PauseMonitor pauses;
   PeerSelector peers;
   RouteTable routes;
   RoutePublisher route_publisher;
@@ -121,6 +123,9 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       membership(runtime, file_system, directory, rpc, store, identity, options, *this),
       writer(membership.get_writer()),
       registration(membership.get_registration()),
+      lease(runtime, directory, writer, rpc, identity.name, !identity.lock_id.empty()),
+      pauses(runtime, directory,
+             std::bind_front(&Registration::require_server_check, &registration)),
       peers(runtime, directory, identity, options),
       routes(runtime, directory, rpc, identity.name,
              [this](const AccountRecord& record) { route_publisher.publish_owner(record); }),
@@ -145,7 +150,8 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       detector(replication, {.on_peer_lost = [this] { wake_controllers(); },
                              .on_isolation = [this] { route_publisher.report_isolation(); }}),
       links(replication, detector),
-      context{replication, registration, detector, links, peers, routes, route_publisher, moves},
+      context{replication, registration, lease,  pauses,          detector,
+              links,       peers,        routes, route_publisher, moves},
       controllers(context),
       history_fetcher(replication),
       copy_check_service(replication),
@@ -175,6 +181,8 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
     }
   });
   TDB_TRY(retry_until(deadline, [&] { return membership.join_cluster(); }));
+  tasks.spawn("server lease", [this] { lease.run_renewals(context.stopped); });
+  pauses.start(tasks, context.stopped);
   detector.start();
   replica_service.start();
   history_fetcher.start();
@@ -387,6 +395,7 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
   TDB_TRY(retry_until(deadline, [&]() -> Result<void> {
     TDB_TRY(membership.verify_directory());
     TDB_TRY(check_account_name(writer, name));
+    TDB_TRY(pauses.compare_terms());
     return registration.check_silent_servers();
   }));
   const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};

@@ -3,7 +3,9 @@
 #include <atomic>
 #include <cstdint>
 
+#include "cluster/directory/pause_monitor.h"
 #include "cluster/directory/registration.h"
+#include "cluster/directory/server_lease.h"
 #include "cluster/move/move_table.h"
 #include "cluster/peer_selector.h"
 #include "cluster/replication/context.h"
@@ -17,6 +19,8 @@ namespace tenantdb::cluster {
 struct NodeContext {
   ReplicationContext& replication;
   const Registration& registration;
+  const ServerLease& lease;
+  PauseMonitor& pauses;
   FailureDetector& detector;
   OutgoingLinks& links;
   PeerSelector& peers;

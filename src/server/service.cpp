@@ -1,7 +1,10 @@
 #include "server/service.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
+
 #include <csignal>
+#include <fstream>
 
 #include "base/log.h"
 #include "base/resources/process_memory.h"
@@ -39,7 +42,19 @@ std::vector<std::string> list_hardware_addresses(const Endpoint& endpoint) {
   return addresses;
 }
 
-cluster::ServerIdentity make_identity(const Configuration& configuration) {
+// Requires: the store holds its lock. If the kernel does not identify it, no other process has the
+// result.
+std::string read_lock_id(Runtime& runtime, const std::string& data_directory) {
+  std::string boot_id;
+  struct stat status {};
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) ||
+      stat((data_directory + "/lock").c_str(), &status) != 0) {
+    return std::to_string(runtime.generate_random());
+  }
+  return fmt::format("{}:{}:{}", boot_id, status.st_dev, status.st_ino);
+}
+
+cluster::ServerIdentity make_identity(Runtime& runtime, const Configuration& configuration) {
   // A container may have no such file.
   const Result<std::string> machine_id = read_file(get_posix_file_system(), "/etc/machine-id");
   return {.name = configuration.name,
@@ -51,7 +66,10 @@ cluster::ServerIdentity make_identity(const Configuration& configuration) {
           .pid = getpid(),
           .machine_id = machine_id.ok() ? *machine_id : "",
           .peer_listen_address = configuration.rpc_endpoint.listen,
-          .hardware_addresses = list_hardware_addresses(configuration.rpc_endpoint)};
+          .hardware_addresses = list_hardware_addresses(configuration.rpc_endpoint),
+          .lock_id = configuration.cluster.copy_count == 1
+                         ? read_lock_id(runtime, configuration.store.directory)
+                         : ""};
 }
 
 // A stack takes two mappings, and the process aborts if it cannot map one.
@@ -179,8 +197,9 @@ Result<void> Service::open_storage() {
   TDB_TRY(remove_tree(file_system, upload_directory));
   cluster::ClusterOptions options = configuration_.cluster;
   options.certificate_expiry = certificate_expiries_.at("tls.certificate");
-  node_ = std::make_unique<cluster::Node>(runtime_, file_system, access_->get_directory(), *rpc_,
-                                          *store_, make_identity(configuration_), options);
+  node_ =
+      std::make_unique<cluster::Node>(runtime_, file_system, access_->get_directory(), *rpc_,
+                                      *store_, make_identity(runtime_, configuration_), options);
   // An orderly exit, so that a service manager does not start the process again.
   node_->set_replacement_handler([] { kill(getpid(), SIGINT); });
   node_->get_router().set_login_fallback(std::bind_front(

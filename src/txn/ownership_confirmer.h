@@ -4,7 +4,7 @@
 
 namespace tenantdb::txn {
 
-// Tells an owner whether another copy may have replaced it. Thread-safe. Both functions return
+// Tells an owner whether another copy may have replaced it. Thread-safe. All functions return
 // false after `timeout`, or once the ownership is known to have ended.
 class OwnershipConfirmer {
  public:
@@ -15,6 +15,9 @@ class OwnershipConfirmer {
   virtual bool wait_until_connected(Duration timeout) = 0;
   // Proves that no other copy was the owner when the call began, without relying on any clock.
   virtual bool confirm_ownership(Duration timeout) = 0;
+  // Waits while this process lacks its server's lease, and so may have been replaced
+  // by a clone. Costs no message.
+  virtual bool wait_for_lease(Duration timeout) = 0;
 };
 
 }  // namespace tenantdb::txn

@@ -17,12 +17,12 @@ class DelayRelay:
         self._listener = socket.create_server(("127.0.0.1", 0))
         all_ports = [*target_ports, self._listener.getsockname()[1]]
         executable = get_build_directory() / "tenantdb-delay-relay"
-        self._process = subprocess.Popen(
+        self.process = subprocess.Popen(
             [executable, *map(str, [round_trip_ms, *all_ports])],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE,
         )
-        assert self._process.stdout
-        self.ports = {port: int(self._process.stdout.readline()) for port in all_ports}
+        assert self.process.stdout
+        self.ports = {port: int(self.process.stdout.readline()) for port in all_ports}
 
     def open_socket_pair(self, stack: ExitStack) -> tuple[socket.socket, socket.socket]:
         """Returns both ends of a delayed connection, which `stack` closes."""
@@ -44,7 +44,7 @@ class DelayRelay:
         return statistics.median(samples)
 
     def close(self) -> None:
-        self._process.communicate()
+        self.process.communicate()
         self._listener.close()
 
 

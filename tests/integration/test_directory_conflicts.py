@@ -2,13 +2,16 @@
 
 import json
 import shutil
+import signal
 import subprocess
 import time
+from contextlib import closing
 
 import pymysql
 import pytest
 
 from harness import CommandError, query_rows, wait_until
+from harness.delay_relay import DelayRelay
 from harness.directory_loss import (
     Ledger, back_up_etcd, lose_etcd_data, save_etcd_snapshot, wait_until_healthy,
 )
@@ -148,12 +151,7 @@ def test_creation_waits_for_a_server_only_after_etcd_and_the_creator_restart(mak
     cluster.create_account(server="s1")
 
 
-@pytest.mark.parametrize("back_up", [
-    save_etcd_snapshot,
-    pytest.param(back_up_etcd, marks=pytest.mark.xfail(
-        strict=False, raises=AssertionError,
-        reason="journal/bugs/restored_etcd_frees_name_of_absent_account.md")),
-])
+@pytest.mark.parametrize("back_up", [save_etcd_snapshot, back_up_etcd])
 def test_removed_standby_does_not_take_over_in_a_restored_snapshot(make_cluster, back_up):
     cluster = make_cluster(server_count=2, settings=SETTINGS | {"replication.lease_duration": "5s"})
     ledger = Ledger(cluster)
@@ -174,6 +172,54 @@ def test_removed_standby_does_not_take_over_in_a_restored_snapshot(make_cluster,
         owner.start()
         cluster.run("directory", "rebuild")
         ledger.assert_complete(standby.name)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/restored_etcd_frees_name_of_absent_account.md")
+def test_cut_off_standby_does_not_take_over_in_old_etcd_files(make_cluster):
+    cluster = make_cluster(server_count=2, settings=SETTINGS, start=False)
+    owner, standby = cluster.servers
+    etcd_port = int(standby.get_setting("directory.endpoints")[0].rpartition(":")[2])
+    rpc_port = standby.get_port("rpc.listen")
+    with closing(DelayRelay(0.1, [etcd_port, rpc_port])) as relay:
+        standby.configure({"directory.endpoints": [f"127.0.0.1:{relay.ports[etcd_port]}"],
+                           "rpc.advertise": f"127.0.0.1:{relay.ports[rpc_port]}"})
+        cluster.start()
+        ledger = Ledger(cluster)
+        wait_until_healthy(cluster)
+        owner.pause()
+        relay.process.send_signal(signal.SIGSTOP)
+        back_up_etcd(cluster)
+        owner.resume()
+        wait_until(lambda: ledger.try_insert("s0"))
+        owner.kill()
+        lose_etcd_data(cluster)
+        relay.process.send_signal(signal.SIGCONT)
+        assert not ledger.try_insert("s1")
+
+
+def test_paused_standby_takes_over_unless_etcd_has_restarted_meanwhile(make_cluster):
+    cluster = make_cluster(server_count=2, settings=SETTINGS)
+    ledger, (owner, standby) = Ledger(cluster), cluster.servers
+    wait_until_healthy(cluster)
+    owner.pause()
+    standby.pause()
+    owner.kill()
+    time.sleep(1)
+    standby.resume()
+    ledger.assert_complete("s1")
+
+
+def test_paused_server_creates_no_name_that_old_etcd_files_lack(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1)
+    cluster.servers[1].pause()
+    back_up_etcd(cluster)
+    account = cluster.create_account(server="s0")
+    cluster.servers[0].kill()
+    lose_etcd_data(cluster)
+    cluster.servers[1].resume()
+    with pytest.raises(CommandError, match="has been silent.*server=s0"):
+        cluster.create_account(account.name, "s1")
 
 
 def test_takeover_is_not_written_to_a_restored_snapshot(make_cluster):

@@ -4,12 +4,15 @@ import os
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 
 import pytest
 
 from harness import CommandError, query_rows, run_tenantdb, wait_until
 from harness.commands import make_command
-from harness.sql import open_connection
+from harness.delay_relay import DelayRelay
+from harness.sql import get_error_number, open_connection
 
 PORT_OFFSET = 60
 
@@ -119,44 +122,91 @@ def mount_privately(image, mounts):
     image.command_prefix = ["unshare", "--mount", "sh", "-c", script + 'exec "$@"', "sh"]
 
 
+def start_machine(cluster, make_image, source, index, hardware_address):
+    """Starts s0 from an image of `source`, with its usual path and advertised address."""
+    server, image = cluster.servers[0], make_image(cluster, source)
+    interface = image.data_directory.parent / f"net{index}/eth0"
+    interface.mkdir(parents=True)
+    (interface / "address").write_text(hardware_address + "\n")
+    (interface / "addr_assign_type").write_text("0\n")
+    (image.data_directory / "wal/durable-end").unlink()  # Like a block-level image.
+    mount_privately(image, {
+        server.data_directory: image.data_directory, "/sys/class/net": interface.parent})
+    image.sql_port += 3 * index
+    image.arguments = [
+        "server", "--config", server.configuration_path, *make_listen_arguments(image.sql_port),
+        f"--set=rpc.advertise={server.get_setting('rpc.listen')}"]
+    image.start()
+    return image
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="mount namespaces need root")
 @pytest.mark.parametrize("hardware_address, is_original_running", [
     pytest.param("02:02", True, id="cloned_machine"),
     pytest.param("02:01", False, id="reboot"),
-    pytest.param("02:01", True, id="identical_machine", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="journal/bugs/identical_clone_is_taken_for_a_reboot.md")),
 ])
 def test_clone_with_the_same_path_and_address_is_refused(
-        make_cluster, make_image, tmp_path, hardware_address, is_original_running):
+        make_cluster, make_image, hardware_address, is_original_running):
     cluster = make_cluster(server_count=1, copies=1)
     account, server = create_account(cluster), cluster.servers[0]
     server.terminate()
-
-    def start_machine(source, index, hardware_address):
-        image = make_image(cluster, source)
-        interface = tmp_path / f"net{index}/eth0"
-        interface.mkdir(parents=True)
-        (interface / "address").write_text(hardware_address + "\n")
-        (interface / "addr_assign_type").write_text("0\n")
-        (image.data_directory / "wal/durable-end").unlink()  # Like a block-level image.
-        mount_privately(image, {
-            server.data_directory: image.data_directory, "/sys/class/net": interface.parent})
-        image.sql_port += 3 * index
-        image.arguments = [
-            "server", "--config", server.configuration_path, *make_listen_arguments(image.sql_port),
-            f"--set=rpc.advertise={server.get_setting('rpc.listen')}"]
-        image.start()
-        return image
-
-    original = start_machine(server, 0, "02:01")
+    original = start_machine(cluster, make_image, server, 0, "02:01")
     assert read_rows(account, original.sql_port) == [(1,)]
     original.process.send_signal(signal.SIGSTOP if is_original_running else signal.SIGKILL)
-    clone = start_machine(original, 1, hardware_address)
+    clone = start_machine(cluster, make_image, original, 1, hardware_address)
     if is_original_running:
         assert "may still be serving" in clone.log_path.read_text()
     else:
         assert read_rows(account, clone.sql_port) == [(1,)]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mount namespaces need root")
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_hung_original_acknowledges_nothing_once_an_identical_clone_serves(
+        make_cluster, make_image, server_count):
+    cluster = make_cluster(server_count=server_count, copies=1)
+    account, server = create_account(cluster), cluster.servers[0]
+    server.terminate()
+    original = start_machine(cluster, make_image, server, 0, "02:01")
+    connection = open_connection(original.sql_port, account.name, account.password)
+    original.process.send_signal(signal.SIGSTOP)
+    clone = start_machine(cluster, make_image, original, 1, "02:01")
+    wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])
+    assert read_rows(account, clone.sql_port) == [(1,)]
+    cluster.etcd_members[0].kill()
+    with ThreadPoolExecutor() as executor:
+        insertion = executor.submit(query_rows, connection, "INSERT INTO d.t VALUES (2)")
+        original.process.send_signal(signal.SIGCONT)
+        wait([insertion], timeout=3)
+        original.kill()
+    assert insertion.exception()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mount namespaces need root")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/identical_clone_is_taken_for_a_reboot.md")
+def test_only_server_that_is_cut_off_from_etcd_stops_for_its_clone(make_cluster, make_image):
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_account(cluster), cluster.servers[0]
+    server.terminate()
+    endpoints = server.get_setting("directory.endpoints")
+    etcd_port = int(endpoints[0].rpartition(":")[2])
+    with closing(DelayRelay(0.1, [etcd_port])) as relay:
+        server.configure({"directory.endpoints": [f"127.0.0.1:{relay.ports[etcd_port]}"]})
+        original = start_machine(cluster, make_image, server, 0, "02:01")
+        connection = open_connection(original.sql_port, account.name, account.password)
+    server.configure({"directory.endpoints": endpoints})
+    start_machine(cluster, make_image, original, 1, "02:01")
+    assert get_error_number(connection, "INSERT INTO d.t VALUES (2)") is not None
+
+
+def test_restart_after_a_kill_awaits_no_lease(make_cluster):
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_account(cluster), cluster.servers[0]
+    server.kill()
+    server.start()
+    assert read_rows(account, server.get_port("sql.listen")) == [(1,)]
+    assert "waiting for the lease" not in server.read_log()
 
 
 def test_crashed_server_restarts_with_a_renamed_data_directory(make_cluster):

@@ -72,10 +72,12 @@ Result<void> Machine::open_server(Server& server) {
       server.pins.emplace_back(copy, copy->pin_history(Sequence{}));
     }
   }
-  const cluster::ServerIdentity identity{.name = server_name_,
-                                         .zone = zone_,
-                                         .peer_address = name_ + ":1",
-                                         .data_directory = scenario_.store.directory};
+  const cluster::ServerIdentity identity{
+      .name = server_name_,
+      .zone = zone_,
+      .peer_address = advertised_host_ + ":1",
+      .data_directory = scenario_.store.directory,
+      .lock_id = scenario_.cluster.copy_count == 1 ? fmt::format("{}:{}", name_, boot_count_) : ""};
   server.rpc = std::make_unique<net::RpcNode>(server.process, *server.network);
   server.checked_directory =
       std::make_unique<cluster::CheckedDirectory>(server.process, *server.directory);
@@ -87,7 +89,7 @@ Result<void> Machine::open_server(Server& server) {
       exit_process("the server was replaced");
     }
   });
-  TDB_TRY(server.rpc->listen(identity.peer_address));
+  TDB_TRY(server.rpc->listen(name_ + ":1"));
   is_listening_ = true;
   return server.node->start(kNoDeadline);
 }
@@ -147,6 +149,7 @@ void Machine::kill(std::optional<Duration> downtime) {
 }
 
 void Machine::cut_power(std::optional<Duration> downtime) {
+  ++boot_count_;
   end_process(/*loses_power=*/true, downtime);
 }
 

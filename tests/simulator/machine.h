@@ -43,6 +43,7 @@ class Machine {
   // The name under which later processes register, in place of the host's.
   void set_server_name(std::string name) { server_name_ = std::move(name); }
   const std::string& get_server_name() const { return server_name_; }
+  void set_advertised_host(std::string host) { advertised_host_ = std::move(host); }
   void set_zone(std::string zone) { zone_ = std::move(zone); }
   Disk& get_disk() { return *disk_; }
   bool is_running() const { return server_ != nullptr; }
@@ -94,6 +95,7 @@ class Machine {
 
   const std::string name_;
   std::string server_name_ = name_;
+  std::string advertised_host_ = name_;
   std::string zone_;
   const Scenario& scenario_;
   Scheduler& scheduler_;
@@ -105,6 +107,7 @@ class Machine {
   bool is_ready_ = false;
   bool is_decommissioned_ = false;
   int start_count_ = 0;
+  int boot_count_ = 0;
   std::size_t call_count_ = 0;  // Of the current server.
   std::optional<Trigger> trigger_;
 };

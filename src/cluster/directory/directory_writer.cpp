@@ -63,12 +63,14 @@ Result<void> DirectoryWriter::acquire_name(const DirectoryEntry& entry) {
   }
   const DirectoryTransaction transaction{.conditions = {{entry.key, entry.revision}},
                                          .writes = {{entry.key, encode_incarnation(incarnation_)}}};
+  const TimePoint start_time = runtime_.now();
   TDB_ASSIGN(const auto outcome, directory_.commit(transaction, make_deadline()));
   if (!outcome.applied) {
     return make_error(ErrorCode::kAborted, "concurrent registration: server={}", server_);
   }
   const std::lock_guard guard(incarnation_mutex_);
   key_revision_ = latest_key_revision_ = outcome.revision;
+  verification_time_ = start_time;
   return {};
 }
 
@@ -190,6 +192,7 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
     keys.push_back(entry->key);
   }
   keys.push_back(make_incarnation_key(server_));
+  const TimePoint start_time = runtime_.now();
   TDB_ASSIGN(auto current_entries, directory_.get_entries(keys, make_deadline()));
   if (!check_replacement(current_entries.back()).ok()) {
     return make_unregistered_error(ErrorCode::kUnavailable);
@@ -198,6 +201,10 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
       get_generation(current_entries.back().revision) == get_generation(key_revision_) &&
       current_entries.back().revision > key_revision_) {
     key_revision_ = kAbsent;
+  }
+  if (const std::lock_guard guard(incarnation_mutex_);
+      key_revision_ != kAbsent && current_entries.back().revision == key_revision_) {
+    verification_time_ = std::max(verification_time_.load(), start_time);
   }
   for (std::size_t index = 0; index < entries.size(); ++index) {
     *entries[index] = std::move(current_entries[index]);

@@ -48,6 +48,8 @@ class DirectoryWriter {
   bool is_replaced() const { return is_replaced_; }
   // Constant from the first acquire_name() on.
   Incarnation get_incarnation() const { return incarnation_; }
+  // When the last request began whose answer showed that this process has the name.
+  TimePoint get_verification_time() const { return verification_time_; }
   // Until the next acquire_name(), no write is sent and no account's record is returned, not even
   // by a request that is already running. It also happens when the incarnation key has been
   // replaced.
@@ -105,6 +107,7 @@ class DirectoryWriter {
   std::atomic<Revision> key_revision_ = kAbsent;         // Of the incarnation key.
   std::atomic<Revision> latest_key_revision_ = kAbsent;  // Stays after suspend_requests().
   std::atomic<Incarnation> incarnation_{};
+  std::atomic<TimePoint> verification_time_ = TimePoint::min();
   std::atomic<bool> is_replaced_ = false;
   Batcher<DirectoryEntry> reads_;
   Batcher<AccountWrite> normal_writes_;

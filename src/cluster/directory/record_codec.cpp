@@ -222,6 +222,7 @@ std::string encode_record(const ServerRecord& record) {
   message.set_peer_listen_address(record.identity.peer_listen_address);
   message.mutable_hardware_addresses()->Assign(record.identity.hardware_addresses.begin(),
                                                record.identity.hardware_addresses.end());
+  message.set_lock_id(record.identity.lock_id);
   message.set_supports_session_tracking(true);
   message.set_supports_undrop(record.identity.supports_undrop);
   message.set_total_disk_bytes(record.load.total_disk_bytes);
@@ -270,7 +271,8 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                    .peer_listen_address = message.peer_listen_address(),
                    .hardware_addresses = {message.hardware_addresses().begin(),
                                           message.hardware_addresses().end()},
-                   .supports_undrop = message.supports_undrop()},
+                   .supports_undrop = message.supports_undrop(),
+                   .lock_id = message.lock_id()},
       .load = {.total_disk_bytes = message.total_disk_bytes(),
                .available_disk_bytes = message.available_disk_bytes(),
                .owner_count = message.owner_count(),

@@ -142,6 +142,9 @@ struct ServerIdentity {
   std::string peer_listen_address;
   std::vector<std::string> hardware_addresses;  // Of the network interfaces.
   bool supports_undrop = true;                  // False only in the record of an earlier release.
+  // Identifies the kernel's boot and the data directory's lock, which two running processes cannot
+  // share. Empty unless the process serves under a ServerLease.
+  std::string lock_id;
 };
 
 struct ServerLoad {

@@ -7,6 +7,7 @@
 #include "cluster/directory/placement.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/registry.h"
+#include "cluster/directory/server_lease.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -55,7 +56,19 @@ Result<ServerRecord> Registration::register_server() {
   TDB_TRY(writer_.check_replacement(entries->back()));
   TDB_ASSIGN(RegistrationFacts facts, collect_facts(entries->front(), entries->back()));
   TDB_TRY(apply_policy(facts));
+  if (facts.holder != writer_.get_incarnation()) {
+    must_await_lease_ = !has_registered_ && may_predecessor_hold_lease(facts);
+  }
   TDB_TRY(writer_.acquire_name(entries->back()));
+  if (must_await_lease_) {
+    // The registration still names the predecessor, so a successor of this process waits too.
+    if (const auto result = wait_for_lease_expiry(runtime_, writer_, identity_.name);
+        !result.ok()) {
+      writer_.suspend_requests();
+      return result.error();
+    }
+    must_await_lease_ = false;
+  }
   const ServerRecord record = make_registration(
       facts, has_registered_ ? std::optional(record_) : std::nullopt, runtime_.get_wall_time());
   const DiskRecord* disk =

@@ -35,6 +35,8 @@ class Registration {
   // Fails with kFailedPrecondition while a server has been silent since before the directory's term
   // in which this process started. It may know a state that an old copy of etcd's files lacks.
   Result<void> check_silent_servers();
+  // Makes that check treat `term` as the one in which this process started.
+  void require_server_check(std::uint64_t term) { unverified_term_ = term; }
   // Suspends the writer for a rebuild, and returns the registration that the rebuild is to write.
   // Fails unless this server's directory awaits one.
   Result<ServerRecord> suspend_registration();
@@ -110,6 +112,7 @@ class Registration {
   Mutex mutex_;  // Held during a write.
   ServerRecord record_ TDB_GUARDED_BY(mutex_);
   bool has_registered_ TDB_GUARDED_BY(mutex_) = false;
+  bool must_await_lease_ TDB_GUARDED_BY(mutex_) = false;
   Revision revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
   Revision saved_revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
   TimePoint write_time_ TDB_GUARDED_BY(mutex_);

@@ -1,6 +1,6 @@
 // A starting process serves if table 1 gives it the name and table 2 accepts the directory. Table 3
-// then says whether it may serve from its own copies. An owner with a standby also compares logs
-// with that before it serves; see RoleMachine.
+// then says whether it may serve from its own copies, and table 4 whether it must wait first. An
+// owner with a standby also compares logs with that before it serves; see RoleMachine.
 // In each table, the first row that applies decides.
 
 #include "cluster/directory/registration_policy.h"
@@ -49,7 +49,7 @@ bool is_same_installation(const ServerIdentity& previous, const ServerIdentity& 
 //   new or superseded  same     any                                    register; see table 3
 //   new or superseded  other    any                                    refuse
 //   latest             any      stopped in order, or has no incarnation  register
-//   latest             same     ran in the same installation           register
+//   latest             same     ran in the same installation           register; see table 4
 //   latest             other    has released its address               register
 //   latest             any      any                                    refuse
 RegistrationDecision check_name(const RegistrationFacts& facts) {
@@ -177,6 +177,20 @@ ServerRecord make_first_registration(const RegistrationFacts& facts, WallTime no
 }
 
 }  // namespace
+
+// Table 4: may an earlier process still hold a ServerLease? A reboot cannot be told from the start
+// of an identical clone.
+//
+//   registered process                          lease
+//   none, or it served without a lease          ended
+//   held the file lock that this process holds  ended
+//   stopped in order                            ended
+//   any                                         may be held
+bool may_predecessor_hold_lease(const RegistrationFacts& facts) {
+  return facts.registration && !facts.registration->identity.lock_id.empty() &&
+         facts.registration->identity.lock_id != facts.identity.lock_id &&
+         facts.holder != facts.disk.last_stop;
+}
 
 RegistrationDecision decide_registration(const RegistrationFacts& facts) {
   if (facts.registration) {

@@ -33,6 +33,7 @@ class FailureDetector {
   void stop();
 
   void record_contact(const std::string& server);
+  bool has_contact_since(const std::string& server, TimePoint time);
   // The servers with a contact after `time`.
   std::vector<std::string> list_peers_since(TimePoint time);
   // A closed link may mean that the process has ended, so the next probe does not wait for silence.
@@ -64,7 +65,6 @@ class FailureDetector {
   void run_probes(const std::string& server, Peer& peer);
   // A heartbeat ends the probe, unless record_disconnection() has requested it.
   Verdict probe_peer(const std::string& server, TimePoint contact_time, bool is_requested);
-  bool has_contact_since(const std::string& server, TimePoint time);
   // A new connection while the budget for handshakes lasts, and then the existing one.
   net::Lane choose_probe_lane();
 

@@ -16,8 +16,8 @@ namespace tenantdb::cluster {
 // standby. Thread-safe.
 class Quorum {
  public:
-  Quorum(Runtime& runtime, std::shared_ptr<txn::Account> account)
-      : account_(std::move(account)), confirmer_(std::make_shared<ReadConfirmer>(runtime)) {}
+  Quorum(Runtime& runtime, const ServerLease& lease, std::shared_ptr<txn::Account> account)
+      : account_(std::move(account)), confirmer_(std::make_shared<ReadConfirmer>(runtime, lease)) {}
 
   // Makes the account an owner. Requires: the required replicas hold its whole log durably.
   Result<void> start_serving(Epoch epoch, std::string_view carried_transactions,

@@ -45,13 +45,25 @@ bool ReadConfirmer::wait_until_connected(Duration timeout) {
                         [this]() TDB_REQUIRES(lock_) { return is_connected_ || is_stopped_; });
     return is_connected_;
   }
+  return wait_for_lease(timeout);
+}
+
+bool ReadConfirmer::wait_for_lease(Duration timeout) {
+  for (Duration waited{}; !server_lease_.is_held(); waited += kRetryDelay) {
+    std::unique_lock lock(lock_);
+    if (waited >= timeout ||
+        changed_.wait_until(lock, runtime_.now() + kRetryDelay,
+                            [this]() TDB_REQUIRES(lock_) { return is_stopped_; })) {
+      return false;
+    }
+  }
   return true;
 }
 
 bool ReadConfirmer::confirm_ownership(Duration timeout) {
   const TimePoint lease_deadline = lease_deadline_;
   if (lease_deadline == kNoDeadline) {
-    return true;
+    return wait_for_lease(timeout);
   }
   const TimePoint start_time = runtime_.now();
   if (start_time < lease_deadline) {

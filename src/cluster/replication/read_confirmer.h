@@ -6,13 +6,15 @@
 #include <memory>
 
 #include "base/sync.h"
+#include "cluster/directory/server_lease.h"
 #include "cluster/replication/outgoing_link.h"
 #include "txn/ownership_confirmer.h"
 
 namespace tenantdb::cluster {
 
 // Confirms one owner's reads with every copy that could take over. Such a copy closes its feed
-// before it serves, so an open feed proves that it has not served yet. Thread-safe.
+// before it serves, so an open feed proves that it has not served yet. In a cluster with one copy,
+// the server's lease stands in. Thread-safe.
 class ReadConfirmer final : public txn::OwnershipConfirmer {
  public:
   struct Replica {
@@ -22,7 +24,8 @@ class ReadConfirmer final : public txn::OwnershipConfirmer {
   };
   using Replicas = absl::InlinedVector<Replica, 2>;
 
-  explicit ReadConfirmer(Runtime& runtime) : runtime_(runtime) {}
+  ReadConfirmer(Runtime& runtime, const ServerLease& server_lease)
+      : runtime_(runtime), server_lease_(server_lease) {}
 
   void set_replicas(Replicas replicas);
   // Ends all current and later waits.
@@ -30,9 +33,11 @@ class ReadConfirmer final : public txn::OwnershipConfirmer {
 
   bool wait_until_connected(Duration timeout) override;
   bool confirm_ownership(Duration timeout) override;
+  bool wait_for_lease(Duration timeout) override;
 
  private:
   Runtime& runtime_;
+  const ServerLease& server_lease_;
   SpinLock lock_;  // The atomic ones may be read without it.
   ConditionVariable changed_;
   Replicas replicas_ TDB_GUARDED_BY(lock_);

@@ -105,6 +105,9 @@ void RoleExecutor::observe() {
         context_.detector.has_peer_failed(record.owner.server, CopyRole::kOwner, *detach_time_);
     observation.is_owner_lost =
         context_.detector.is_peer_lost(record.owner.server, CopyRole::kOwner);
+    const std::optional<TimePoint> time = context_.pauses.get_required_contact_time();
+    observation.may_have_missed_removal =
+        time && !context_.detector.has_contact_since(record.owner.server, *time);
   } else {
     detach_time_.reset();
   }

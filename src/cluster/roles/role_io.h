@@ -36,6 +36,8 @@ struct Observation {
   bool has_owner_failed = false;  // See FailureDetector; only for a standby without a feed.
   bool is_owner_lost =
       false;  // That verdict rests on a probe, before which the directory answered.
+  // The owner may have removed this standby in a state that the directory lacks; see PauseMonitor.
+  bool may_have_missed_removal = false;
   // The latest feed has made every record that its owner had committed durable here.
   bool has_caught_up = false;
 

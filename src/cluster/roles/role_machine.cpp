@@ -441,7 +441,8 @@ void RoleMachine::advance_following() {
   check_timer(may_take_over ? input_.now + options_.retry_interval : poll_time_);
   // With the directory down, no takeover is left pending that could depose an owner that returns.
   if (may_take_over && (input_.has_owner_failed || check_timer(takeover_time_)) &&
-      (input_.is_owner_lost || verify_directory()) && !input_.is_disk_hung) {
+      (input_.is_owner_lost || verify_directory()) && !input_.is_disk_hung &&
+      !input_.may_have_missed_removal) {
     const AccountRecord next = promote_standby(record_);
     write_record(next, RecordChange::kTakeover,
                  fmt::format("took over: account={} previous_owner={} epoch={}", next.name,

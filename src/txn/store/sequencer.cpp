@@ -373,6 +373,15 @@ void Sequencer::abort_commits() {
 Result<void> Sequencer::wait_until_applied(Sequence sequence) {
   const TimePoint start_time = context_.runtime.now();
   TDB_TRY(log_.wait_for_commit(sequence, *term_));
+  // The process may have been paused since the statement's own check.
+  while (confirmer_ && !confirmer_->wait_for_lease(context_.options.confirmation_timeout)) {
+    if (!term_->is_active) {
+      return make_error(
+          ErrorCode::kOutcomeUnknown,
+          "the commit's outcome is unknown: sequence={}: the server's lease has expired",
+          to_number(sequence));
+    }
+  }
   policy_.record_commit_latency(start_time);
   return {};
 }

@@ -240,6 +240,7 @@ TEST(HistoryFetchTest, OnlyTheOwnerCanDiscardTheHistory) {
       discard_history(cluster, server);
       EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies("s0") == 0; }));
       cluster.get_machine("s1").cut_power(10ms);
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_machine("s1").is_ready(); }));
       cluster.root.sleep_for(5s);
       EXPECT_EQ(read_history(cluster, "s1").value() < kAccountBytes, server == "s1");
     });

@@ -51,6 +51,77 @@ bool can_read(ScriptedCluster& cluster, const std::string& host) {
   return has_read;
 }
 
+// Starts an image of s0 that claims its machine and address, and cannot reach it.
+Machine& start_identical_clone(ScriptedCluster& cluster) {
+  Machine& clone = cluster.machines.emplace_back("clone", cluster.scenario, cluster.scheduler,
+                                                 cluster.fabric, cluster.directory);
+  clone.set_server_name("s0");
+  clone.set_advertised_host("s0");
+  cluster.fabric.block_link("clone", "s0");
+  clone.replace_disk(cluster.get_machine("s0").get_disk().take_image());
+  clone.start();
+  return clone;
+}
+
+// Each seed crashes the clone and the peers at another moment of the clone's start.
+TEST(ReplacementTest, IdenticalCloneNeverServesBesideItsOriginal) {
+  for (std::uint64_t seed = 0; seed < 18; ++seed) {
+    const auto script = [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      const AccountId id = cluster.get_record("shop").id;
+      cluster.root.sleep_for(10s);
+      cluster.fabric.block_link("s0", kDirectoryHost);
+      if (seed % 2 == 1) {
+        cluster.isolate_host("s0");
+      }
+      Machine& clone = start_identical_clone(cluster);
+      cluster.root.sleep_for(100us * (1 << seed));
+      clone.kill(1ms);
+      for (std::size_t index = 1; index + 1 < cluster.machines.size(); ++index) {
+        cluster.machines[index].cut_power(1ms);
+      }
+      ASSERT_TRUE(cluster.wait_until([&] { return clone.is_ready(); })) << seed;
+      EXPECT_FALSE(cluster.insert_key_locally("s0", id, "key").ok()) << seed;
+      EXPECT_FALSE(can_read(cluster, "s0")) << seed;
+      EXPECT_TRUE(cluster.wait_until([&] { return can_read(cluster, "clone"); })) << seed;
+    };
+    ScriptedCluster::run(make_scripted_scenario(2 + seed % 3, 1), script, seed);
+  }
+}
+
+TEST(ReplacementTest, LeaseLastsWithoutTheDirectoryAndOneServer) {
+  for (const std::size_t server_count : {1, 3, 4}) {
+    ScriptedCluster::run(make_scripted_scenario(server_count, 1), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      Writer writer(cluster, "shop", 50ms);
+      cluster.root.sleep_for(10s);
+      cluster.cut_off_directory();
+      if (server_count > 1) {
+        cluster.get_machine("s1").cut_power(std::nullopt);
+      }
+      cluster.root.sleep_for(60s);
+      writer.stop();
+      EXPECT_EQ(writer.get_error_count(), 0);
+      EXPECT_LT(writer.get_longest_stall(), 100ms);
+    });
+  }
+}
+
+TEST(ReplacementTest, PeersRenewTheLeaseOfAServerThatIsCutOffFromTheDirectory) {
+  ScriptedCluster::run(make_scripted_scenario(2, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.root.sleep_for(10s);
+    cluster.fabric.block_link("s0", kDirectoryHost);
+    cluster.fabric.block_link("s0", "s1");
+    cluster.root.sleep_for(10s);
+    EXPECT_FALSE(can_read(cluster, "s0"));
+    cluster.fabric.unblock_all_links();
+    cluster.fabric.block_link("s0", kDirectoryHost);
+    cluster.root.sleep_for(30s);
+    EXPECT_TRUE(can_read(cluster, "s0"));
+  });
+}
+
 TEST(ReplacementTest, RemovedMemberLosesItsRole) {
   for (const std::string server : {"s0", "s1"}) {
     ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
@@ -179,7 +250,7 @@ TEST(ReplacementTest, DivergedCopyIsDeletedOnceARecoveredOwnerHasItsCommits) {
       EXPECT_TRUE(server.node->get_copy_status("shop")->has_diverged_copy);
     });
     swap_disks();
-    cluster.root.sleep_for(1s);
+    ASSERT_TRUE(cluster.wait_until([&] { return destination.is_ready(); }));
     destination.call("script", [](Server& server) {
       server.node->recover_account("shop", kNoDeadline).value();
     });

@@ -155,5 +155,20 @@ TEST(RegistrationPolicyTest, DecidesWhetherTheDiskIsRolledBack) {
       });
 }
 
+TEST(RegistrationPolicyTest, DecidesWhetherThePredecessorMayHoldALease) {
+  const auto use_lease = [](Facts& facts) {
+    facts.identity.lock_id = facts.registration->identity.lock_id = "first boot";
+  };
+  const auto reboot = [](Facts& facts) { facts.identity.lock_id = "second boot"; };
+  const auto stop = [](Facts& facts) { facts.disk.last_stop = facts.holder; };
+  expect_rows<bool>(may_predecessor_hold_lease, {
+                                                    {{reboot}, false},
+                                                    {{use_lease, reboot, remove_server}, false},
+                                                    {{use_lease}, false},
+                                                    {{use_lease, reboot, stop}, false},
+                                                    {{use_lease, reboot}, true},
+                                                });
+}
+
 }  // namespace
 }  // namespace tenantdb::cluster

@@ -183,6 +183,7 @@ TEST_F(CommitTest, ReplayDetectsAnInsertOverAnExistingKey) {
 }
 
 struct FakeConfirmer final : OwnershipConfirmer {
+  bool wait_for_lease(Duration /*timeout*/) override { return true; }
   bool wait_until_connected(Duration) override { return is_connected; }
   bool confirm_ownership(Duration) override {
     ++confirmation_count;

@@ -1,0 +1,132 @@
+#include "cluster/directory/server_lease.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/task_group.h"
+#include "cluster/directory/record_codec.h"
+#include "cluster/directory/registry.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr char kRelayMethod[] = "cluster.v1.incarnation";
+constexpr std::size_t kPeerCount = 4;
+constexpr Duration kPollInterval = 200ms;
+// Above the interval of the registration's own reads, so a healthy cluster sends nothing.
+constexpr Duration kRenewalAge = kServerLeaseDuration / 2;
+constexpr Duration kReadTimeout = 1s;
+constexpr Duration kRelayTimeout = kReadTimeout + 500ms;
+// The margin covers any plausible clock drift.
+constexpr Duration kExpiryDelay = kServerLeaseDuration + kServerLeaseDuration / 16;
+
+}  // namespace
+
+ServerLease::ServerLease(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
+                         net::RpcNode& rpc, std::string server, bool is_required)
+    : runtime_(runtime),
+      directory_(directory),
+      writer_(writer),
+      rpc_(rpc),
+      server_(std::move(server)),
+      is_required_(is_required) {
+  rpc.register_call_handler(kRelayMethod, std::bind_front(&ServerLease::relay_incarnation, this));
+}
+
+TimePoint ServerLease::get_renewal_time() const {
+  return std::max(writer_.get_verification_time(), extension_time_.load());
+}
+
+bool ServerLease::is_held() const {
+  return !is_required_ ||
+         (!writer_.is_replaced() && runtime_.now() < get_renewal_time() + kServerLeaseDuration);
+}
+
+void ServerLease::run_renewals(Event& stopped) {
+  for (bool was_held = true; is_required_ && !stopped.wait_until(runtime_.now() + kPollInterval);) {
+    if (const TimePoint now = runtime_.now(); now >= get_renewal_time() + kRenewalAge) {
+      renew_lease();
+    } else if (now >= refresh_time_ && now < writer_.get_verification_time() + kReadTimeout) {
+      refresh_peers();
+    }
+    if (std::exchange(was_held, is_held()) && !is_held()) {
+      TDB_PROBE("cluster.lease_expired");
+      log_error(
+          "accounts wait until etcd confirms that no clone has replaced this process: "
+          "server={}",
+          server_);
+    }
+  }
+}
+
+void ServerLease::refresh_peers() {
+  const auto servers =
+      Registry(directory_).list_ring_successors(server_, kPeerCount, runtime_.now() + kReadTimeout);
+  if (!servers.ok()) {
+    return;
+  }
+  peer_addresses_.clear();
+  for (const ServerRecord& server : *servers) {
+    peer_addresses_.push_back(server.identity.peer_address);
+  }
+  refresh_time_ = runtime_.now() + (peer_addresses_.empty() ? kRenewalAge : 60s);
+}
+
+void ServerLease::renew_lease() {
+  const TimePoint start_time = runtime_.now();
+  // This process takes part like a peer, so a server without peers extends its own lease.
+  std::vector<Result<std::string>> answers(peer_addresses_.size() + 1, std::string());
+  TaskGroup requests(runtime_);
+  for (std::size_t index = 0; index < peer_addresses_.size(); ++index) {
+    requests.spawn("lease request", [&, index] {
+      answers[index + 1] = rpc_.call(peer_addresses_[index], net::Lane::kControl, kRelayMethod,
+                                     server_, start_time + kRelayTimeout);
+    });
+  }
+  answers.front() = relay_incarnation(server_);
+  requests.join();
+
+  const std::string incarnation = encode_incarnation(writer_.get_incarnation());
+  bool is_confirmed = false;
+  std::size_t silent_count = 0;
+  for (const Result<std::string>& answer : answers) {
+    if (!answer.ok()) {
+      const bool is_unreachable =
+          answer.has_error(ErrorCode::kTimeout) || answer.has_error(ErrorCode::kUnavailable);
+      silent_count += is_unreachable && !net::is_connection_refused(answer.error()) ? 1 : 0;
+    } else if (*answer == incarnation) {
+      is_confirmed = true;
+    } else if (!answer->empty()) {
+      return;
+    }
+  }
+  const bool is_isolated = silent_count > 0 && silent_count == peer_addresses_.size();
+  if (is_confirmed || (!is_isolated && is_held())) {
+    TDB_PROBE("cluster.lease_extended");
+    extension_time_ = start_time;
+  }
+}
+
+// Returns an empty string if the directory does not answer.
+Result<std::string> ServerLease::relay_incarnation(std::string_view server) {
+  const auto entries = directory_.get_entries({make_incarnation_key(std::string(server))},
+                                              runtime_.now() + kReadTimeout);
+  return entries.ok() ? entries->front().value : "";
+}
+
+Result<void> wait_for_lease_expiry(Runtime& runtime, DirectoryWriter& writer,
+                                   const std::string& server) {
+  log_info(
+      "waiting for the lease of the previous process, which may be running on a cloned "
+      "machine: server={} seconds={:.1f}",
+      server, to_seconds(kExpiryDelay));
+  for (const TimePoint end_time = runtime.now() + kExpiryDelay; runtime.now() < end_time;) {
+    runtime.sleep_for(kPollInterval);
+    TDB_TRY(writer.read_entry(make_server_key(server)));
+  }
+  TDB_PROBE("cluster.lease_awaited");
+  return {};
+}
+
+}  // namespace tenantdb::cluster
