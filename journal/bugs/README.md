@@ -459,6 +459,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: other promises
 
+- [No process logged `remove-server`](remove_server_is_not_logged.md)
 - [A probe took an etcd timeout or a local connection reset for a refusal](probe_takes_local_failure_for_refusal.md)
 - [`account kill` during a cutover returns before its victim's locks are free](account_kill_returns_before_carried_locks_are_free.md)
 - [The documented remedy for a table's wrong checksum did nothing](alter_force_keeps_wrong_checksum.md)

@@ -73,6 +73,8 @@ def test_drained_server_is_replaced_by_a_gateway(make_cluster: MakeCluster) -> N
     gateway = cluster.spawn("gateway", "--config", cluster.servers[0].configuration_path)
     assert any("ready" in line for line in gateway.stderr)
     cluster.run("remove-server", "s0")
+    assert any("removed a server: server=s0 forced=false" in server.read_log()
+               for server in cluster.servers[1:])
     assert [server["name"] for server in cluster.run_json("status")["servers"]] == ["s1", "s2"]
     with accounts[0].connect("d", "s0") as connection:
         assert query_value(connection, "SELECT COUNT(*) FROM t") == 1

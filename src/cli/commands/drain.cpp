@@ -101,6 +101,20 @@ Result<void> run_drain(Context& context, const ServerOptions& options) {
   return {};
 }
 
+// Returns whether a running server has logged the removal.
+bool log_removal(const ClusterClient& cluster, const ServerOptions& options) {
+  auto servers = cluster.list_servers();
+  if (!servers) {
+    return false;
+  }
+  std::ranges::sort(*servers, std::greater(), &cluster::ServerRecord::update_time);
+  return std::ranges::any_of(*servers, [&](const cluster::ServerRecord& server) {
+    return cluster.make_client(server.identity.name, server.identity.admin_address)
+        .call({"server/removed", {{"server", options.name}, {"forced", options.is_forced}}})
+        .ok();
+  });
+}
+
 Result<void> run_remove(Context& context, const ServerOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   const Result<json::object> status = cluster->call_server(options.name, {"server/status"});
@@ -113,8 +127,10 @@ Result<void> run_remove(Context& context, const ServerOptions& options) {
   }
   TDB_TRY(cluster->get_registry().remove_server(options.name, cluster->make_deadline(),
                                                 options.is_forced));
-  print_result(context, {{"server", options.name}, {"state", "removed"}},
-               fmt::format("Removed {} from the directory.", options.name));
+  const bool is_logged = log_removal(*cluster, options);
+  print_result(context, {{"server", options.name}, {"state", "removed"}, {"logged", is_logged}},
+               fmt::format("Removed {} from the directory.{}", options.name,
+                           is_logged ? "" : " No server answered, so no log records this."));
   return {};
 }
 

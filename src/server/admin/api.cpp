@@ -55,6 +55,7 @@ constexpr Operation kOperations[] = {
     {"move/wait", wait_for_move},
     {"server/drain", set_draining, true},
     {"server/peers", list_peers},
+    {"server/removed", log_server_removal},
     {"snapshot/create", export_snapshot, true},
     {"snapshot/match", match_snapshot},
     {"standby/move", move_standby, true},

@@ -33,6 +33,7 @@ OperationResult list_moves(const ServerParts& server, Request& request);
 OperationResult move_standby(const ServerParts& server, Request& request);
 OperationResult list_peers(const ServerParts& server, Request& request);
 OperationResult set_draining(const ServerParts& server, Request& request);
+OperationResult log_server_removal(const ServerParts& server, Request& request);
 OperationResult list_copies(const ServerParts& server, Request& request);
 
 OperationResult survey_disk(const ServerParts& server, Request& request);

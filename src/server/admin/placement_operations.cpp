@@ -1,6 +1,7 @@
 #include "server/admin/operations.h"
 
 #include <cmath>
+#include "base/log.h"
 #include "base/resources/resource_governor.h"
 
 namespace tenantdb::server {
@@ -82,6 +83,15 @@ OperationResult list_peers(const ServerParts& server, Request& /*request*/) {
 OperationResult set_draining(const ServerParts& server, Request& request) {
   TDB_TRY(server.node.set_draining(get_flag(request.get_parameters(), "draining"),
                                    server.runtime.now() + kOperationTimeout));
+  return json::object();
+}
+
+// The command writes the removal to the directory itself, since it must work without any server.
+OperationResult log_server_removal(const ServerParts& /*server*/, Request& request) {
+  const std::string name = get_text(request.get_parameters(), "server");
+  TDB_TRY(cluster::validate_name("server", name));
+  log_info("an operator removed a server: server={} forced={}", name,
+           get_flag(request.get_parameters(), "forced"));
   return json::object();
 }
 
