@@ -55,9 +55,9 @@ Result<cluster::AccountRecord> ClusterClient::get_account(const std::string& nam
   // The destination may be the owner already, and not have told the directory yet.
   std::string bytes;
   cluster::wire::Record message;
-  if (call_server(record.standby->server, {.operation = "account/record",
-                                           .parameters = {{"account", name}},
-                                           .on_output = append_output(bytes)}) &&
+  if (call_server(record.move->destination, {.operation = "account/record",
+                                             .parameters = {{"account", name}},
+                                             .on_output = append_output(bytes)}) &&
       message.ParseFromString(bytes)) {
     if (auto current = cluster::from_wire(message);
         current && current->id == record.id && cluster::is_newer(*current, record)) {

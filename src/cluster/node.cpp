@@ -469,12 +469,12 @@ Result<void> Node::Implementation::hand_over_accounts(TimePoint deadline) {
   replication.is_handing_over = true;
   wake_controllers();
   const auto is_done = [](const State& state) {
-    return !(state.status.serving || state.is_moving) || !state.status.record.standby;
+    return !(state.status.serving || state.is_moving) || state.status.record.standbys.empty();
   };
   for (const auto& controller : controllers.list_controllers()) {
     if (const State state = controller->wait_for_state(is_done, deadline); !is_done(state)) {
       return make_error(ErrorCode::kTimeout, "could not hand over: account={} standby={}",
-                        state.status.record.name, state.status.record.standby->server);
+                        state.status.record.name, state.status.record.standbys.front().server);
     }
   }
   // The new owners need this server as their standby until they have begun to serve, and gateways
@@ -665,6 +665,17 @@ Result<void> Node::move_standby(const std::string& account_name, const std::stri
   return node.retry_until(deadline, [&]() -> Result<void> {
     TDB_TRY(node.registry.get_server(destination, node.writer.make_deadline()));
     return controller->run_command({Command::Kind::kMoveStandby, destination});
+  });
+}
+
+Result<void> Node::set_copy_count(const std::string& account_name, int copy_count,
+                                  TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const auto controller,
+             node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
+  return node.retry_until(deadline, [&] {
+    return controller->run_command(
+        {.kind = Command::Kind::kSetCopyCount, .copy_count = copy_count});
   });
 }
 

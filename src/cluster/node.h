@@ -102,6 +102,8 @@ class Node {
   // Starts a copy to `destination`, which replaces the standby once it has caught up.
   Result<void> move_standby(const std::string& account_name, const std::string& destination,
                             TimePoint deadline);
+  // Records AccountRecord::copy_count. The owner then adds or retires standbys by itself.
+  Result<void> set_copy_count(const std::string& account_name, int copy_count, TimePoint deadline);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
   // The cached address of `server`. Never suspends.

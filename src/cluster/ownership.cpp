@@ -6,8 +6,19 @@
 namespace tenantdb::cluster {
 namespace {
 
-bool is_on_server(const std::optional<CopyLocation>& location, const std::string& server) {
-  return location && location->server == server;
+const CopyLocation* find_on_server(const std::vector<CopyLocation>& copies,
+                                   const std::string& server) {
+  const auto copy = std::ranges::find(copies, server, &CopyLocation::server);
+  return copy == copies.end() ? nullptr : &*copy;
+}
+
+// Requires: `copies` has one on `server`.
+CopyLocation extract_copy(std::vector<CopyLocation>& copies, const std::string& server) {
+  const auto position = std::ranges::find(copies, server, &CopyLocation::server);
+  TDB_CHECK(position != copies.end(), "server={}", server);
+  CopyLocation copy = *position;
+  copies.erase(position);
+  return copy;
 }
 
 AccountRecord raise_epoch(AccountRecord record) {
@@ -33,7 +44,7 @@ CopyRole get_role(const AccountRecord& record, const std::string& server) {
   if (record.owner.server == server) {
     return CopyRole::kOwner;
   }
-  if (is_on_server(record.standby, server)) {
+  if (find_on_server(record.standbys, server) != nullptr) {
     return CopyRole::kStandby;
   }
   return find_copy_id(record, server) ? CopyRole::kCandidate : CopyRole::kRetired;
@@ -43,24 +54,30 @@ std::optional<CopyId> find_copy_id(const AccountRecord& record, const std::strin
   if (record.owner.server == server) {
     return record.owner.copy_id;
   }
-  if (is_on_server(record.standby, server)) {
-    return record.standby->copy_id;
+  for (const auto* copies : {&record.standbys, &record.candidates}) {
+    if (const CopyLocation* copy = find_on_server(*copies, server)) {
+      return copy->copy_id;
+    }
   }
-  const auto candidate = std::ranges::find(record.candidates, server, &CopyLocation::server);
-  return candidate == record.candidates.end() ? std::nullopt : std::optional(candidate->copy_id);
+  return std::nullopt;
 }
 
 bool is_destination(const AccountRecord& record, const std::string& server) {
   return record.move && record.move->destination == server;
 }
 
-AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health) {
+AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health,
+                             const std::string& successor) {
   record = skip_handover_epoch(std::move(record));
   const CopyRole role = get_role(record, server);
   if (health != CopyHealth::kIntact && role == CopyRole::kStandby) {
-    record = remove_standby(std::move(record));
-  } else if (health != CopyHealth::kIntact && role == CopyRole::kOwner && record.standby) {
-    record = promote_standby(std::move(record));
+    record = remove_standby(std::move(record), server);
+  } else if (health != CopyHealth::kIntact && role == CopyRole::kOwner &&
+             !record.standbys.empty()) {
+    const std::string owner = get_role(record, successor) == CopyRole::kStandby
+                                  ? successor
+                                  : record.standbys.front().server;
+    record = promote_standby(std::move(record), owner);
   } else {
     record.needs_recovery |= role == CopyRole::kOwner && health == CopyHealth::kOutdated;
     record = raise_epoch(std::move(record));
@@ -72,29 +89,46 @@ AccountRecord confirm_record(AccountRecord record, const std::string& server, Co
   return record;
 }
 
-AccountRecord promote_standby(AccountRecord record) {
+AccountRecord promote_standby(AccountRecord record, const std::string& server) {
+  if (!is_destination(record, server)) {
+    record = skip_handover_epoch(std::move(record));
+  }
   if (record.move) {
     record = cancel_move(std::move(record));
   }
   record.owner.incarnation = {};
-  record.candidates.push_back(std::exchange(record.owner, record.standby.value()));
-  record.standby.reset();
+  record.candidates.push_back(std::exchange(record.owner, extract_copy(record.standbys, server)));
   return raise_epoch(std::move(record));
 }
 
-AccountRecord remove_standby(AccountRecord record) {
-  record.candidates.push_back(std::exchange(record.standby, std::nullopt).value());
+AccountRecord remove_standby(AccountRecord record, const std::string& server) {
+  record.candidates.push_back(extract_copy(record.standbys, server));
   return raise_epoch(std::move(record));
 }
 
-AccountRecord publish_candidate(AccountRecord record, const std::string& server) {
-  const CopyLocation candidate{server, find_copy_id(record, server).value()};
-  const std::optional<CopyLocation> previous_standby = std::exchange(record.standby, candidate);
-  retire_other_candidates(record);
-  if (previous_standby && is_destination(record, server)) {
-    record.candidates.push_back(*previous_standby);
+AccountRecord retire_standby(AccountRecord record, const std::string& server) {
+  extract_copy(record.standbys, server);
+  return raise_epoch(std::move(record));
+}
+
+AccountRecord publish_candidate(AccountRecord record, const std::string& server,
+                                std::size_t standby_limit, const std::string& replaced_server) {
+  CopyLocation candidate = extract_copy(record.candidates, server);
+  const bool is_for_move = is_destination(record, server);
+  if (record.standbys.size() + 1 >= standby_limit) {
+    retire_other_candidates(record);
   }
-  return raise_epoch(retire_candidate(std::move(record), server));
+  while (record.standbys.size() >= standby_limit) {
+    const bool has_replaced_server = find_on_server(record.standbys, replaced_server) != nullptr;
+    CopyLocation previous_standby = extract_copy(
+        record.standbys, has_replaced_server ? replaced_server : record.standbys.front().server);
+    if (is_for_move) {
+      record.candidates.push_back(std::move(previous_standby));
+    }
+  }
+  record.standbys.insert(is_for_move ? record.standbys.begin() : record.standbys.end(),
+                         std::move(candidate));
+  return raise_epoch(std::move(record));
 }
 
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate) {
@@ -110,7 +144,7 @@ AccountRecord retire_candidate(AccountRecord record, const std::string& server) 
 }
 
 AccountRecord retire_replicas(AccountRecord record) {
-  record.standby.reset();
+  record.standbys.clear();
   record.candidates.clear();
   record.move.reset();
   return raise_epoch(std::move(record));
@@ -120,6 +154,9 @@ AccountRecord begin_move(AccountRecord record, MoveRequest move, CopyId new_copy
   if (get_role(record, move.destination) == CopyRole::kRetired) {
     record.candidates.push_back({move.destination, new_copy_id});
   }
+  std::ranges::stable_partition(record.standbys, [&](const CopyLocation& standby) {
+    return standby.server == move.destination;
+  });
   record.move = std::move(move);
   return record;
 }
@@ -133,7 +170,7 @@ AccountRecord hand_over(AccountRecord record) {
   TDB_CHECK(allows_handover(record) && record.is_stored, "account={}", record.name);
   record.is_stored = false;
   record.owner.incarnation = {};
-  std::swap(record.owner, record.standby.value());
+  std::swap(record.owner, record.standbys.front());
   record.move.reset();
   return raise_epoch(std::move(record));
 }

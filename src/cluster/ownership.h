@@ -32,29 +32,36 @@ enum class CopyHealth : std::uint8_t {
 //   standby    unchanged  is removed           is removed           is removed, new identifier
 //   candidate  unchanged  unchanged            unchanged            new identifier
 //
-// The disk that holds a missing copy may return, and no identifier may exist on two disks.
-AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health);
+// The disk that holds a missing copy may return, and no identifier may exist on two disks. The
+// standby that takes over is the one on `successor` if there is one, and otherwise the first.
+AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health,
+                             const std::string& successor = "");
 
-// By the standby, once the owner has failed. The former owner becomes the candidate, so that it
-// catches up instead of being copied again if it returns.
-AccountRecord promote_standby(AccountRecord record);
-// By the owner. The standby becomes a candidate.
-AccountRecord remove_standby(AccountRecord record);
-// By the owner, once it waits for the candidate on `server` at every commit. Retires the previous
-// standby and the other candidates, except a move's destination. If that is the one published, the
-// previous standby becomes a candidate, and so regains its role without a copy.
-AccountRecord publish_candidate(AccountRecord record, const std::string& server);
+// By the standby on `server`, once the owner has failed. The former owner becomes a candidate, so
+// that it catches up instead of being copied again if it returns.
+AccountRecord promote_standby(AccountRecord record, const std::string& server);
+// By the owner. The standby on `server` becomes a candidate.
+AccountRecord remove_standby(AccountRecord record, const std::string& server);
+// By the owner of an account that should have fewer copies.
+AccountRecord retire_standby(AccountRecord record, const std::string& server);
+// By the owner, once it waits for the candidate on `server` at every commit. With that, the account
+// has at most `standby_limit` standbys: the one on `replaced_server` is retired, or else the first.
+// At the limit, so are the other candidates, except a move's destination. If that is the one
+// published, the previous standby becomes a candidate, and so regains its role without a copy.
+AccountRecord publish_candidate(AccountRecord record, const std::string& server,
+                                std::size_t standby_limit = 1,
+                                const std::string& replaced_server = "");
 // By the owner. Replaces any candidate on the same server.
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate);
 AccountRecord retire_candidate(AccountRecord record, const std::string& server);
-// By the owner: retires the standby and the candidates, which ends any move.
+// By the owner: retires the standbys and the candidates, which ends any move.
 AccountRecord retire_replicas(AccountRecord record);
 
 // By the owner. A destination that has no copy yet gets the candidate `new_copy_id`.
 AccountRecord begin_move(AccountRecord record, MoveRequest move, CopyId new_copy_id);
 // By the owner.
 AccountRecord cancel_move(AccountRecord record);
-// By the fenced source, in memory: the two members exchange their roles. The result keeps the
+// By the fenced source, in memory: it exchanges roles with the destination. The result keeps the
 // revision, and holds until a write on that revision either stores or replaces it. Requires:
 // allows_handover(record).
 AccountRecord hand_over(AccountRecord record);

@@ -21,7 +21,8 @@ PeerSelector::PeerSelector(Runtime& runtime, Directory& directory, ServerIdentit
     : runtime_(runtime), registry_(directory), identity_(std::move(identity)), options_(options) {}
 
 Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& excluded_servers,
-                                              bool requires_other_zone) {
+                                              bool requires_other_zone,
+                                              bool requires_member_lists) {
   const std::lock_guard guard(mutex_);
   TDB_TRY(refresh_successors());
   if (std::ranges::all_of(successors_, &ServerRecord::draining)) {
@@ -38,6 +39,7 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
       const auto failure = failure_times_.find(server.identity.name);
       return (failure != failure_times_.end() && now < failure->second + avoidance_duration) ||
              std::ranges::count(excluded_servers, server.identity.name) != 0 ||
+             (requires_member_lists && !server.supports_member_lists) ||
              (requires_other_zone && server.identity.zone == identity_.zone);
     });
     if (options_.copy_count == 1) {

@@ -25,7 +25,7 @@ class PeerSelector {
   // Fails with kNotFound if every other server is draining or there is none, with
   // kResourceExhausted if no other server can take a copy now, or with a directory error.
   Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers,
-                                  bool requires_other_zone = false);
+                                  bool requires_other_zone, bool requires_member_lists = false);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
   // Makes choose_peer() prefer the other servers for a while. If none of them can take a copy,

@@ -90,15 +90,16 @@ CrashReporter::~CrashReporter() {
 Result<void> CrashReporter::notify_standby(const std::string& account_name,
                                            std::uint64_t fingerprint) {
   TDB_ASSIGN(const cluster::CopyStatus copy, node_.get_copy_status(account_name));
-  const auto address =
-      copy.record.standby ? node_.find_peer_address(copy.record.standby->server) : std::nullopt;
-  if (!address) {
-    return Error{ErrorCode::kNotFound, "the account has no standby"};
+  Result<void> result = Error{ErrorCode::kNotFound, "the account has no standby"};
+  for (const cluster::CopyLocation& standby : copy.record.standbys) {
+    if (const auto address = node_.find_peer_address(standby.server)) {
+      // The control loop runs no statement, so it is not the one that has stopped.
+      const auto reply = rpc_.call(*address, net::Lane::kControl, kReportMethod,
+                                   std::to_string(fingerprint), runtime_.now() + kReportTimeout);
+      result = reply.ok() || result.ok() ? Result<void>() : reply.error();
+    }
   }
-  // The control loop runs no statement, so it is not the one that has stopped.
-  TDB_TRY(rpc_.call(*address, net::Lane::kControl, kReportMethod, std::to_string(fingerprint),
-                    runtime_.now() + kReportTimeout));
-  return {};
+  return result;
 }
 
 }  // namespace tenantdb::server

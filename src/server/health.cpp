@@ -16,8 +16,8 @@ std::string_view find_problem(const cluster::CopyStatus& owner, int expected_cop
   if (owner.is_damaged) {
     return kDamagedProblem;
   }
-  if (expected_copy_count > 1 && !owner.record.standby) {
-    return "no_standby";
+  if (!cluster::has_all_standbys(owner.record, expected_copy_count)) {
+    return owner.record.standbys.empty() ? "no_standby" : "too_few_copies";
   }
   return owner.lacks_history ? kMissingHistoryProblem : "";
 }

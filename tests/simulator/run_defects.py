@@ -70,28 +70,28 @@ DEFECTS = [
         "step == Move::Step::kCutOver && allows_handover(record_)", "step == Move::Step::kCutOver"),
     Defect(
         "commit_without_candidate", MACHINE_OWNER,
-        "{record_.standby, ownership_->promoted_candidate}", "{record_.standby}"),
+        "  if (ownership_->promoted_candidate) {", "  if (false) {"),
     Defect("fence_during_write", MACHINE_CUTOVER, " && !has_unanswered_write()", ""),
     Defect(
         "unfence_after_handover", EXECUTOR_CUTOVER,
         "replicas_->get_quorum().stop_serving(deadline);", "fenced_transactions_->unfence();"),
     Defect(
         "hand_over_before_sync", EXECUTOR_CUTOVER,
-        "wait_until_durable(get_account().get_progress().sequenced.sequence,",
-        "wait_until_durable({},"),
+        "TDB_TRY(get_account().wait_until_durable(sequence, deadline));", ""),
     Defect("accept_handover_without_log", MACHINE_CUTOVER, " || !has_whole_log", ""),
     Defect("accept_voided_handover", MACHINE_CUTOVER, "!is_newer(record, record_)", "false"),
     Defect(
         "store_handover_unconditionally", EXECUTOR,
-        "[&context = context_, action, link]() -> Event {",
-        "[&context = context_, action = action, link]() mutable -> Event {\n"
+        "[&context = context_, action, published_server, link]() -> Event {",
+        "[&context = context_, action = action, published_server, link]() mutable -> Event {\n"
         "    if (auto read = read_record(context, action.before);\n"
         "        !action.before.is_stored && read.ok() && read->record)\n"
         "      action.before = *read->record;"),
     Defect(
         "serve_alone_before_removal", MACHINE,
         "  emit(action::WriteRecord{record_, std::move(next)});",
-        "  if (ownership_ && next && !next->standby) emit(action::SetQuorum{record_.epoch});\n"
+        "  if (ownership_ && next && next->standbys.empty())\n"
+        "    emit(action::SetQuorum{record_.epoch});\n"
         "  emit(action::WriteRecord{record_, std::move(next)});"),
     Defect(
         "read_before_tail_is_applied", "src/txn/store/account_copy.cpp",

@@ -32,7 +32,7 @@ std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
     return {Fault::kCrash,     Fault::kRestart,         Fault::kPause,
             Fault::kPartition, Fault::kConnectionReset, Fault::kDirectoryFaults};
   }
-  if (scenario.cluster.copy_count == 2 && random.draw_chance(0.15)) {
+  if (scenario.cluster.copy_count > 1 && random.draw_chance(0.15)) {
     return {Fault::kBitFlip};
   }
   if (random.draw_chance(0.2)) {
@@ -105,6 +105,9 @@ Scenario Scenario::draw(Random& random, const Variation& variation) {
   scenario.server_count = random.draw_chance(0.25) ? 1 : random.draw_between(2, 4);
   scenario.account_count = random.draw_between(1, 4);
   scenario.cluster.copy_count = scenario.server_count > 1 && random.draw_chance(0.65) ? 2 : 1;
+  if (scenario.cluster.copy_count == 2 && scenario.server_count > 2 && random.draw_chance(0.35)) {
+    scenario.cluster.copy_count = 3;
+  }
   scenario.cluster.drop_grace_period = 3s;
   scenario.cluster.rebuild_delay = random.draw_duration(200ms, 3s);
   scenario.cluster.max_transfer_count = random.draw_between(1, 4);
@@ -114,7 +117,7 @@ Scenario Scenario::draw(Random& random, const Variation& variation) {
   scenario.burst_size = random.draw_chance(0.15) ? random.draw_between(1000, 3000) : 0;
   scenario.move_interval = random.draw_duration(100ms, 2s);
   scenario.fault_interval = scenario.duration / random.draw_between(3, 12);
-  scenario.has_isolated_faults = scenario.cluster.copy_count == 2 && random.draw_chance(0.25);
+  scenario.has_isolated_faults = scenario.cluster.copy_count > 1 && random.draw_chance(0.25);
   scenario.faults = draw_faults(random, scenario);
   scenario.disk.min_sync_time = random.draw_duration(20us, 2ms);
   scenario.disk.max_sync_time = scenario.disk.min_sync_time * random.draw_between(1, 5);

@@ -17,7 +17,7 @@ std::vector<cluster::AccountRecord> list_unreplicated_accounts(World& world,
                                                                const std::string& server) {
   auto records = world.get_registry().list_accounts_on_server(server, kNoDeadline).value();
   std::erase_if(records, [&](const cluster::AccountRecord& record) {
-    return record.owner.server != server || record.standby;
+    return record.owner.server != server || !record.standbys.empty();
   });
   return records;
 }

@@ -110,7 +110,7 @@ void run_phases(World& world) {
   check_accounts(world);
   check_routes(world);
   world.gateway.reset();
-  if (world.scenario.cluster.copy_count == 2 && world.random.draw_chance(0.3)) {
+  if (world.scenario.cluster.copy_count > 1 && world.random.draw_chance(0.3)) {
     run_damage_phase(world);
   }
   for (Machine& machine : world.machines) {

@@ -6,12 +6,13 @@ namespace tenantdb::simulator {
 namespace {
 
 std::string describe_unconverged_record(const cluster::AccountRecord& record, int copy_count) {
-  const char* problem = record.needs_recovery                ? "needs recovery"
-                        : record.move                        ? "has a move"
-                        : !record.candidates.empty()         ? "has a candidate"
-                        : !record.standby && copy_count == 2 ? "lacks a standby"
-                        : record.standby && copy_count == 1  ? "has a standby"
-                                                             : nullptr;
+  const auto member_count = std::ssize(record.standbys) + 1;
+  const char* problem = record.needs_recovery        ? "needs recovery"
+                        : record.move                ? "has a move"
+                        : !record.candidates.empty() ? "has a candidate"
+                        : member_count < copy_count  ? "lacks a standby"
+                        : member_count > copy_count  ? "has too many standbys"
+                                                     : nullptr;
   return problem == nullptr ? "" : fmt::format("[{} {}]", record.name, problem);
 }
 

@@ -24,9 +24,15 @@ struct ListOptions {
 };
 
 json::object describe_placement(const cluster::AccountRecord& record) {
+  json::array copies;
+  for (const cluster::CopyLocation& member : cluster::list_full_members(record)) {
+    copies.emplace_back(member.server);
+  }
   return {{"name", record.name},
           {"server", record.owner.server},
-          {"standby", record.standby ? json::value(record.standby->server) : json::value()},
+          {"standby",
+           record.standbys.empty() ? json::value() : json::value(record.standbys.front().server)},
+          {"copies", std::move(copies)},
           {"epoch", to_number(record.epoch)},
           {"moving_to", record.move ? json::value(record.move->destination) : json::value()}};
 }

@@ -134,7 +134,8 @@ Result<void> run_list(Context& context, const ListOptions& options) {
     rows.push_back(
         {{"name", record.name},
          {"server", record.owner.server},
-         {"standby", record.standby ? json::value(record.standby->server) : json::value()},
+         {"standby",
+          record.standbys.empty() ? json::value() : json::value(record.standbys.front().server)},
          {"drop_time", server::format_time(record.drop->time)},
          {"remaining_seconds", record.drop->remaining_time / 1s}});
   }

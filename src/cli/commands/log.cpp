@@ -48,8 +48,10 @@ Result<void> read_from_copies(const ClusterClient& cluster, const cluster::Accou
     return {};
   };
   Result<void> result = read_from_server(record.owner.server);
-  if (is_unreadable_copy(result) && record.standby) {
-    return read_from_server(record.standby->server);
+  for (const cluster::CopyLocation& standby : record.standbys) {
+    if (is_unreadable_copy(result)) {
+      result = read_from_server(standby.server);
+    }
   }
   return result;
 }
@@ -130,9 +132,9 @@ Result<void> run_discard(Context& context, const DiscardOptions& options) {
   }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const OwnerResponse response, cluster->call_owner(options.account, {"log/discard"}));
-  if (const auto& standby = response.record.standby) {
+  for (const cluster::CopyLocation& standby : response.record.standbys) {
     const Result<json::object> result = cluster->call_server(
-        standby->server, {"log/discard", {{"account", options.account}, {"is_standby", true}}});
+        standby.server, {"log/discard", {{"account", options.account}, {"is_standby", true}}});
     if (!result) {
       print_diagnostic("The standby keeps its change logs: " + result.error().message);
     }

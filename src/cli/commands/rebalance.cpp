@@ -4,6 +4,7 @@
 #include "cli/commands/commands.h"
 #include "cli/move_tracker.h"
 #include "cli/rebalance_plan.h"
+#include "cluster/ownership.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -78,7 +79,7 @@ Result<json::object> move_standby(const ClusterClient& cluster, const std::strin
   TDB_TRY(cluster.call_owner(account, {"standby/move", {{"destination", destination}}}));
   TDB_ASSIGN(const cluster::AccountRecord record,
              wait_for_candidates(cluster, account, kNoDeadline));
-  if (!record.standby || record.standby->server != destination) {
+  if (cluster::get_role(record, destination) != cluster::CopyRole::kStandby) {
     return make_error(ErrorCode::kAborted, "the owner gave up the copy to server={}", destination);
   }
   return json::object{{"state", "completed"}, {"detail", ""}};

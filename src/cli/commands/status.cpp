@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cli/commands/commands.h"
+#include "cluster/ownership.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -66,8 +67,8 @@ Result<void> add_accounts_of_silent_server(const ClusterClient& cluster, const s
              cluster.get_registry().list_accounts_on_server(server, cluster.make_deadline()));
   for (const cluster::AccountRecord& record : records) {
     const bool is_owner = record.owner.server == server;
-    if (is_owner ||
-        (record.standby && record.standby->server == server && !accounts.contains(record.name))) {
+    if (is_owner || (cluster::get_role(record, server) == cluster::CopyRole::kStandby &&
+                     !accounts.contains(record.name))) {
       add_problem({{"name", record.name},
                    {"server", record.owner.server},
                    {"problem", is_owner ? "not_serving" : "no_standby"},

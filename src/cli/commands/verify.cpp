@@ -95,9 +95,8 @@ Result<Report> verify_copies(const ClusterClient& cluster, const std::string& ac
                       account_name, snapshot.manifest.account_name);
   }
   std::vector<cluster::ServerRecord> servers;
-  TDB_ASSIGN(servers.emplace_back(), cluster.get_server(record.owner.server));
-  if (record.standby) {
-    TDB_ASSIGN(servers.emplace_back(), cluster.get_server(record.standby->server));
+  for (const cluster::CopyLocation& member : cluster::list_full_members(record)) {
+    TDB_ASSIGN(servers.emplace_back(), cluster.get_server(member.server));
   }
   CopyResults results = cluster.call_servers(
       servers, {"account/verify",

@@ -134,7 +134,7 @@ Result<void> CopyInventory::check_pending_standbys(const AccountRecord& record,
     return {};
   }
   for (const CopyLocation& standby : label.pending_standbys) {
-    if (standby == record.standby) {
+    if (is_standby(record, standby)) {
       continue;  // The owner compares logs with it.
     }
     if (!silent_servers.contains(standby.server)) {

@@ -17,8 +17,8 @@ constexpr std::size_t kMaxRunningBatches = 2;
 // that settles one of these.
 Priority choose_priority(const AccountRecord& before, const AccountRecord* after) {
   const bool is_urgent =
-      after != nullptr &&
-      (after->owner != before.owner || (before.standby && !after->standby) || *after == before);
+      after != nullptr && (after->owner != before.owner ||
+                           after->standbys.size() < before.standbys.size() || *after == before);
   return is_urgent ? Priority::kUrgent : Priority::kNormal;
 }
 

@@ -62,8 +62,10 @@ void LocalRecords::observe_record(const AccountRecord& record) {
 }
 
 Result<void> LocalRecords::prepare_write(const AccountRecord& before, const AccountRecord& after) {
-  const bool adds_standby =
-      after.standby && after.standby != before.standby && after.standby != before.owner;
+  const auto new_standby = std::ranges::find_if(after.standbys, [&](const CopyLocation& standby) {
+    return !is_standby(before, standby) && standby != before.owner;
+  });
+  const bool adds_standby = new_standby != after.standbys.end();
   // A former member's label may be the only one that names this copy as a member. The destination
   // of a cancelled move is no former member.
   const std::vector<std::string> servers = get_copy_servers(after);
@@ -76,7 +78,8 @@ Result<void> LocalRecords::prepare_write(const AccountRecord& before, const Acco
   const std::shared_ptr<txn::Account> copy = store_.find_copy({after.id, after.owner.copy_id});
   if (!adds_standby && !retires_copy) {
     // After a restart, the owner would wait for a removed standby that its label lists as pending.
-    if (copy && before.standby && !after.standby && !get_label(*copy).pending_standbys.empty()) {
+    if (copy && after.standbys.size() < before.standbys.size() &&
+        !get_label(*copy).pending_standbys.empty()) {
       observe_record(before);
       std::ignore = save_label(*copy);
     }
@@ -86,7 +89,7 @@ Result<void> LocalRecords::prepare_write(const AccountRecord& before, const Acco
     return make_error(ErrorCode::kNotFound, "the owner's copy is missing: account={}", after.name);
   }
   observe_record(before);
-  return write_label(*copy, &before, adds_standby ? &*after.standby : nullptr);
+  return write_label(*copy, &before, adds_standby ? &*new_standby : nullptr);
 }
 
 void LocalRecords::observe_drop(AccountId id, Generation generation) {

@@ -72,7 +72,7 @@ const SurveyedCopy* find_forked_copy(const AccountRecord& record, const Copies& 
   }
   const auto forked_copy = std::ranges::find_if(copies, [&](const SurveyedCopy* copy) {
     const std::optional<AccountRecord>& label = copy->label.record;
-    if (copy == *owner || copy->location == record.standby ||
+    if (copy == *owner || is_standby(record, copy->location) ||
         copy->condition == SurveyedCondition::kIncomplete || !label ||
         label->owner == record.owner || is_recovered_between(label->epoch, record.epoch) ||
         get_generation(label->revision) != get_generation(record.revision)) {
@@ -89,10 +89,7 @@ std::vector<CopyLocation> list_members(const Evidence& evidence) {
   if (evidence.newest == nullptr) {
     return {};
   }
-  std::vector<CopyLocation> members{evidence.newest->owner};
-  if (evidence.newest->standby) {
-    members.push_back(*evidence.newest->standby);
-  }
+  std::vector<CopyLocation> members = list_full_members(*evidence.newest);
   for (const SurveyedCopy* copy : evidence.copies) {
     if (copy->label.record && copy->label.record->revision == evidence.newest->revision) {
       std::ranges::copy(copy->label.pending_standbys, std::back_inserter(members));
@@ -193,7 +190,7 @@ Result<void> restrict_to_current_copies(const Evidence& evidence, Copies& member
   } else if ((*owner)->is_active && (*owner)->condition == SurveyedCondition::kIntact) {
     // It commits on, so a candidate that was surveyed later only seems to have the longer log.
     std::erase_if(members, [&](const SurveyedCopy* copy) {
-      return copy->location != newest.owner && copy->location != newest.standby &&
+      return copy->location != newest.owner && !is_standby(newest, copy->location) &&
              !has_taken_over(copy);
     });
   }
@@ -224,7 +221,7 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
   const SurveyedCopy& best = choose_newest_copy(current_copies);
   TDB_TRY(check_holds_all_commits(best, current_copies, evidence));
   record.owner = best.location;
-  record.standby.reset();
+  record.standbys.clear();
   record.candidates.clear();
   std::erase_if(members.copies, [&](const SurveyedCopy* copy) {
     return copy->location.server == best.location.server ||
@@ -233,7 +230,7 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
   if (!members.copies.empty()) {
     const SurveyedCopy& second = choose_newest_copy(members.copies);
     if (second.head == best.head && !best.is_active && !second.is_active) {
-      record.standby = second.location;
+      record.standbys.push_back(second.location);
     } else {
       record.candidates.push_back(second.location);
     }
@@ -358,7 +355,7 @@ void add_accounts(const std::map<AccountId, Evidence>& accounts, const Fleet& fl
       plan.undecided_accounts.push_back({name, decision.undecided_reason});
     } else if (const Evidence& evidence = accounts.at(decision.record.id);
                evidence.copies.size() == 1 && evidence.newest != nullptr &&
-               evidence.newest->standby && fleet.has_standbys) {
+               !evidence.newest->standbys.empty() && fleet.has_standbys) {
       plan.warnings.push_back(
           {name, "one of the two copies is gone, with any commits that only it held"});
     }

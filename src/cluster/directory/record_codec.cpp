@@ -50,6 +50,34 @@ std::set<std::string> get_index_keys(const AccountRecord* record) {
   return keys;
 }
 
+std::uint64_t get_forced_epoch(Epoch epoch) {
+  return to_number(epoch) - split_epoch(epoch).change_count;
+}
+
+void encode_members(const AccountRecord& record, wire::Account& message) {
+  for (const CopyLocation& standby : record.standbys) {
+    encode_location(standby, message.has_standby()
+                                 ? *message.mutable_members()->add_further_standbys()
+                                 : *message.mutable_standby());
+  }
+  if (message.has_members()) {
+    message.mutable_members()->set_forced_epoch(get_forced_epoch(record.epoch));
+  }
+}
+
+void decode_members(const wire::Account& message, AccountRecord& record) {
+  if (message.has_standby()) {
+    record.standbys.push_back(decode_location(message.standby()));
+  }
+  const wire::Members& members = message.members();
+  if (members.forced_epoch() != get_forced_epoch(record.epoch)) {
+    return;
+  }
+  for (const wire::CopyLocation& standby : members.further_standbys()) {
+    record.standbys.push_back(decode_location(standby));
+  }
+}
+
 }  // namespace
 
 std::string make_account_key(std::string_view name) {
@@ -135,9 +163,8 @@ std::string encode_record(const AccountRecord& record) {
     message.set_owner_incarnation(to_number(record.owner.incarnation));
     message.set_owner_incarnation_epoch(message.epoch());
   }
-  if (record.standby) {
-    encode_location(*record.standby, *message.mutable_standby());
-  }
+  encode_members(record, message);
+  message.set_copy_count(record.copy_count);
   for (const CopyLocation& candidate : record.candidates) {
     encode_location(candidate, *message.add_candidates());
   }
@@ -176,9 +203,8 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
     record.drop = {Revision{drop.revision()}, WallTime(std::chrono::microseconds(drop.time_us())),
                    std::chrono::milliseconds(drop.remaining_ms())};
   }
-  if (message.has_standby()) {
-    record.standby = decode_location(message.standby());
-  }
+  decode_members(message, record);
+  record.copy_count = static_cast<int>(message.copy_count());
   for (const wire::CopyLocation& candidate : message.candidates()) {
     record.candidates.push_back(decode_location(candidate));
   }
@@ -231,6 +257,7 @@ std::string encode_record(const ServerRecord& record) {
   message.set_standby_count(record.load.standby_count);
   message.set_commits_per_second(record.load.commits_per_second);
   message.set_draining(record.draining);
+  message.set_supports_member_lists(record.supports_member_lists);
   message.set_update_time_us(record.update_time.time_since_epoch().count());
   message.set_directory_term(record.directory_term);
   message.set_store_id(record.disk.store_id);
@@ -279,6 +306,7 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                .standby_count = message.standby_count(),
                .commits_per_second = message.commits_per_second()},
       .draining = message.draining(),
+      .supports_member_lists = message.supports_member_lists(),
       .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
       .directory_term = message.directory_term(),
       .disk = {message.store_id(), Lsn{message.wal_watermark()}, message.disk_rolled_back(),

@@ -13,14 +13,37 @@ bool is_newer(const AccountRecord& record, const AccountRecord& other) {
   return std::pair(record.revision, record.epoch) > std::pair(other.revision, other.epoch);
 }
 
+std::optional<CopyLocation> AccountRecord::get_first_standby() const {
+  return standbys.empty() ? std::nullopt : std::optional(standbys.front());
+}
+
 bool allows_handover(const AccountRecord& record) {
-  return record.move && record.standby && record.move->destination == record.standby->server;
+  return record.move && !record.standbys.empty() &&
+         record.move->destination == record.standbys.front().server;
+}
+
+bool is_standby(const AccountRecord& record, const CopyLocation& location) {
+  return std::ranges::count(record.standbys, location) != 0;
+}
+
+std::vector<CopyLocation> list_full_members(const AccountRecord& record) {
+  std::vector<CopyLocation> members{record.owner};
+  members.insert(members.end(), record.standbys.begin(), record.standbys.end());
+  return members;
+}
+
+int get_copy_count(const AccountRecord& record, int default_count) {
+  return record.copy_count > 0 ? record.copy_count : default_count;
+}
+
+bool has_all_standbys(const AccountRecord& record, int default_copy_count) {
+  return std::ssize(record.standbys) + 1 >= get_copy_count(record, default_copy_count);
 }
 
 std::vector<std::string> get_copy_servers(const AccountRecord& record) {
   std::vector<std::string> servers{record.owner.server};
-  if (record.standby) {
-    servers.push_back(record.standby->server);
+  for (const CopyLocation& standby : record.standbys) {
+    servers.push_back(standby.server);
   }
   for (const CopyLocation& candidate : record.candidates) {
     servers.push_back(candidate.server);

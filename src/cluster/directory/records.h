@@ -70,11 +70,12 @@ struct AccountRecord {
   AccountId id{};
   Epoch epoch{};
   CopyLocation owner;
-  // Holds every committed record, and may take over.
-  std::optional<CopyLocation> standby;
+  // Each holds every committed record, and may take over. A move's destination comes first.
+  std::vector<CopyLocation> standbys;
   // The copies that are being brought up to date: a move's destination and the next standby.
   std::vector<CopyLocation> candidates;
   std::optional<MoveRequest> move;
+  int copy_count = 0;  // An operator's choice for this account; 0 selects the owner's default.
   // The only copy may lack acknowledged commits. It does not serve until an operator accepts it.
   bool needs_recovery = false;
   // A rebuild could not tell which copy is the newest. The record only reserves the name.
@@ -89,13 +90,21 @@ struct AccountRecord {
   // False after a hand-over that only servers know of: the entry at `revision` names the source.
   bool is_stored = true;
 
+  std::optional<CopyLocation> get_first_standby() const;
   bool operator==(const AccountRecord&) const = default;
 };
 
 // Orders the versions of one account's record. A hand-over raises the epoch but not the revision.
 bool is_newer(const AccountRecord& record, const AccountRecord& other);
-// Whether the standby is a move's destination. It may then be the owner already.
+// Whether the first standby is a move's destination. It may then be the owner already.
 bool allows_handover(const AccountRecord& record);
+bool is_standby(const AccountRecord& record, const CopyLocation& location);
+// The owner, and then the standbys.
+std::vector<CopyLocation> list_full_members(const AccountRecord& record);
+// The number of copies that the account should have.
+int get_copy_count(const AccountRecord& record, int default_count);
+// Whether it has as many standbys as that takes.
+bool has_all_standbys(const AccountRecord& record, int default_copy_count);
 // The servers on which `record` places a copy, the owner first.
 std::vector<std::string> get_copy_servers(const AccountRecord& record);
 
@@ -175,6 +184,8 @@ struct ServerRecord {
   ServerIdentity identity;
   ServerLoad load;
   bool draining = false;
+  // False for release 0.3.0 and earlier, which know neither a second standby nor a witness.
+  bool supports_member_lists = true;
   WallTime update_time{};
   std::uint64_t directory_term = 0;  // Directory::get_term() before that update. 0 if unknown.
   DiskRecord disk;

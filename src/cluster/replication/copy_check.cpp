@@ -30,12 +30,12 @@ Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Re
   if (request.retired_copy) {
     TDB_TRY(context.registration.save_placement_revision(request.retirement_revision));
   }
-  if (request.standby) {
-    TDB_ASSIGN(const CopyCondition condition, run_check(context,
-                                                        {.account_id = request.account_id,
-                                                         .location = request.standby,
-                                                         .requires_history = true},
-                                                        is_cancelled));
+  for (const CopyLocation& standby : request.standbys) {
+    TDB_ASSIGN(
+        const CopyCondition condition,
+        run_check(context,
+                  {.account_id = request.account_id, .location = standby, .requires_history = true},
+                  is_cancelled));
     if (condition == CopyCondition::kNeedsHistory) {
       return condition;
     }

@@ -41,9 +41,9 @@ class CopyCheck {
     std::optional<Duration> max_age;
     // If set, this local copy is verified first. The check fails with kCancelled if it is intact.
     std::shared_ptr<txn::Account> damaged_copy;
-    // Whether the copy must have all its history. `standby` then must too.
+    // Whether the copy must have all its history. `standbys` then must too.
     bool requires_history = false;
-    std::optional<CopyLocation> standby;
+    std::vector<CopyLocation> standbys;
     std::shared_ptr<txn::Account> retired_copy;
     // Whether `retired_copy` counts as diverged if the logs cannot be compared.
     bool may_have_diverged = false;

@@ -20,7 +20,7 @@ TimePoint DamageReview::step(Actor& actor, const AccountRecord& record,
       copy && !copy->get_quarantine_reason() ? copy->get_tolerated_damage() : std::nullopt;
   const auto damaged_copy_id = damage ? std::optional(copy->get_key().copy) : std::nullopt;
   const std::optional<CopyLocation> other_copy =
-      record.owner.server == context_.identity.name ? record.standby : record.owner;
+      record.owner.server == context_.identity.name ? record.get_first_standby() : record.owner;
   if (damaged_copy_id != damaged_copy_id_ || other_copy != other_copy_) {
     damaged_copy_id_ = damaged_copy_id;
     other_copy_ = other_copy;

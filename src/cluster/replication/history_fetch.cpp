@@ -89,16 +89,18 @@ Result<bool> HistoryFetch::run_pass(bool is_first) {
 void HistoryFetch::add_current_members(Pass& pass) {
   const txn::CopyKey key = copy_->get_key();
   const auto result = context_.directory.read_account(get_account_name(*copy_), key.account);
-  if (!result.ok() || !*result || !(*result)->standby) {
+  if (!result.ok() || !*result || (*result)->standbys.empty()) {
     return;
   }
-  std::vector<CopyLocation> members{(*result)->owner, *(*result)->standby};
+  std::vector<CopyLocation> members = list_full_members(**result);
   if (std::erase(members, CopyLocation{context_.identity.name, key.copy}) == 0) {
     return;
   }
   pass.owner = (*result)->owner;
-  if (std::ranges::count(pass.sources, members.front()) == 0) {
-    pass.sources.push_back(members.front());
+  for (const CopyLocation& member : members) {
+    if (std::ranges::count(pass.sources, member) == 0) {
+      pass.sources.push_back(member);
+    }
   }
 }
 

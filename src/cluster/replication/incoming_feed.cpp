@@ -36,6 +36,7 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::AttachRep
   is_accepted_ = true;
   if (!is_closed_) {
     wire::FeedMessage message;
+    attach_reply.set_supports_member_lists(true);
     *message.mutable_attach_reply() = std::move(attach_reply);
     link_->get_link().send_message(get_id(), std::move(message));
   }

@@ -181,6 +181,10 @@ bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
 
 void OutgoingFeed::handle_message(wire::FeedMessage& message) {
   if (message.has_attach_reply()) {
+    {
+      const std::lock_guard guard(lock_);
+      status_.supports_member_lists = message.attach_reply().supports_member_lists();
+    }
     parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
   }
   if (message.has_attach_reply() && !parameters_.follows_handover) {

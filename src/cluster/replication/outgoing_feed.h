@@ -23,8 +23,9 @@ struct FeedStatus {
   std::uint64_t backlog_bytes = 0;  // Unapplied on the replica, unless that is a single commit.
   Duration round_trip{};
   bool is_peer_draining = false;
-  bool is_peer_disk_confirmed = false;  // False until the first heartbeat.
-  bool has_replay_backlog = false;      // So long that it would delay a failover.
+  bool is_peer_disk_confirmed = false;        // False until the first heartbeat.
+  std::optional<bool> supports_member_lists;  // See ServerRecord; once the replica has answered.
+  bool has_replay_backlog = false;            // So long that it would delay a failover.
   // Of the latest probe; both are empty while it is unanswered.
   std::optional<Duration> probe_latency;
   std::optional<Error> refusal;

@@ -13,7 +13,6 @@ namespace tenantdb::cluster {
 inline constexpr int kMaxCopyFailures = 3;
 
 enum class ReplicaState : std::uint8_t {
-  kAbsent,    // The record has none.
   kJoining,   // It is attaching, being copied or catching up.
   kReady,     // It holds the log that the owner inherited, and keeps up.
   kUnusable,  // Its copy is damaged, or cannot be continued from the owner's log.
@@ -27,6 +26,9 @@ struct ReplicaView {
   FeedStatus feed;
   std::optional<FeedId> following_feed;
   bool has_followed = false;
+  bool is_disk_degraded = false;      // See DiskMonitor.
+  bool supports_member_lists = true;  // See ServerRecord. False until it has answered once.
+  bool has_all_commits = true;        // It has acknowledged every committed record.
   // It holds every record from before the latest change of the copies that commits wait for.
   bool has_earlier_commits = false;
   // The error that ended the previous feed, until a later one has got further.

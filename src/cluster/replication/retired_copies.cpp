@@ -31,7 +31,7 @@ void RetiredCopies::add_copy(std::shared_ptr<txn::Account> copy) {
   if (label.has_diverged) {
     divergence_epochs_[location.copy_id] = Epoch{};
   }
-  if (label.record && (label.record->owner == location || label.record->standby == location)) {
+  if (label.record && (label.record->owner == location || is_standby(*label.record, location))) {
     member_epochs_[location.copy_id] = label.record->epoch;
   }
   copies_.push_back(std::move(copy));
@@ -117,7 +117,7 @@ bool RetiredCopies::may_have_diverged(txn::Account& copy, const AccountRecord& r
 
 // A drain that leaves no server for a standby is the operator's decision for a single copy.
 bool RetiredCopies::has_enough_copies(const AccountRecord& record) const {
-  return !record.needs_recovery && (record.standby || context_.options.copy_count == 1 ||
+  return !record.needs_recovery && (has_all_standbys(record, context_.options.copy_count) ||
                                     (context_.is_draining && get_copy_servers(record).size() == 1));
 }
 
@@ -149,14 +149,15 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
     had_enough_copies_ = has_enough_copies(record);
     // A standby was checked when it was installed. Without one, the owner's copy is the only one.
     std::optional<Duration> max_age;
-    if (!record.standby && had_enough_copies_) {
-      max_age = context_.options.copy_count == 1 ? kMaxVerificationAge : Duration::zero();
+    if (record.standbys.empty() && had_enough_copies_) {
+      max_age = get_copy_count(record, context_.options.copy_count) == 1 ? kMaxVerificationAge
+                                                                         : Duration::zero();
     }
     CopyCheck::Request request{.account_id = record.id,
                                .location = record.owner,
                                .max_age = max_age,
                                .requires_history = true,
-                               .standby = record.standby,
+                               .standbys = record.standbys,
                                .retired_copy = retired_copy,
                                .may_have_diverged = has_diverged(*retired_copy) ||
                                                     may_have_diverged(*retired_copy, record),

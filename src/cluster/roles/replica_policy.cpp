@@ -20,14 +20,19 @@ bool is_next_standby(const CandidateView& candidate) {
          (!candidate.is_destination || candidate.has_followed);
 }
 
+bool has_all_standbys(const OwnerView& view) {
+  return std::ssize(view.standbys) >= std::max(1, view.copy_count - 1);
+}
+
 OwnerAction choose_candidate_action(const OwnerView& view, const CandidateView& candidate) {
-  const bool has_standby = view.standby != ReplicaState::kAbsent;
+  const bool is_complete = has_all_standbys(view);
   if (candidate.state == ReplicaState::kUnusable) {
     return OwnerAction::kRenewCandidate;
   }
   // A former standby stays a candidate until the move has ended, and then regains its role.
-  const bool is_needed = (candidate.is_destination && view.has_move_converged) ||
-                         (view.copy_count > 1 && !(has_standby && view.has_move));
+  const bool is_needed =
+      (candidate.is_destination && view.has_move_converged) ||
+      (view.copy_count > 1 && !(is_complete && view.has_move) && !view.allows_handover);
   if (candidate.state == ReplicaState::kReady && is_needed) {
     return OwnerAction::kBeginPromotion;
   }
@@ -35,7 +40,7 @@ OwnerAction choose_candidate_action(const OwnerView& view, const CandidateView& 
   // can still catch up, but no new copy can be made.
   const bool may_be_whole = candidate.has_followed || candidate.is_inherited;
   if (candidate.state == ReplicaState::kLost && !candidate.is_destination &&
-      (has_standby || (!may_be_whole && std::ranges::any_of(view.candidates, is_next_standby)))) {
+      (is_complete || (!may_be_whole && std::ranges::any_of(view.candidates, is_next_standby)))) {
     return OwnerAction::kRetireCandidate;
   }
   return OwnerAction::kWait;
@@ -43,24 +48,39 @@ OwnerAction choose_candidate_action(const OwnerView& view, const CandidateView& 
 
 }  // namespace
 
-OwnerDecision choose_owner_action(const OwnerView& view) {
-  const bool has_standby = view.standby != ReplicaState::kAbsent;
-  // Until the owner is current, the standby may hold the only copy of some commits.
-  if (view.is_current &&
-      (view.standby == ReplicaState::kLost || view.standby == ReplicaState::kUnusable)) {
-    return {OwnerAction::kRemoveStandby};
+std::string choose_leaving_standby(const OwnerView& view) {
+  const auto misplaced = std::ranges::find_if(view.standbys, &StandbyView::is_misplaced);
+  if (misplaced != view.standbys.end()) {
+    return misplaced->server;
   }
+  return view.standbys.empty() ? "" : view.standbys.front().server;
+}
+
+OwnerDecision choose_owner_action(const OwnerView& view) {
+  for (const StandbyView& standby : view.standbys) {
+    // Until the owner is current, a standby may hold the only copy of some commits.
+    if (view.is_current &&
+        (standby.state == ReplicaState::kLost || standby.state == ReplicaState::kUnusable)) {
+      return {OwnerAction::kRemoveStandby, standby.server};
+    }
+  }
+  const bool are_standbys_ready = std::ranges::all_of(
+      view.standbys,
+      [](const StandbyView& standby) { return standby.state == ReplicaState::kReady; });
   if (!view.is_serving) {
-    const bool may_serve = !has_standby || view.standby == ReplicaState::kReady;
-    return {may_serve ? OwnerAction::kStartServing : OwnerAction::kWait};
+    return {are_standbys_ready ? OwnerAction::kStartServing : OwnerAction::kWait};
   }
   for (const CandidateView& candidate : view.candidates) {
     if (candidate.promotion != PromotionState::kNone) {
       return {choose_promotion_action(candidate), candidate.server};
     }
   }
-  if (view.copy_count == 1 && !view.has_move && (has_standby || !view.candidates.empty())) {
+  if (view.copy_count == 1 && !view.has_move &&
+      !(view.standbys.empty() && view.candidates.empty())) {
     return {OwnerAction::kRetireReplicas};
+  }
+  if (std::ssize(view.standbys) >= view.copy_count && !view.has_move && are_standbys_ready) {
+    return {OwnerAction::kRetireStandby, choose_leaving_standby(view)};
   }
   if (!view.has_move && view.must_leave && view.may_choose_server) {
     return {OwnerAction::kMoveAway};
@@ -71,8 +91,10 @@ OwnerDecision choose_owner_action(const OwnerView& view) {
       return {action, candidate.server};
     }
   }
-  const bool needs_standby = view.copy_count > 1 && (!has_standby || view.is_standby_misplaced) &&
-                             std::ranges::none_of(view.candidates, is_next_standby);
+  const bool needs_standby =
+      view.copy_count > 1 &&
+      (!has_all_standbys(view) || std::ranges::any_of(view.standbys, &StandbyView::is_misplaced)) &&
+      std::ranges::none_of(view.candidates, is_next_standby);
   return {needs_standby && view.may_choose_server ? OwnerAction::kAddCandidate
                                                   : OwnerAction::kWait};
 }

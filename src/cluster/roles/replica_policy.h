@@ -24,18 +24,24 @@ struct CandidateView {
   bool is_inherited = false;  // The record named it when this ownership began.
 };
 
+struct StandbyView {
+  std::string server;
+  ReplicaState state = ReplicaState::kJoining;
+  // Its server is draining or degraded, or is a poor choice for this owner.
+  bool is_misplaced = false;
+};
+
 struct OwnerView {
   int copy_count = 2;
   // The owner is known to hold every committed record. After a restart that takes a comparison with
-  // the standby.
+  // a standby.
   bool is_current = false;
   bool is_serving = false;
-  ReplicaState standby = ReplicaState::kAbsent;
+  std::vector<StandbyView> standbys;
   std::vector<CandidateView> candidates;
-  // The standby's server is draining, or is a poor choice for this owner.
-  bool is_standby_misplaced = false;
   bool has_move = false;
   bool has_move_converged = false;  // Its destination may become the standby, for the cutover.
+  bool allows_handover = false;     // It has become one.
   // This server is draining, or is stopping and has a ready standby.
   bool must_leave = false;
   // False while backing off after no server could be chosen.
@@ -46,6 +52,7 @@ enum class OwnerAction : std::uint8_t {
   kWait,
   kStartServing,
   kRemoveStandby,
+  kRetireStandby,
   kRetireReplicas,
   kAddCandidate,
   kRenewCandidate,  // Starts over with a new copy on the same server.
@@ -58,11 +65,13 @@ enum class OwnerAction : std::uint8_t {
 
 struct OwnerDecision {
   OwnerAction action = OwnerAction::kWait;
-  std::string server;  // The candidate's, if `action` applies to one.
+  std::string server;  // The replica's, if `action` applies to one.
 
   bool operator==(const OwnerDecision&) const = default;
 };
 
+// The standby that a new one replaces, or that an account with too many gives up. Empty if none.
+std::string choose_leaving_standby(const OwnerView& view);
 OwnerDecision choose_owner_action(const OwnerView& view);
 
 }  // namespace tenantdb::cluster

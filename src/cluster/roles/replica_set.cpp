@@ -21,10 +21,9 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
                                    bool is_serving) {
   std::erase_if(trackers_, [&](const auto& entry) { return !find_copy_id(record, entry.first); });
   // A candidate may be told to discard records, so it waits until the owner's log is settled.
-  std::vector<CopyLocation> locations =
-      is_serving ? record.candidates : std::vector<CopyLocation>();
-  if (record.standby) {
-    locations.insert(locations.begin(), *record.standby);
+  std::vector<CopyLocation> locations = record.standbys;
+  if (is_serving) {
+    std::ranges::copy(record.candidates, std::back_inserter(locations));
   }
   const bool has_become_current = !std::exchange(is_owner_current_, is_owner_current);
   TimePoint next_time = kNoDeadline;

@@ -14,7 +14,7 @@ namespace tenantdb::cluster {
 class ReplicaSet {
  public:
   // `wake` is called when a view changes, and must not suspend. With `follows_handover`, the
-  // standby is known to hold exactly this log.
+  // first standby is known to hold exactly this log.
   ReplicaSet(NodeContext& context, std::shared_ptr<txn::Account> account, bool follows_handover,
              std::function<void()> wake);
 
@@ -26,7 +26,7 @@ class ReplicaSet {
   TimePoint update_feeds(const AccountRecord& record, bool is_owner_current, bool is_serving);
   // Takes in the feeds' status, without starting or telling them anything.
   void poll_feeds();
-  // The standby comes first.
+  // The standbys come first.
   std::vector<ReplicaView> list_views(const AccountRecord& record) const;
   // Requires: the replica's latest view has a following feed.
   OutgoingFeed& get_following_feed(const std::string& server) const;

@@ -61,7 +61,7 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   if (!feed_ && !is_destination_ && get_stall_duration() > context_.get_options().rebuild_delay) {
     release_transfer();
   }
-  const bool lacks_standby = !record.standby && context_.get_options().copy_count > 1;
+  const bool lacks_standby = !has_all_standbys(record, context_.get_options().copy_count);
   parameters_.progress->purpose =
       lacks_standby ? TransferPurpose::kRepair : TransferPurpose::kPlacement;
   poll_feed();
@@ -103,6 +103,7 @@ void ReplicaTracker::poll_feed() {
   const TimePoint now = context_.now();
   const FeedStatus previous = std::exchange(status_, feed_->get_status());
   const std::uint64_t copied_bytes = parameters_.progress->copied_bytes;
+  supports_member_lists_ = status_.supports_member_lists.value_or(supports_member_lists_);
   const bool is_following = status_.phase == FeedPhase::kFollowing;
   if (is_following || previous.phase == FeedPhase::kFollowing) {
     following_time_ = progress_time_ = now;
@@ -122,7 +123,7 @@ void ReplicaTracker::poll_feed() {
     copy_failure_count_ +=
         error_->code == ErrorCode::kIoError || error_->code == ErrorCode::kCorruption ? 1 : 0;
     close_feed();
-    const bool is_standby = parameters_.record.standby == parameters_.replica;
+    const bool is_standby = cluster::is_standby(parameters_.record, parameters_.replica);
     if (error_->code == ErrorCode::kCorruption && (is_standby || has_followed_)) {
       corruption_ = error_;
     }
@@ -250,6 +251,9 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .feed = status_,
           .following_feed = feed != nullptr ? std::optional(feed->get_id()) : std::nullopt,
           .has_followed = has_followed_,
+          .is_disk_degraded = context_.replication.disks.is_peer_degraded(get_location().server),
+          .supports_member_lists = supports_member_lists_,
+          .has_all_commits = status_.durable >= parameters_.account->get_progress().committed,
           .error = state == ReplicaState::kUnusable && !error_ ? corruption_ : error_,
           .has_failed_repeatedly = has_failed_repeatedly(),
           .delay_reason = error_

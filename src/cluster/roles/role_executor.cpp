@@ -90,13 +90,15 @@ void RoleExecutor::observe() {
                           .random_number = context_.replication.runtime.generate_random(),
                           .is_disk_hung = !context_.replication.check_disk().ok(),
                           .has_unconfirmed_disk = context_.registration.has_unconfirmed_disk(),
-                          .is_standby_degraded = is_standby_degraded(),
                           .departure = find_departure()};
   if (feed_) {
     const std::optional<Sequence> sequence = feed_->get_current_sequence();
     observation.is_attached = !feed_->is_closed();
     observation.has_caught_up =
         sequence && copies_.get_named_copy() && get_account().get_progress().durable >= *sequence;
+  }
+  if (std::exchange(watched_owner_, record.owner.copy_id) != record.owner.copy_id) {
+    detach_time_.reset();
   }
   if (machine_.get_state() == RoleState::kFollowing && machine_.get_role() == CopyRole::kStandby &&
       !observation.is_attached) {
@@ -122,29 +124,22 @@ void RoleExecutor::observe() {
     const txn::Progress progress = get_account().get_progress();
     observation.is_synced = progress.durable == progress.sequenced.sequence;
     observation.replicas = replicas_->list_views(record);
-    // A standby that has returned with an old disk follows before it holds every committed record.
-    if (observation.departure == Departure::kByFailover &&
-        std::ranges::any_of(observation.replicas, [&](const ReplicaView& replica) {
-          return replica.location == record.standby && replica.feed.durable < progress.committed;
-        })) {
-      observation.departure = Departure::kNone;
-      observation_time_ =
-          std::min(observation_time_, observation.now + context_.get_options().retry_interval);
-    }
   }
   // This comes last, so that a feed that fails because of local damage costs no standby.
   observation.health = copies_.get_health();
   machine_.observe(std::move(observation));
 }
 
-bool RoleExecutor::is_standby_degraded() const {
-  const std::optional<CopyLocation>& standby = machine_.get_record().standby;
-  return standby && context_.replication.disks.is_peer_degraded(standby->server);
+bool RoleExecutor::are_standbys_degraded() const {
+  const std::vector<CopyLocation>& standbys = machine_.get_record().standbys;
+  return !standbys.empty() && std::ranges::all_of(standbys, [this](const CopyLocation& standby) {
+    return context_.replication.disks.is_peer_degraded(standby.server);
+  });
 }
 
 Departure RoleExecutor::find_departure() {
   const DiskMonitor& disks = context_.replication.disks;
-  const bool has_worse_disk = disks.is_degraded() && !is_standby_degraded();
+  const bool has_worse_disk = disks.is_degraded() && !are_standbys_degraded();
   // A fence waits for up to two syncs.
   if (has_worse_disk && 3 * disks.get_peak_sync_time() > context_.get_options().handover_timeout) {
     return Departure::kByFailover;
@@ -276,13 +271,16 @@ void RoleExecutor::perform(const action::ReadRecord& /*action*/) {
 }
 
 void RoleExecutor::perform(const action::WriteRecord& action) {
-  const bool publishes_standby =
-      action.after && action.after->standby && action.after->standby != action.before.standby;
-  const auto link =
-      publishes_standby ? context_.links.open_link(action.after->standby->server) : nullptr;
-  start_request([&context = context_, action, link]() -> Event {
+  std::string published_server;
+  if (action.after) {
+    for (const CopyLocation& standby : action.after->standbys) {
+      published_server = is_standby(action.before, standby) ? published_server : standby.server;
+    }
+  }
+  const auto link = published_server.empty() ? nullptr : context_.links.open_link(published_server);
+  start_request([&context = context_, action, published_server, link]() -> Event {
     const Result<void> check =
-        link ? check_peer_process(context, action.after->standby->server, *link) : Result<void>();
+        link ? check_peer_process(context, published_server, *link) : Result<void>();
     return [reply = check.ok() ? write_record(context, action) : check.error()](
                RoleMachine& machine) { machine.handle_directory_reply(reply); };
   });
@@ -292,7 +290,8 @@ void RoleExecutor::perform(const action::ChooseServer& action) {
   std::vector<std::string> excluded_servers = context_.replication.disks.list_degraded_peers();
   std::ranges::copy(action.excluded_servers, std::back_inserter(excluded_servers));
   start_request([&context = context_, excluded_servers, action]() -> Event {
-    return [server = context.peers.choose_peer(excluded_servers, action.requires_other_zone)](
+    return [server = context.peers.choose_peer(excluded_servers, action.requires_other_zone,
+                                               action.requires_member_lists)](
                RoleMachine& machine) { machine.handle_server_choice(server); };
   });
 }

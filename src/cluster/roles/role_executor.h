@@ -55,7 +55,7 @@ class RoleExecutor {
   void observe();
   // Requires: the machine is serving.
   CommitWatermark get_inherited_log() const;
-  bool is_standby_degraded() const;
+  bool are_standbys_degraded() const;
   Departure find_departure();
   // Runs `request` in the background, and dispatches the event that it returns.
   void start_request(std::function<Event()> request);
@@ -96,6 +96,7 @@ class RoleExecutor {
   std::optional<ReplicaSet> replicas_;
   TimePoint observation_time_ = kNoDeadline;  // When the observation changes without a wake-up.
   std::optional<TimePoint> detach_time_;      // Since when the standby has had no feed.
+  CopyId watched_owner_{};                    // The one that `detach_time_` refers to.
   std::optional<TimePoint> departure_time_;
   std::optional<Result<void>> command_result_;
 

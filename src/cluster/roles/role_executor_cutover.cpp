@@ -51,8 +51,13 @@ Result<void> RoleExecutor::fence_account(bool may_roll_back) {
   TDB_TRY(check_deferral());  // A kill may have begun and committed since the first check.
   TDB_ASSIGN(exported_transactions_, fenced_transactions_->export_transactions(may_roll_back));
   // The destination syncs the same records meanwhile, and may then commit them without asking.
-  TDB_TRY(get_account().wait_until_durable(get_account().get_progress().sequenced.sequence,
-                                           context_.now() + options.handover_timeout));
+  const Sequence sequence = get_account().get_progress().sequenced.sequence;
+  const TimePoint deadline = context_.now() + options.handover_timeout;
+  TDB_TRY(get_account().wait_until_durable(sequence, deadline));
+  // That requires any other standby to hold them as well.
+  if (machine_.get_record().standbys.size() > 1) {
+    TDB_TRY(get_account().wait_until_applied(sequence, deadline));
+  }
   const std::optional<Error> feed_error =
       replicas_->get_following_feed(machine_.get_record().move->destination).get_status().error;
   return feed_error ? *feed_error : Result<void>();

@@ -29,7 +29,6 @@ struct Observation {
   bool is_synced = true;                    // Its whole log is durable.
   bool is_disk_hung = false;
   bool has_unconfirmed_disk = false;  // See Registration.
-  bool is_standby_degraded = false;   // See DiskMonitor.
   Departure departure = Departure::kNone;
 
   bool is_attached = false;       // The owner's feed is open.
@@ -52,7 +51,8 @@ struct Command {
     kMoveStandby,
     kPurge,
     kRecover,
-    kRename
+    kRename,
+    kSetCopyCount
   };
 
   Kind kind = Kind::kStartMove;
@@ -62,6 +62,7 @@ struct Command {
   std::optional<DropState> expected_drop;
   std::string name;               // For kRename.
   std::optional<DropState> drop;  // For kRename.
+  int copy_count = 0;             // For kSetCopyCount; as in AccountRecord.
 };
 
 enum class RecordChange : std::uint8_t {
@@ -87,6 +88,7 @@ struct WriteRecord {
 struct ChooseServer {  // handle_server_choice()
   std::vector<std::string> excluded_servers;
   bool requires_other_zone = false;
+  bool requires_member_lists = false;  // See ServerRecord.
 };
 struct ReviewStandby {  // handle_standby_review()
   std::string server;

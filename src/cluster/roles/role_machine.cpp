@@ -128,9 +128,11 @@ void RoleMachine::check_invariants() const {
         "only the record's owner acts as the owner");
   check(ownership_.has_value() == is_active_owner(state_), "only an active owner has a quorum");
   check(!is_serving() || is_current_, "a serving copy holds every committed record");
-  check(!ownership_ || !record_.standby ||
-            std::ranges::count(ownership_->quorum.required_copies, record_.standby->copy_id) == 1,
-        "commits wait for the standby");
+  for (const CopyLocation& standby : record_.standbys) {
+    check(
+        !ownership_ || std::ranges::count(ownership_->quorum.required_copies, standby.copy_id) == 1,
+        "commits wait for each standby");
+  }
   check(state_ != kFenced || (cutover_ && allows_handover(record_) && !has_unanswered_write()),
         "a fence needs a published destination and no unanswered write");
   check(state_ != kHandedOver || (cutover_ && !record_.is_stored && role == CopyRole::kStandby),
@@ -142,8 +144,8 @@ TimePoint RoleMachine::advance() {
   if (is_stopped_) {
     return wake_time_;
   }
-  const bool is_paired =
-      record_.standby && (get_role() == CopyRole::kOwner || get_role() == CopyRole::kStandby);
+  const bool is_paired = !record_.standbys.empty() &&
+                         (get_role() == CopyRole::kOwner || get_role() == CopyRole::kStandby);
   if (input_.health != CopyHealth::kIntact && (is_paired || ownership_)) {
     require_confirmation(input_.health);
   }
@@ -218,8 +220,9 @@ bool RoleMachine::may_be_for_successor(const AccountRecord& record) const {
   }
   // A standby refuses a replaced process.
   const std::vector<CopyId>& copies = ownership_->quorum.required_copies;
-  const bool keeps_replica =
-      record.standby && std::ranges::count(copies, record.standby->copy_id) != 0;
+  const bool keeps_replica = std::ranges::any_of(record.standbys, [&](const CopyLocation& standby) {
+    return std::ranges::count(copies, standby.copy_id) != 0;
+  });
   // A successor raises the epoch and names itself before it acts as the owner.
   const bool names_this_process =
       record.epoch == record_.epoch || (record.owner.incarnation == input_.incarnation &&
@@ -235,6 +238,7 @@ void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool 
   const bool was_owner = get_role() == CopyRole::kOwner;
   const bool has_same_copy =
       exists && find_copy_id(*record, server_) == find_copy_id(record_, server_);
+  const bool has_other_owner = exists && record->owner != record_.owner;
   is_dropped_ = !exists;
   if (exists) {
     record_ = *record;
@@ -249,6 +253,11 @@ void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool 
   if (role == CopyRole::kRetired) {
     enter_state(kRetired);
   } else if (role != CopyRole::kOwner && state_ != kConfirming) {
+    // The former owner's feed would keep this standby from watching the new one.
+    if (state_ == kFollowing && role == CopyRole::kStandby && has_other_owner) {
+      emit(action::CloseFeed{});
+      takeover_time_ = kNoDeadline;
+    }
     enter_state(kFollowing);
   } else if (ownership_) {
     ownership_->promoted_candidate.reset();
@@ -317,11 +326,13 @@ void RoleMachine::handle_directory_reply(const Result<DirectoryReply>& reply) {
     retry_time_ = input_.now + options_.retry_interval;
     is_read_due_ |= request.must_be_repeated;
     finish_command(reply.error());
-    // Commits wait for both replicas, and one may be out of reach like the directory.
-    if (ownership_ && ownership_->promoted_candidate && record_.standby && has_unanswered_write()) {
-      for (const auto& replica : {record_.standby, ownership_->promoted_candidate}) {
-        emit(action::SendRecord{replica->server, /*requests_rewrite=*/true});
+    // Commits wait for all these replicas, and one may be out of reach like the directory.
+    if (ownership_ && ownership_->promoted_candidate && !record_.standbys.empty() &&
+        has_unanswered_write()) {
+      for (const CopyLocation& standby : record_.standbys) {
+        emit(action::SendRecord{standby.server, /*requests_rewrite=*/true});
       }
+      emit(action::SendRecord{ownership_->promoted_candidate->server, /*requests_rewrite=*/true});
     }
     return;
   }
@@ -371,7 +382,7 @@ void RoleMachine::advance_confirming() {
     end_confirmation();
     return advance_following();
   }
-  const AccountRecord next = confirm_record(record_, server_, health);
+  const AccountRecord next = confirm_record(record_, server_, health, successor_);
   std::string message;
   if (health != CopyHealth::kIntact && role != CopyRole::kCandidate) {
     message = fmt::format("the copy is {}: account={} previous_role={} owner={} needs_recovery={}",
@@ -382,6 +393,7 @@ void RoleMachine::advance_confirming() {
 }
 
 void RoleMachine::end_confirmation() {
+  successor_.clear();
   enter_state(get_role() == CopyRole::kOwner ? kBlocked : kFollowing);
 }
 
@@ -420,7 +432,19 @@ void RoleMachine::handle_rewrite_request(const AccountRecord& record) {
   }
 }
 
+bool RoleMachine::is_takeover_due() {
+  if (!owner_failure_time_) {
+    return check_timer(takeover_time_);
+  }
+  const auto index = std::ranges::find(record_.standbys, server_, &CopyLocation::server) -
+                     record_.standbys.begin();
+  return check_timer(*owner_failure_time_ + index * options_.retry_interval);
+}
+
 void RoleMachine::advance_following() {
+  owner_failure_time_ = input_.has_owner_failed
+                            ? std::optional(owner_failure_time_.value_or(input_.now))
+                            : std::nullopt;
   if (input_.is_attached) {
     return;
   }
@@ -440,10 +464,9 @@ void RoleMachine::advance_following() {
   }
   check_timer(may_take_over ? input_.now + options_.retry_interval : poll_time_);
   // With the directory down, no takeover is left pending that could depose an owner that returns.
-  if (may_take_over && (input_.has_owner_failed || check_timer(takeover_time_)) &&
-      (input_.is_owner_lost || verify_directory()) && !input_.is_disk_hung &&
-      !input_.may_have_missed_removal) {
-    const AccountRecord next = promote_standby(record_);
+  if (may_take_over && is_takeover_due() && (input_.is_owner_lost || verify_directory()) &&
+      !input_.is_disk_hung && !input_.may_have_missed_removal) {
+    const AccountRecord next = promote_standby(record_, server_);
     write_record(next, RecordChange::kTakeover,
                  fmt::format("took over: account={} previous_owner={} epoch={}", next.name,
                              record_.owner.server, to_number(next.epoch)));
@@ -495,6 +518,10 @@ std::optional<Result<void>> RoleMachine::advance_command() {
                         record_.name);
     }
     write_record(cancel_move(record_), RecordChange::kCommand);
+  } else if (command_->kind == kSetCopyCount) {
+    AccountRecord next = record_;
+    next.copy_count = command_->copy_count;
+    write_record(std::move(next), RecordChange::kCommand);
   } else if (!ownership_) {
     return make_error(ErrorCode::kUnavailable, "the owner does not serve yet: account={}",
                       record_.name);

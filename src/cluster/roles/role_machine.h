@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -115,9 +118,9 @@ class RoleMachine {
     std::optional<CopyLocation> promoted_candidate;
     std::vector<CopyLocation> inherited_replicas;
     std::string chosen_server;  // This owner has placed a candidate there.
-    std::optional<CopyLocation> reviewed_standby;
-    StandbyPlacement standby_placement = StandbyPlacement::kFinal;  // Of `reviewed_standby`.
-    TimePoint review_time = kNoDeadline;                            // When to review it again.
+    std::map<CopyId, StandbyPlacement> standby_placements;  // Of those that have been reviewed.
+    CopyId reviewed_standby{};                              // The latest.
+    TimePoint review_time = kNoDeadline;       // When to review those again that are not final.
     TimePoint choice_time = TimePoint::min();  // No server is chosen before it.
     TimePoint start_time = TimePoint::min();   // Serving is not attempted before it.
     std::string last_error;
@@ -138,6 +141,8 @@ class RoleMachine {
   void end_confirmation();
   void advance_confirming();
   void advance_following();
+  // Whether the standby has waited long enough for those before it in the record to take over.
+  bool is_takeover_due();
   void advance_retired();
   // Returns nullopt until the command has a result.
   std::optional<Result<void>> advance_command();
@@ -164,18 +169,21 @@ class RoleMachine {
   void update_quorum();
   void advance_owner();
   const ReplicaView* find_replica(const std::string& server) const;
-  const ReplicaView* find_standby() const;
+  // The first standby with a view for which `predicate` holds, or nullptr.
+  const ReplicaView* find_standby(absl::FunctionRef<bool(const ReplicaView&)> predicate) const;
+  int get_copy_count() const { return cluster::get_copy_count(record_, options_.copy_count); }
+  // Returns false if this owner has just yielded, or has to observe again.
+  bool compare_with_standbys();
   // Whether publishing `candidate` would leave both members on disks that a mount can hide.
   bool awaits_disk_confirmation(const ReplicaView& candidate) const;
   OwnerView make_owner_view();
-  void apply_decision(const OwnerDecision& decision);
+  void apply_decision(const OwnerDecision& decision, const OwnerView& view);
+  void publish_standby(const std::string& server, const OwnerView& view);
   void renew_candidate(const std::string& server);
   void move_away();
   void choose_server();
   void review_standby();
-  StandbyPlacement get_standby_placement() const;
-  // Requires: the standby has a view.
-  bool must_standby_leave() const;
+  StandbyPlacement get_standby_placement(const CopyLocation& standby) const;
 
   void write_move(const std::string& destination, RecordChange change);
   // Makes `move_` reflect the record, and reports a move that has ended.
@@ -195,10 +203,12 @@ class RoleMachine {
   bool is_dropped_ = false;
   bool is_stopped_ = false;
   bool is_current_ = false;
-  CopyHealth unconfirmed_health_;          // In kConfirming.
-  std::optional<Ownership> ownership_;     // In kAttaching, kServing and kFenced.
-  TimePoint takeover_time_ = kNoDeadline;  // In kFollowing, after an unanswered hand-over.
-  TimePoint poll_time_;                    // In kFollowing and kRetired.
+  CopyHealth unconfirmed_health_;  // In kConfirming.
+  std::string successor_;  // In kConfirming: the standby whose log is ahead, if one is known.
+  std::optional<Ownership> ownership_;           // In kAttaching, kServing and kFenced.
+  TimePoint takeover_time_ = kNoDeadline;        // In kFollowing, after an unanswered hand-over.
+  std::optional<TimePoint> owner_failure_time_;  // In kFollowing.
+  TimePoint poll_time_;                          // In kFollowing and kRetired.
   Duration poll_interval_;
   std::optional<Move> move_;
   std::optional<Cutover> cutover_;

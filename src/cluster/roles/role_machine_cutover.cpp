@@ -21,10 +21,11 @@ void RoleMachine::advance_move() {
     return;
   }
   // The copy to a third server may take hours, and the standby can take the account now.
-  if (const ReplicaView* standby = find_standby();
-      input_.departure == Departure::kToStandby && standby != nullptr && standby != destination &&
-      standby->state == ReplicaState::kReady && !standby->feed.is_peer_draining &&
-      !move_->has_converged()) {
+  if (input_.departure == Departure::kToStandby && !allows_handover(record_) &&
+      !move_->has_converged() && find_standby([](const ReplicaView& standby) {
+                                   return standby.state == ReplicaState::kReady &&
+                                          !standby.feed.is_peer_draining;
+                                 }) != nullptr) {
     move_->fail("the source is stopping or degraded, and hands the account to its standby");
   }
   const Move::Step step =
@@ -85,7 +86,7 @@ bool RoleMachine::handle_handover(const AccountRecord& record, bool has_whole_lo
       !is_newer(record, record_)) {
     TDB_PROBE("cluster.handover_declined");
     handle_record(record);
-    emit(action::SendRecord{record.standby.value().server});
+    emit(action::SendRecord{record.standbys.at(0).server});
     return false;
   }
   TDB_PROBE("cluster.handover_accepted");

@@ -7,24 +7,38 @@
 #include "cluster/roles/role_machine.h"
 
 namespace tenantdb::cluster {
+namespace {
+
+bool is_ready(const ReplicaView& replica) {
+  return replica.state == ReplicaState::kReady;
+}
+
+bool is_draining(const ReplicaView& replica) {
+  return replica.feed.is_peer_draining;
+}
+
+bool must_leave(const ReplicaView& standby) {
+  return standby.feed.is_peer_draining || standby.is_disk_degraded;
+}
+
+}  // namespace
 
 void RoleMachine::begin_ownership(bool follows_handover) {
   enter_state(RoleState::kAttaching);
   ownership_ = Ownership{.inherited_replicas = record_.candidates};
-  if (record_.standby) {
-    ownership_->inherited_replicas.push_back(*record_.standby);
-  }
+  std::ranges::copy(record_.standbys, std::back_inserter(ownership_->inherited_replicas));
   emit(action::BeginOwnership{follows_handover});
   update_quorum();
 }
 
 void RoleMachine::update_quorum() {
-  is_current_ |= !record_.standby;
+  is_current_ |= record_.standbys.empty();
   action::SetQuorum quorum{.epoch = record_.epoch};
-  for (const auto& location : {record_.standby, ownership_->promoted_candidate}) {
-    if (location) {
-      quorum.required_copies.push_back(location->copy_id);
-    }
+  for (const CopyLocation& standby : record_.standbys) {
+    quorum.required_copies.push_back(standby.copy_id);
+  }
+  if (ownership_->promoted_candidate) {
+    quorum.required_copies.push_back(ownership_->promoted_candidate->copy_id);
   }
   if (quorum != ownership_->quorum) {
     emit(ownership_->quorum = std::move(quorum));
@@ -40,28 +54,43 @@ void RoleMachine::handle_serving_result(const Result<void>& result) {
   }
 }
 
+// A restarted owner learns from any standby's log whether it holds every committed record.
+bool RoleMachine::compare_with_standbys() {
+  if (const ReplicaView* longer = find_standby(
+          [](const ReplicaView& standby) { return standby.feed.action == AttachAction::kYield; })) {
+    TDB_PROBE("cluster.owner_yielded");
+    successor_ = longer->location.server;
+    require_confirmation(CopyHealth::kOutdated);
+    return false;
+  }
+  if (find_standby([](const ReplicaView& standby) {
+        return standby.feed.action == AttachAction::kContinue ||
+               standby.feed.action == AttachAction::kSupersede;
+      }) == nullptr) {
+    return true;
+  }
+  // Committed records that it has caught up on count only once they are durable. The standbys'
+  // timeouts start with the next observation.
+  is_current_ = input_.is_synced;
+  wake_time_ = input_.now + (is_current_ ? Duration::zero() : options_.retry_interval);
+  return false;
+}
+
 void RoleMachine::advance_owner() {
-  // A restarted owner learns from the standby's log whether it holds every committed record.
-  if (const ReplicaView* standby = find_standby(); !is_current_ && standby != nullptr) {
-    const std::optional<AttachAction> comparison = standby->feed.action;
-    if (comparison == AttachAction::kYield) {
-      TDB_PROBE("cluster.owner_yielded");
-      return require_confirmation(CopyHealth::kOutdated);
-    }
-    if (comparison == AttachAction::kContinue || comparison == AttachAction::kSupersede) {
-      // Committed records that it has caught up on count only once they are durable. The standby's
-      // timeout starts with the next observation.
-      is_current_ = input_.is_synced;
-      wake_time_ = input_.now + (is_current_ ? Duration::zero() : options_.retry_interval);
-      return;
-    }
+  if (!is_current_ && !compare_with_standbys()) {
+    return;
   }
   const OwnerView view = make_owner_view();
   // The standby closes its feed before it serves, so this copy may serve until it learns the
-  // result.
-  if (input_.departure == Departure::kByFailover && view.standby == ReplicaState::kReady &&
-      can_write() && verify_directory()) {
-    const AccountRecord next = promote_standby(record_);
+  // result. One that has returned with an old disk follows before it holds every committed record.
+  const bool is_failover_due =
+      input_.departure == Departure::kByFailover && find_standby(is_ready) != nullptr;
+  const ReplicaView* successor = find_standby(
+      [](const ReplicaView& standby) { return is_ready(standby) && standby.has_all_commits; });
+  if (is_failover_due && successor == nullptr) {
+    check_timer(input_.now + options_.retry_interval);
+  } else if (is_failover_due && can_write() && verify_directory()) {
+    const AccountRecord next = promote_standby(record_, successor->location.server);
     return write_record(
         next, RecordChange::kOther,
         fmt::format("left a slow disk or an unreadable copy: account={} owner={} epoch={}",
@@ -73,7 +102,7 @@ void RoleMachine::advance_owner() {
   if (!record_.is_stored && decision.action != OwnerAction::kRemoveStandby) {
     write_record(record_);
   }
-  apply_decision(decision);
+  apply_decision(decision, view);
   if (state_ == RoleState::kServing) {
     review_standby();
     advance_move();
@@ -86,39 +115,41 @@ const ReplicaView* RoleMachine::find_replica(const std::string& server) const {
   return replica == input_.replicas.end() ? nullptr : &*replica;
 }
 
-const ReplicaView* RoleMachine::find_standby() const {
-  return record_.standby ? find_replica(record_.standby->server) : nullptr;
+const ReplicaView* RoleMachine::find_standby(
+    absl::FunctionRef<bool(const ReplicaView&)> predicate) const {
+  const auto standby = std::ranges::find_if(input_.replicas, [&](const ReplicaView& replica) {
+    return is_standby(record_, replica.location) && predicate(replica);
+  });
+  return standby == input_.replicas.end() ? nullptr : &*standby;
 }
 
-bool RoleMachine::must_standby_leave() const {
-  return find_standby()->feed.is_peer_draining || input_.is_standby_degraded;
-}
-
-StandbyPlacement RoleMachine::get_standby_placement() const {
-  return ownership_->reviewed_standby == record_.standby ? ownership_->standby_placement
-                                                         : StandbyPlacement::kFinal;
+StandbyPlacement RoleMachine::get_standby_placement(const CopyLocation& standby) const {
+  const auto entry = ownership_->standby_placements.find(standby.copy_id);
+  return entry == ownership_->standby_placements.end() ? StandbyPlacement::kFinal : entry->second;
 }
 
 bool RoleMachine::awaits_disk_confirmation(const ReplicaView& candidate) const {
-  const ReplicaView* standby = find_standby();
-  return input_.has_unconfirmed_disk && standby != nullptr &&
+  return input_.has_unconfirmed_disk && record_.standbys.size() == 1 && get_copy_count() < 3 &&
          !is_destination(record_, candidate.location.server) &&
          candidate.state == ReplicaState::kReady && !candidate.feed.is_peer_disk_confirmed;
 }
 
 OwnerView RoleMachine::make_owner_view() {
-  OwnerView view{.copy_count = options_.copy_count,
+  OwnerView view{.copy_count = get_copy_count(),
                  .is_current = is_current_,
                  .is_serving = is_serving(),
                  .has_move = record_.move.has_value(),
                  .has_move_converged = move_ && move_->has_converged(),
+                 .allows_handover = allows_handover(record_),
                  .may_choose_server = check_timer(ownership_->choice_time)};
-  if (record_.standby) {
-    const ReplicaView* standby = find_standby();
-    view.standby = standby != nullptr ? standby->state : ReplicaState::kJoining;
-    view.is_standby_misplaced =
-        view.standby == ReplicaState::kReady && !view.has_move &&
-        (must_standby_leave() || get_standby_placement() >= StandbyPlacement::kNeedsOtherZone);
+  for (const CopyLocation& location : record_.standbys) {
+    StandbyView& standby = view.standbys.emplace_back(StandbyView{location.server});
+    if (const ReplicaView* replica = find_replica(location.server)) {
+      standby.state = replica->state;
+      standby.is_misplaced = is_ready(*replica) && !view.has_move &&
+                             (must_leave(*replica) ||
+                              get_standby_placement(location) >= StandbyPlacement::kNeedsOtherZone);
+    }
   }
   for (const CopyLocation& location : record_.candidates) {
     if (const ReplicaView* replica = find_replica(location.server)) {
@@ -136,11 +167,11 @@ OwnerView RoleMachine::make_owner_view() {
   }
   view.must_leave =
       input_.departure == Departure::kToAnyServer ||
-      (input_.departure == Departure::kToStandby && view.standby == ReplicaState::kReady);
+      (input_.departure == Departure::kToStandby && find_standby(is_ready) != nullptr);
   return view;
 }
 
-void RoleMachine::apply_decision(const OwnerDecision& decision) {
+void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView& view) {
   const std::string& server = decision.server;
   if (decision.action == OwnerAction::kStartServing && check_timer(ownership_->start_time)) {
     return emit(action::StartServing{});
@@ -162,13 +193,15 @@ void RoleMachine::apply_decision(const OwnerDecision& decision) {
       // An owner that can send but not receive would remove the standby and never learn of it,
       // which leaves nobody to serve.
       if (verify_directory() && !input_.is_disk_hung) {
-        const AccountRecord next = remove_standby(record_);
-        write_record(next, RecordChange::kStandbyRemoval,
-                     fmt::format("removed the standby: account={} standby={} epoch={}: {}",
-                                 next.name, record_.standby->server, to_number(next.epoch),
-                                 find_standby()->delay_reason));
+        const AccountRecord next = remove_standby(record_, server);
+        write_record(
+            next, RecordChange::kStandbyRemoval,
+            fmt::format("removed the standby: account={} standby={} epoch={}: {}", next.name,
+                        server, to_number(next.epoch), find_replica(server)->delay_reason));
       }
       return;
+    case OwnerAction::kRetireStandby:
+      return write_record(retire_standby(record_, server));
     case OwnerAction::kRetireReplicas:
       return write_record(retire_replicas(record_));
     case OwnerAction::kAddCandidate:
@@ -188,10 +221,21 @@ void RoleMachine::apply_decision(const OwnerDecision& decision) {
       }
       return;
     case OwnerAction::kPublishCandidate:
-      return write_record(publish_candidate(record_, server));
+      return publish_standby(server, view);
     case OwnerAction::kMoveAway:
       return move_away();
   }
+}
+
+void RoleMachine::publish_standby(const std::string& server, const OwnerView& view) {
+  // A server that does not know of a second standby would neither wait for it nor remove it.
+  const bool are_all_aware =
+      find_replica(server)->supports_member_lists && find_standby([](const ReplicaView& standby) {
+                                                       return !standby.supports_member_lists;
+                                                     }) == nullptr;
+  write_record(publish_candidate(record_, server,
+                                 are_all_aware ? std::max(1, view.copy_count - 1) : 1,
+                                 choose_leaving_standby(view)));
 }
 
 void RoleMachine::renew_candidate(const std::string& server) {
@@ -214,10 +258,14 @@ void RoleMachine::move_away() {
 
 void RoleMachine::choose_server() {
   request_ = Request{};
-  const bool requires_other_zone = get_standby_placement() == StandbyPlacement::kNeedsOtherZone &&
-                                   find_standby() != nullptr && !must_standby_leave() &&
-                                   input_.departure == Departure::kNone;
-  emit(action::ChooseServer{get_copy_servers(record_), requires_other_zone});
+  const bool requires_other_zone =
+      has_all_standbys(record_, options_.copy_count) && find_standby(must_leave) == nullptr &&
+      input_.departure == Departure::kNone &&
+      find_standby([&](const ReplicaView& standby) {
+        return get_standby_placement(standby.location) == StandbyPlacement::kNeedsOtherZone;
+      }) != nullptr;
+  emit(action::ChooseServer{get_copy_servers(record_), requires_other_zone,
+                            get_copy_count() > 2 && !record_.standbys.empty()});
 }
 
 void RoleMachine::handle_server_choice(const Result<std::string>& server) {
@@ -225,8 +273,8 @@ void RoleMachine::handle_server_choice(const Result<std::string>& server) {
   if (state_ != RoleState::kServing) {
     return;
   }
-  const bool must_leave = input_.departure == Departure::kToAnyServer && !record_.move;
-  if (server.ok() && must_leave) {
+  const bool is_leaving = input_.departure == Departure::kToAnyServer && !record_.move;
+  if (server.ok() && is_leaving) {
     write_move(*server, RecordChange::kOther);
   } else if (server.ok() && !find_copy_id(record_, *server)) {
     ownership_->chosen_server = *server;
@@ -241,9 +289,9 @@ void RoleMachine::handle_server_choice(const Result<std::string>& server) {
     }
     ownership_->choice_time =
         input_.now + (is_last_server ? options_.max_poll_interval : options_.placement_interval);
-    const ReplicaView* standby = find_standby();
-    if (is_last_server && !must_leave && !record_.move &&
-        (standby != nullptr ? standby->feed.is_peer_draining : !record_.candidates.empty())) {
+    if (is_last_server && !is_leaving && !record_.move &&
+        (record_.standbys.empty() ? !record_.candidates.empty()
+                                  : find_standby(is_draining) != nullptr)) {
       write_record(retire_replicas(record_));
     }
   }
@@ -251,7 +299,7 @@ void RoleMachine::handle_server_choice(const Result<std::string>& server) {
 
 // choose_owner_action() publishes the candidate once it is ready, which retires the standby.
 std::optional<Result<void>> RoleMachine::advance_standby_move(const std::string& destination) {
-  if (destination == server_ || options_.copy_count == 1 || record_.move) {
+  if (destination == server_ || get_copy_count() == 1 || record_.move) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the account has one copy, is moving, or is owned by the destination: "
                       "account={} destination={}",
@@ -269,32 +317,41 @@ std::optional<Result<void>> RoleMachine::advance_standby_move(const std::string&
 // A standby that another owner has chosen may be a poor choice for this one, and so may one that
 // was chosen while the other zones were down.
 void RoleMachine::review_standby() {
-  if (record_.standby && options_.copy_count > 1 && !record_.move && record_.candidates.empty() &&
-      (record_.standby != ownership_->reviewed_standby || check_timer(ownership_->review_time)) &&
-      can_write()) {
-    ownership_->reviewed_standby = record_.standby;
-    ownership_->standby_placement = StandbyPlacement::kFinal;
-    request_ = Request{};
-    emit(action::ReviewStandby{record_.standby->server,
-                               record_.standby->server != ownership_->chosen_server});
+  if (get_copy_count() == 1 || record_.move || !record_.candidates.empty() || !can_write()) {
+    return;
+  }
+  auto& placements = ownership_->standby_placements;
+  const bool is_review_due = check_timer(ownership_->review_time);
+  if (is_review_due) {
+    ownership_->review_time = kNoDeadline;
+  }
+  std::erase_if(placements, [&](const auto& entry) {
+    return (is_review_due && entry.second != StandbyPlacement::kFinal) ||
+           std::ranges::count(record_.standbys, entry.first, &CopyLocation::copy_id) == 0;
+  });
+  for (const CopyLocation& standby : record_.standbys) {
+    if (placements.emplace(standby.copy_id, StandbyPlacement::kFinal).second) {
+      ownership_->reviewed_standby = standby.copy_id;
+      request_ = Request{};
+      return emit(
+          action::ReviewStandby{standby.server, standby.server != ownership_->chosen_server});
+    }
   }
 }
 
 void RoleMachine::handle_standby_review(StandbyPlacement placement) {
   constexpr Duration kReviewInterval = 30s;
   request_.reset();
-  if (ownership_) {
-    ownership_->standby_placement = placement;
+  if (ownership_ && placement != StandbyPlacement::kFinal) {
+    ownership_->standby_placements[ownership_->reviewed_standby] = placement;
     // All accounts are due together, and so share one read of the registrations.
     ownership_->review_time =
-        placement == StandbyPlacement::kFinal
-            ? kNoDeadline
-            : input_.now + kReviewInterval - input_.now.time_since_epoch() % kReviewInterval;
+        input_.now + kReviewInterval - input_.now.time_since_epoch() % kReviewInterval;
   }
 }
 
 bool RoleMachine::is_placement_settled() const {
-  return is_serving() && (options_.copy_count == 1 || record_.standby ||
+  return is_serving() && (has_all_standbys(record_, options_.copy_count) ||
                           ownership_->choice_time > input_.now || !describe_delay().empty());
 }
 
@@ -306,8 +363,8 @@ std::string RoleMachine::describe_delay() const {
       (state_ == RoleState::kFollowing && !input_.is_attached)) {
     return fmt::format("no connection from the owner: owner={}", record_.owner.server);
   }
-  if (state_ == RoleState::kAttaching && record_.standby) {
-    const ReplicaView* standby = find_standby();
+  if (state_ == RoleState::kAttaching && !record_.standbys.empty()) {
+    const ReplicaView* standby = find_standby(std::not_fn(is_ready));
     const std::string reason = standby != nullptr ? standby->delay_reason : "";
     return fmt::format("waiting to compare logs with the standby{}{}", reason.empty() ? "" : ": ",
                        reason);
@@ -318,17 +375,16 @@ std::string RoleMachine::describe_delay() const {
   const ReplicaView* candidate =
       record_.candidates.empty() ? nullptr : find_replica(record_.candidates.back().server);
   for (const ReplicaView& replica : input_.replicas) {
-    if (replica.location != record_.standby && awaits_disk_confirmation(replica)) {
+    if (!is_standby(record_, replica.location) && awaits_disk_confirmation(replica)) {
       return fmt::format(
           "the owner and the next standby both have new disks; if the volume is mounted, confirm "
           "that with `tenantdb drain {} --cancel`",
           server_);
     }
   }
-  const ReplicaView* standby = find_standby();
-  const bool needs_new_copy = standby != nullptr ? standby->feed.is_peer_draining
-                                                 : input_.departure == Departure::kToAnyServer;
-  if (is_serving() && (record_.standby || options_.copy_count == 1) && !needs_new_copy) {
+  const bool needs_new_copy = record_.standbys.empty() ? input_.departure == Departure::kToAnyServer
+                                                       : find_standby(is_draining) != nullptr;
+  if (is_serving() && has_all_standbys(record_, options_.copy_count) && !needs_new_copy) {
     return "";
   }
   return candidate != nullptr && !candidate->delay_reason.empty() ? candidate->delay_reason

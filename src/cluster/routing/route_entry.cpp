@@ -24,8 +24,8 @@ constexpr Duration kHandoverWaitTimeout = 100ms;
 // The servers that own the account or may do so next.
 std::vector<std::string> list_possible_owners(const AccountRecord& record) {
   std::vector<std::string> servers{record.owner.server};
-  if (record.standby) {
-    servers.push_back(record.standby->server);
+  for (const CopyLocation& standby : record.standbys) {
+    servers.push_back(standby.server);
   }
   if (record.move && std::ranges::count(servers, record.move->destination) == 0) {
     servers.push_back(record.move->destination);
@@ -150,7 +150,7 @@ std::unique_ptr<RouteSubscription> RouteEntry::subscribe(std::function<void()> c
 Result<std::shared_ptr<txn::Account>> RouteEntry::get_local_account(TimePoint deadline) {
   Lock lock(lock_);
   const auto is_settled = [&]() TDB_REQUIRES(lock_) {
-    return !allows_handover(record_) || record_.standby->server != context_.local_server ||
+    return !allows_handover(record_) || record_.move->destination != context_.local_server ||
            close_reason_;
   };
   if (!is_settled()) {

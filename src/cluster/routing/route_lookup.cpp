@@ -35,7 +35,7 @@ void RouteLookup::find_relay(const std::string& owner, const std::shared_ptr<Rou
   for (const std::string& relay : entry->list_possible_relays()) {
     queue_lookup({owner, relay}, entry);
   }
-  if (const std::optional<CopyLocation> standby = entry->get_record().standby;
+  if (const std::optional<CopyLocation> standby = entry->get_record().get_first_standby();
       !standby || standby->server == context_.local_server) {
     queue_lookup({owner, kSuccessorRelay}, entry);
   }

@@ -100,7 +100,7 @@ OperationResult list_copies(const ServerParts& server, Request& /*request*/) {
   for (const cluster::CopyStatus& copy : server.node.list_copies()) {
     const auto account = find_stored_copy(server, copy.record);
     const auto statistics = account ? account->get_statistics() : txn::AccountStatistics();
-    const auto& standby = copy.record.standby;
+    const auto standby = copy.record.get_first_standby();
     const UsageReport usage = server.governor->get_usage(copy.record.name);
     copies.push_back({{"account", copy.record.name},
                       {"server", server.name},

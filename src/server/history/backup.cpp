@@ -239,7 +239,8 @@ OperationResult export_snapshot(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const LocalCopy copy,
              get_owned_copy(server, get_text(request.get_parameters(), "account")));
   const Result<VerifiedSnapshot> verified = create_verified_snapshot(server, *copy.account);
-  if (!verified.ok() && copy.account->get_quarantine_reason() && copy.status.record.standby) {
+  if (!verified.ok() && copy.account->get_quarantine_reason() &&
+      !copy.status.record.standbys.empty()) {
     return Error{ErrorCode::kNotOwner, verified.error().message};  // The standby takes over.
   }
   TDB_TRY(verified);

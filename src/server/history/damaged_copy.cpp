@@ -5,7 +5,7 @@ namespace tenantdb::server {
 bool is_last_copy_quarantined(const ServerParts& server, const LocalCopy& copy) {
   const cluster::AccountRecord& record = copy.status.record;
   return copy.account->get_quarantine_reason() && record.owner.server == server.name &&
-         !record.standby && !record.needs_recovery;
+         record.standbys.empty() && !record.needs_recovery;
 }
 
 Result<LocalCopy> get_source_copy(const ServerParts& server, const std::string& account_name) {

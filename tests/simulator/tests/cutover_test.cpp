@@ -33,7 +33,7 @@ bool run_cutover(const CutoverCase& test_case, Action action, std::uint64_t step
   bool was_in_time = false;
   const auto script = [&](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
-    const auto standby = cluster.get_record("shop").standby;
+    const auto standby = cluster.get_record("shop").get_first_standby();
     const std::string destination = standby && standby->server == "s1" ? "s2" : "s1";
     Machine& target = cluster.get_machine(test_case.targets_source ? "s0" : destination);
     Writer writer(cluster, "shop", 25ms);
@@ -43,7 +43,7 @@ bool run_cutover(const CutoverCase& test_case, Action action, std::uint64_t step
       const cluster::AccountRecord record = cluster.get_record("shop");
       was_in_time = record.move || !cluster.is_converged("shop");
       // The last copy's own failure cannot be masked.
-      if (record.standby || record.owner.server != target.get_name()) {
+      if (record.get_first_standby() || record.owner.server != target.get_name()) {
         inject_fault(cluster, test_case.fault, target);
       }
     });

@@ -15,7 +15,8 @@ Duration measure_detection(const std::string& server,
     cluster.root.sleep_for(1s);
     const TimePoint fault_time = cluster.root.now();
     fault(cluster);
-    EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standby; }));
+    EXPECT_TRUE(
+        cluster.wait_until([&] { return !cluster.get_record("shop").get_first_standby(); }));
     EXPECT_NE(cluster.get_record("shop").owner.server, server);
     duration = cluster.root.now() - fault_time;
   });

@@ -42,12 +42,13 @@ TEST(FailoverTest, AllAccountsOfALostServerServeWithinTwoSecondsAndRegainTwoCopi
 TEST(FailoverTest, LostStandbyIsRemovedAndReturnsWithoutANewCopy) {
   ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
-    const auto standby = cluster.get_record("shop").standby;
+    const auto standby = cluster.get_record("shop").get_first_standby();
     Writer writer(cluster, "shop");
     cluster.get_machine(standby->server).cut_power(3s);
-    EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standby; }));
+    EXPECT_TRUE(
+        cluster.wait_until([&] { return !cluster.get_record("shop").get_first_standby(); }));
     EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
-    EXPECT_EQ(cluster.get_record("shop").standby, standby);
+    EXPECT_EQ(cluster.get_record("shop").get_first_standby(), standby);
     EXPECT_LT(writer.get_longest_stall(), 1s);
     EXPECT_EQ(writer.get_error_count(), 0);
   });
@@ -81,7 +82,7 @@ TEST(FailoverTest, OwnerWaitsForTheDirectoryAfterItsStandbyRemovesItself) {
     standby.kill(100ms);
     standby.replace_disk(std::make_unique<Disk>(cluster.scheduler, cluster.scenario.disk));
     cluster.root.sleep_for(4s);
-    EXPECT_FALSE(cluster.get_record("shop").standby);
+    EXPECT_FALSE(cluster.get_record("shop").get_first_standby());
     EXPECT_GT(to_seconds(writer.get_longest_stall()), 3.9);
     cluster.fabric.unblock_all_links();
     cluster.root.sleep_for(3s);
@@ -205,7 +206,7 @@ TEST(FailoverTest, OwnerWhoseDiskHangsIsReplacedAndRejoins) {
     EXPECT_LT(writer.get_longest_stall(), failover_time);
     for (const char* account : {"shop", "idle", "remote"}) {
       EXPECT_EQ(cluster.get_record(account).owner.server, "s1") << account;
-      EXPECT_FALSE(cluster.get_record(account).standby) << account;
+      EXPECT_FALSE(cluster.get_record(account).get_first_standby()) << account;
     }
     disk.set_sync_time_factor(1);
     for (const char* account : {"shop", "idle", "remote"}) {
@@ -241,7 +242,8 @@ TEST(FailoverTest, CopyOnASlowDiskIsReplacedAndTheDiskRecovers) {
       SCOPED_TRACE(fmt::format("slows_owner={} sync_ms={}", slows_owner, sync_milliseconds));
       ScriptedCluster::run(make_fixed_sync_scenario(3), [&](ScriptedCluster& cluster) {
         cluster.create_account("shop", "s0");
-        const std::string server = slows_owner ? "s0" : cluster.get_record("shop").standby->server;
+        const std::string server =
+            slows_owner ? "s0" : cluster.get_record("shop").get_first_standby()->server;
         Writer writer(cluster, "shop", 200ms);
         cluster.get_machine(server).get_disk().set_sync_time_factor(sync_milliseconds);
         expect_evacuation(cluster, server, 18s);
@@ -322,13 +324,14 @@ TEST(FailoverTest, DamagedCopyIsRebuiltFromTheOther) {
     Writer writer(cluster, "shop");
     for (const bool damages_owner : {true, false}) {
       const cluster::AccountRecord record = cluster.get_record("shop");
-      const cluster::CopyLocation damaged = damages_owner ? record.owner : *record.standby;
+      const cluster::CopyLocation damaged =
+          damages_owner ? record.owner : *record.get_first_standby();
       cluster.get_machine(damaged.server).call("script", [&](Server& server) {
         server.store->find_copy({record.id, damaged.copy_id})
             ->quarantine({ErrorCode::kCorruption, "injected"});
       });
       EXPECT_TRUE(cluster.wait_until([&] {
-        const auto standby = cluster.get_record("shop").standby;
+        const auto standby = cluster.get_record("shop").get_first_standby();
         return standby && standby->server == damaged.server && standby != damaged;
       }));
     }
@@ -417,7 +420,7 @@ TEST(FailoverTest, WritesResumeInAPartialPartitionDuringAPublication) {
     const std::uint64_t write_count = 1 + seed % 3;
     const auto script = [&](ScriptedCluster& cluster) {
       cluster.create_account("shop", "s0");
-      const std::string standby = cluster.get_record("shop").standby->server;
+      const std::string standby = cluster.get_record("shop").get_first_standby()->server;
       const std::string destination = standby == "s1" ? "s2" : "s1";
       Writer writer(cluster, "shop");
       cluster.get_machine("s0").set_trigger(Action::kDirectoryCommit, write_count, [&] {

@@ -32,7 +32,7 @@ MoveStatus wait_for_move(ScriptedCluster& cluster) {
 }
 
 std::string find_server_without_copy(ScriptedCluster& cluster) {
-  const auto standby = cluster.get_record("shop").standby;
+  const auto standby = cluster.get_record("shop").get_first_standby();
   return standby && standby->server == "s1" ? "s2" : "s1";
 }
 

@@ -52,7 +52,7 @@ void discard_history(ScriptedCluster& cluster, const std::string& server) {
 }
 
 std::string find_unused_server(ScriptedCluster& cluster) {
-  return cluster.get_record("shop").standby.value().server == "s1" ? "s2" : "s1";
+  return cluster.get_record("shop").get_first_standby().value().server == "s1" ? "s2" : "s1";
 }
 
 // Restarts the cluster as an earlier release left it after the switch of a move: the new owner has
@@ -61,7 +61,7 @@ void switch_without_history(ScriptedCluster& cluster, const std::string& destina
   cluster.root.sleep_for(1s);
   const cluster::AccountRecord before = cluster.get_record("shop");
   cluster::wire::HistorySources sources;
-  for (const auto& location : {before.standby, std::optional(before.owner)}) {
+  for (const auto& location : {before.get_first_standby(), std::optional(before.owner)}) {
     if (location) {
       auto& source = *sources.add_sources();
       source.set_server(location->server);
@@ -186,7 +186,8 @@ TEST(HistoryFetchTest, BothCopiesGetTheHistoryAfterAnyServerIsLost) {
   for (const std::size_t lost_index : {0, 1, 2}) {
     ScriptedCluster::run(make_slow_scenario(4, 2), [&](ScriptedCluster& cluster) {
       cluster.create_account("shop", "s0", kAccountBytes);
-      const std::vector<std::string> servers{"s0", cluster.get_record("shop").standby->server,
+      const std::vector<std::string> servers{"s0",
+                                             cluster.get_record("shop").get_first_standby()->server,
                                              find_unused_server(cluster)};
       switch_without_history(cluster, servers.back());
       cluster.root.sleep_for(500ms);
@@ -194,7 +195,8 @@ TEST(HistoryFetchTest, BothCopiesGetTheHistoryAfterAnyServerIsLost) {
       cluster.root.sleep_for(40s);
       const cluster::AccountRecord record = cluster.get_record("shop");
       EXPECT_GT(read_history(cluster, record.owner.server).value(), kAccountBytes);
-      EXPECT_GT(read_history(cluster, record.standby.value().server).value(), kAccountBytes);
+      EXPECT_GT(read_history(cluster, record.get_first_standby().value().server).value(),
+                kAccountBytes);
     });
   }
 }
@@ -223,8 +225,10 @@ TEST(HistoryFetchTest, AccountWithoutItsStandbySendsTheHistoryBeforeTheSwitch) {
   ScriptedCluster::run(make_slow_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0", kAccountBytes);
     const std::string destination = find_unused_server(cluster);
-    cluster.get_machine(cluster.get_record("shop").standby->server).cut_power(std::nullopt);
-    ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standby; }));
+    cluster.get_machine(cluster.get_record("shop").get_first_standby()->server)
+        .cut_power(std::nullopt);
+    ASSERT_TRUE(
+        cluster.wait_until([&] { return !cluster.get_record("shop").get_first_standby(); }));
     cluster.move_account("shop", destination).value();
     cluster.get_machine("s0").cut_power(std::nullopt);
     EXPECT_GT(read_history(cluster, destination).value(), kAccountBytes);
@@ -253,7 +257,8 @@ TEST(HistoryFetchTest, TakesADamagedFileOnlyIfNoSourceHasItIntact) {
       cluster.create_account("shop", "s0", kAccountBytes);
       cluster.root.sleep_for(1s);
       const cluster::AccountRecord record = cluster.get_record("shop");
-      Machine& first_source = cluster.get_machine(record.standby.value_or(record.owner).server);
+      Machine& first_source =
+          cluster.get_machine(record.get_first_standby().value_or(record.owner).server);
       first_source.call("script", [](Server& server) { server.store->run_checkpoint().value(); });
       ASSERT_TRUE(first_source.get_disk().flip_bit(".log"));
       const std::string destination = copy_count == 1 ? "s1" : find_unused_server(cluster);

@@ -52,7 +52,7 @@ TEST_P(MoveTest, CancelLeavesTheSourceServingAndTheDestinationEmpty) {
   scenario.cluster.transfer_bytes_per_second = 4 * kMebibyte;
   ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0", 2 * kMebibyte);
-    const auto standby = cluster.get_record("shop").standby;
+    const auto standby = cluster.get_record("shop").get_first_standby();
     const std::string destination = standby && standby->server == "s1" ? "s2" : "s1";
     cluster.start_move("shop", destination).value();
     wait_for_copied_bytes(cluster, 1);
@@ -60,7 +60,7 @@ TEST_P(MoveTest, CancelLeavesTheSourceServingAndTheDestinationEmpty) {
         "s0", [](Node& node, TimePoint deadline) { return node.cancel_move("shop", deadline); });
     EXPECT_EQ(status->phase, MovePhase::kCancelled);
     EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies(destination) == 0; }));
-    EXPECT_EQ(cluster.get_record("shop").standby, standby);
+    EXPECT_EQ(cluster.get_record("shop").get_first_standby(), standby);
     EXPECT_TRUE(cluster.insert_key("shop", "key").ok());
   });
 }
@@ -69,21 +69,23 @@ TEST(MoveTest, MoveToTheStandbyCopiesNothingAndAnotherMoveKeepsTheStandby) {
   ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0", 2 * kMebibyte);
     const cluster::AccountRecord original = cluster.get_record("shop");
-    EXPECT_EQ(cluster.move_account("shop", original.standby->server)->copied_bytes, 0);
-    EXPECT_EQ(cluster.get_record("shop").standby, original.owner);
+    EXPECT_EQ(cluster.move_account("shop", original.get_first_standby()->server)->copied_bytes, 0);
+    EXPECT_EQ(cluster.get_record("shop").get_first_standby(), original.owner);
 
-    ASSERT_TRUE(cluster.start_move("shop", original.standby->server == "s1" ? "s2" : "s1").ok());
+    ASSERT_TRUE(
+        cluster.start_move("shop", original.get_first_standby()->server == "s1" ? "s2" : "s1")
+            .ok());
     EXPECT_TRUE(cluster.wait_until([&] {
-      EXPECT_TRUE(cluster.get_record("shop").standby);
+      EXPECT_TRUE(cluster.get_record("shop").get_first_standby());
       return cluster.is_converged("shop");
     }));
-    EXPECT_EQ(cluster.get_record("shop").standby, original.owner);
+    EXPECT_EQ(cluster.get_record("shop").get_first_standby(), original.owner);
   });
 }
 
 // A server other than s0 that holds no copy of `account`.
 std::string find_unused_server(ScriptedCluster& cluster, const std::string& account) {
-  return cluster.get_record(account).standby->server == "s1" ? "s2" : "s1";
+  return cluster.get_record(account).get_first_standby()->server == "s1" ? "s2" : "s1";
 }
 
 TEST(MoveTest, StandbyThatReturnsDuringALongCopyCatchesUpAndTakesOver) {
@@ -91,13 +93,14 @@ TEST(MoveTest, StandbyThatReturnsDuringALongCopyCatchesUpAndTakesOver) {
   scenario.cluster.transfer_bytes_per_second = kMebibyte / 8;
   ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0", 4 * kMebibyte);
-    const auto standby = cluster.get_record("shop").standby;
+    const auto standby = cluster.get_record("shop").get_first_standby();
     Writer writer(cluster, "shop", 50ms);
     cluster.start_move("shop", find_unused_server(cluster, "shop")).value();
     cluster.get_machine(standby->server).pause(2s);
-    ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standby; }));
-    EXPECT_TRUE(
-        cluster.wait_until([&] { return cluster.get_record("shop").standby == standby; }, 4s));
+    ASSERT_TRUE(
+        cluster.wait_until([&] { return !cluster.get_record("shop").get_first_standby(); }));
+    EXPECT_TRUE(cluster.wait_until(
+        [&] { return cluster.get_record("shop").get_first_standby() == standby; }, 4s));
     EXPECT_EQ(wait_for_move(cluster, "shop", 1s)->phase, MovePhase::kCopying);
     cluster.get_machine("s0").cut_power(std::nullopt);
     writer.stop();
@@ -114,9 +117,10 @@ TEST(MoveTest, StandbyThatIsLostDuringAQueuedMoveIsReplacedAheadOfOtherMoves) {
   ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
     cluster.create_account("large", "s0", 16 * kMebibyte);
     cluster.create_account("shop", "s0", kMebibyte * 3 / 4);
-    const auto lost = cluster.get_record("shop").standby;
+    const auto lost = cluster.get_record("shop").get_first_standby();
     const std::string destination = *std::ranges::find_if(kServers, [&](const std::string& server) {
-      return server != lost->server && server != cluster.get_record("large").standby->server;
+      return server != lost->server &&
+             server != cluster.get_record("large").get_first_standby()->server;
     });
     cluster.start_move("large", destination).value();
     ASSERT_EQ(wait_for_move(cluster, "large", 1s)->phase, MovePhase::kCopying);
@@ -124,7 +128,7 @@ TEST(MoveTest, StandbyThatIsLostDuringAQueuedMoveIsReplacedAheadOfOtherMoves) {
     ASSERT_EQ(wait_for_move(cluster, "shop", 1s)->phase, MovePhase::kQueued);
     cluster.get_machine(lost->server).cut_power(std::nullopt);
     EXPECT_TRUE(cluster.wait_until([&] {
-      const auto standby = cluster.get_record("shop").standby;
+      const auto standby = cluster.get_record("shop").get_first_standby();
       return standby && standby != lost;
     }));
     EXPECT_EQ(wait_for_move(cluster, "large", 0s)->phase, MovePhase::kCopying);
@@ -366,7 +370,7 @@ TEST_P(MoveTest, DrainEmptiesTheServerAlsoAcrossItsRestart) {
 TEST(DrainTest, ContinuesSoonAfterTheOnlyPossiblePeerBecomesReachable) {
   ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("a", "s0");
-    const std::string standby = cluster.get_record("a").standby->server;
+    const std::string standby = cluster.get_record("a").get_first_standby()->server;
     const std::string peer = standby == "s1" ? "s2" : "s1";
     cluster.fabric.block_link("s0", peer);
     cluster

@@ -21,7 +21,7 @@ Scenario make_slow_scenario(std::size_t server_count, int copy_count) {
 }
 
 std::string find_unused_server(ScriptedCluster& cluster) {
-  return cluster.get_record("shop").standby.value().server == "s1" ? "s2" : "s1";
+  return cluster.get_record("shop").get_first_standby().value().server == "s1" ? "s2" : "s1";
 }
 
 txn::AccountStatistics get_statistics(ScriptedCluster& cluster, const std::string& server) {
@@ -149,7 +149,7 @@ TEST(ProgressTest, CandidateThatStaysDamagedIsCopiedAgainWithoutAnotherServer) {
     Machine& machine = cluster.get_machine("s1");
     damage_new_copies(cluster, machine, cluster.root.now() + 3s);
     cluster.root.sleep_for(2s);
-    EXPECT_FALSE(cluster.get_record("shop").standby);
+    EXPECT_FALSE(cluster.get_record("shop").get_first_standby());
     EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }, 20s));
     machine.get_disk().on_change = [] {};
   });
@@ -167,7 +167,7 @@ TEST(ProgressTest, CandidateThatStaysDamagedIsReplacedByALaterServer) {
     cluster.create_account("shop", "s0", 2 << 20);
     damage_new_copies(cluster, cluster.get_machine("s1"), kNoDeadline);
     cluster.root.sleep_for(5min);
-    ASSERT_FALSE(cluster.get_record("shop").standby);
+    ASSERT_FALSE(cluster.get_record("shop").get_first_standby());
     set_draining(false);
     EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }, 5min));
     cluster.get_machine("s1").get_disk().on_change = [] {};
@@ -213,7 +213,7 @@ TEST(ProgressTest, MoveEndsAlthoughTheDestinationsSlowSyncsVary) {
 TEST(ProgressTest, PlannedStopEndsAMoveToAThirdServer) {
   ScriptedCluster::run(make_slow_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0", kAccountBytes);
-    const std::string standby = cluster.get_record("shop").standby->server;
+    const std::string standby = cluster.get_record("shop").get_first_standby()->server;
     cluster.start_move("shop", find_unused_server(cluster)).value();
     const Result<void> result = cluster.call_node(
         "s0",

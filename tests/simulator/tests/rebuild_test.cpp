@@ -56,7 +56,7 @@ TEST(RebuildTest, LabelsLeadToAnAbsentDestination) {
     ScriptedCluster::run(make_scripted_scenario(3, copy_count), [](ScriptedCluster& cluster) {
       cluster.create_account("shop", "s0");
       cluster.root.sleep_for(2s);
-      const auto standby = cluster.get_record("shop").standby;
+      const auto standby = cluster.get_record("shop").get_first_standby();
       const std::string destination = standby && standby->server == "s1" ? "s2" : "s1";
       cluster.move_account("shop", destination).value();
       cluster.insert_key("shop", "moved").value();
@@ -178,12 +178,12 @@ TEST(RebuildTest, FormerPairDoesNotServeFromABackupOfBeforeItsMove) {
   ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
     const cluster::AccountRecord record = cluster.get_record("shop");
-    const std::string destination = record.standby->server == "s1" ? "s2" : "s1";
+    const std::string destination = record.get_first_standby()->server == "s1" ? "s2" : "s1";
     cluster::MemoryDirectory backup;
-    move_and_kill(cluster, destination, {"s0", record.standby->server}, backup);
+    move_and_kill(cluster, destination, {"s0", record.get_first_standby()->server}, backup);
     cluster.isolate_host(destination);
     cluster.directory.begin_data_loss(backup);
-    for (const std::string& server : {record.standby->server, record.owner.server}) {
+    for (const std::string& server : {record.get_first_standby()->server, record.owner.server}) {
       cluster.get_machine(server).start();
       cluster.root.sleep_for(3s);
     }

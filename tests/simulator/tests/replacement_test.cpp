@@ -130,7 +130,7 @@ TEST(ReplacementTest, RemovedMemberLosesItsRole) {
       cluster.root.sleep_for(8s);
       const cluster::AccountRecord record = cluster.get_record("shop");
       EXPECT_NE(record.owner.server, server);
-      EXPECT_FALSE(record.standby);
+      EXPECT_FALSE(record.get_first_standby());
     });
   }
 }
@@ -164,7 +164,8 @@ TEST(ReplacementTest, ReplacedStandbyIsNotPublishedForItsSuccessor) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
     start_replacement(cluster, "s1");
-    ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").standby.has_value(); }));
+    ASSERT_TRUE(cluster.wait_until(
+        [&] { return cluster.get_record("shop").get_first_standby().has_value(); }));
     cluster.insert_key("shop", "key").value();
     Machine& owner = cluster.get_machine("s0");
     owner.cut_power(1ms);
@@ -263,13 +264,14 @@ TEST(ReplacementTest, DivergedCopyIsDeletedOnceTheStandbyReplacesAnOldImage) {
   ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
     Machine& owner = cluster.get_machine("s0");
-    Machine& retired = cluster.get_machine(cluster.get_record("shop").standby->server);
+    Machine& retired = cluster.get_machine(cluster.get_record("shop").get_first_standby()->server);
     std::unique_ptr<Disk> image = owner.get_disk().take_image();
     cluster.insert_key("shop", "key").value();
     cluster.root.sleep_for(1s);
     retired.pause(21s);
     cluster.root.sleep_for(20s);
-    cluster.fabric.block_link(cluster.get_record("shop").standby->server, kDirectoryHost);
+    cluster.fabric.block_link(cluster.get_record("shop").get_first_standby()->server,
+                              kDirectoryHost);
     cluster.fabric.block_link("s0", kDirectoryHost);
     owner.cut_power(1ms);
     owner.replace_disk(std::move(image));

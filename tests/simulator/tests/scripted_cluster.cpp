@@ -195,7 +195,8 @@ bool ScriptedCluster::wait_until(const std::function<bool()>& predicate, Duratio
 bool ScriptedCluster::is_converged(const std::string& account) {
   const cluster::AccountRecord record = get_record(account);
   return !record.move && record.candidates.empty() &&
-         record.standby.has_value() == (scenario.cluster.copy_count == 2);
+         std::ssize(record.standbys) + 1 ==
+             cluster::get_copy_count(record, scenario.cluster.copy_count);
 }
 
 std::string ScriptedCluster::generate_bytes(std::size_t byte_count) {

@@ -62,7 +62,7 @@ bool check_copy(Server& server, txn::Account& copy) {
 void check_outcome(ScriptedCluster& cluster, const Result<void>& reply) {
   const cluster::AccountRecord record = cluster.get_record("shop");
   std::vector<bool> outcomes;
-  for (const auto& location : {record.owner, record.standby.value_or(record.owner)}) {
+  for (const auto& location : {record.owner, record.get_first_standby().value_or(record.owner)}) {
     cluster.get_machine(location.server).call("check", [&](Server& server) {
       outcomes.push_back(
           check_copy(server, *server.store->find_copy({record.id, location.copy_id})));

@@ -96,10 +96,10 @@ Result<FinalState> read_final_state(World& world, SimulatedAccount& account) {
   TDB_TRY(call_on_copy(world, account.id, record.owner, [&](Server&, txn::Account& copy) {
     return read_owner(copy, !world.scenario.has_retention, state, head);
   }));
-  if (record.standby) {
-    TDB_TRY(call_on_copy(
-        world, account.id, *record.standby,
-        [&](Server& server, txn::Account& copy) { return check_standby(server, copy, head); }));
+  for (const cluster::CopyLocation& standby : record.standbys) {
+    TDB_TRY(call_on_copy(world, account.id, standby, [&](Server& server, txn::Account& copy) {
+      return check_standby(server, copy, head);
+    }));
   }
   if (world.scenario.has_retention) {
     world.get_machine(record.owner.server)
@@ -122,7 +122,7 @@ Result<FinalState> read_final_state(World& world, SimulatedAccount& account) {
     }
     return state;
   }
-  TDB_TRY(call_on_copy(world, account.id, record.standby.value_or(record.owner),
+  TDB_TRY(call_on_copy(world, account.id, record.get_first_standby().value_or(record.owner),
                        [&](Server& server, txn::Account& copy) {
                          return replay_history(*server.store, copy, head);
                        }));

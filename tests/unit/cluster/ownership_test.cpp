@@ -57,19 +57,23 @@ TEST(OwnershipTest, RestartedMemberNeverReusesTheEpochOfAHandover) {
 TEST(OwnershipTest, DestinationKeepsItsCopyUntilTheMoveEnds) {
   EXPECT_EQ(begin_move(make_record("abd-"), {MoveId{1}, "c"}, CopyId('c')), make_record("abdcc"));
   EXPECT_EQ(begin_move(make_record("abc-"), {MoveId{1}, "c"}, CopyId{7}), make_record("abcc"));
-  EXPECT_EQ(remove_standby(make_record("abcb")), make_record("a-cbb", 2));
-  EXPECT_EQ(remove_standby(make_record("abcc")), make_record("a-cbc", 2));
+  EXPECT_EQ(remove_standby(make_record("abcb"), "b"), make_record("a-cbb", 2));
+  EXPECT_EQ(remove_standby(make_record("abcc"), "b"), make_record("a-cbc", 2));
   EXPECT_EQ(cancel_move(make_record("abcc")), make_record("ab--"));
   EXPECT_EQ(cancel_move(make_record("ab-b")), make_record("ab--"));
 }
 
 TEST(OwnerPolicyTest, RestartedOwnerNeitherServesWithoutItsStandbyNorRemovesIt) {
-  EXPECT_EQ(choose_owner_action({.standby = ReplicaState::kLost}).action, OwnerAction::kWait);
-  EXPECT_EQ(choose_owner_action({.standby = ReplicaState::kUnusable}).action, OwnerAction::kWait);
-  EXPECT_EQ(choose_owner_action({.is_current = true, .standby = ReplicaState::kLost}).action,
-            OwnerAction::kRemoveStandby);
-  EXPECT_EQ(choose_owner_action({.is_current = true, .standby = ReplicaState::kReady}).action,
-            OwnerAction::kStartServing);
+  EXPECT_EQ(choose_owner_action({.standbys = {{"b", ReplicaState::kLost}}}).action,
+            OwnerAction::kWait);
+  EXPECT_EQ(choose_owner_action({.standbys = {{"b", ReplicaState::kUnusable}}}).action,
+            OwnerAction::kWait);
+  EXPECT_EQ(
+      choose_owner_action({.is_current = true, .standbys = {{"b", ReplicaState::kLost}}}).action,
+      OwnerAction::kRemoveStandby);
+  EXPECT_EQ(
+      choose_owner_action({.is_current = true, .standbys = {{"b", ReplicaState::kReady}}}).action,
+      OwnerAction::kStartServing);
 }
 
 TEST(OwnerPolicyTest, CandidateIsPublishedOnlyAfterCommitsHaveWaitedForIt) {

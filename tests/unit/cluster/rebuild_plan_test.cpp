@@ -20,7 +20,8 @@ AccountRecord make_record(int revision, const std::string& owner, const std::str
           .id = kId,
           .epoch = static_cast<Epoch>(revision),
           .owner = make_location(owner),
-          .standby = standby.empty() ? std::nullopt : std::optional(make_location(standby)),
+          .standbys =
+              standby.empty() ? std::vector<CopyLocation>() : std::vector{make_location(standby)},
           .revision = Revision{revision}};
 }
 
@@ -60,7 +61,7 @@ TEST_F(RebuildPlanTest, LaterEpochWinsOverALongerLogAndTheRecordsOwner) {
   add_copy("b", make_record(2, "a", "b"), 3, 101).logins = {"web"};
   EXPECT_EQ(decide_owner(false), "b");
   const AccountRecord& record = plan_.contents.accounts.at("shop");
-  EXPECT_FALSE(record.standby);
+  EXPECT_FALSE(record.get_first_standby());
   EXPECT_GT(record.epoch, Epoch{3});
   EXPECT_EQ(plan_.contents.logins.at("web").account_id, kId);
 }

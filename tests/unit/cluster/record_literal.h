@@ -12,7 +12,7 @@ inline AccountRecord make_record(std::string_view servers, std::uint64_t epoch =
   const auto make_location = [](char server) { return CopyLocation{{server}, CopyId(server)}; };
   AccountRecord record{.epoch = Epoch{epoch}, .owner = make_location(servers[0])};
   if (servers[1] != '-') {
-    record.standby = make_location(servers[1]);
+    record.standbys = {make_location(servers[1])};
   }
   for (const char server : servers.substr(2, servers.size() - 3)) {
     if (server != '-') {

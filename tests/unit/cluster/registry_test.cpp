@@ -200,10 +200,11 @@ TEST(RecordsTest, RewriteKeepsUnknownFields) {
   };
   AccountRecord account =
       decode_account(add_field(AccountRecord{.owner = {"a", CopyId{1}, field}})).value();
-  account.standby = std::exchange(account.owner, {"b", CopyId{2}});
+  account.standbys = {std::exchange(account.owner, {"b", CopyId{2}})};
   EXPECT_TRUE(encode_record(account).ends_with(field));
-  EXPECT_EQ(decode_account({"key", encode_record(account), Revision{2}})->standby->unknown_fields,
-            field);
+  EXPECT_EQ(
+      decode_account({"key", encode_record(account), Revision{2}})->standbys.at(0).unknown_fields,
+      field);
   EXPECT_TRUE(encode_record(*decode_server(add_field(ServerRecord()))).ends_with(field));
   EXPECT_TRUE(encode_record(*decode_login(add_field(LoginRecord()))).ends_with(field));
 }

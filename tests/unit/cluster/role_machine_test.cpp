@@ -250,9 +250,9 @@ TEST(RoleMachineTest, StandbyFollowsWhileItsTakeoverIsUnansweredAndClosesTheFeed
   standby.handle(&RoleMachine::handle_directory_reply, kNoReply);
   const AccountRecord record = standby.machine.get_record();
   EXPECT_EQ(standby.handle(&RoleMachine::handle_attach, record, CopyId('b')), "close_feed");
-  EXPECT_EQ(
-      standby.handle(&RoleMachine::handle_record, standby.store_record(promote_standby(record))),
-      "close_feed");
+  EXPECT_EQ(standby.handle(&RoleMachine::handle_record, standby.store_record(promote_standby(
+                                                            record, record.standbys.at(0).server))),
+            "close_feed");
   EXPECT_EQ(standby.machine.get_state(), kConfirming);
 }
 
