@@ -166,6 +166,12 @@ class LayeredEngine final : public Engine {
     return disk == nullptr ? 0 : disk->get_instance().get_disk_bytes();
   }
 
+  std::size_t get_sst_file_count() const override {
+    const std::lock_guard guard(generation_lock_);
+    const DiskSnapshot* disk = generation_->layers.disk.get();
+    return disk == nullptr ? 0 : disk->get_instance().get_file_count();
+  }
+
   std::size_t get_backlog_file_count() const override {
     if (resources_.backlogged_instance_count.load(std::memory_order_relaxed) == 0) {
       return 0;

@@ -98,6 +98,8 @@ class Engine {
   virtual Result<void> flush(Sequence through, std::string_view metadata) = 0;
   virtual std::size_t get_unflushed_bytes() const = 0;
   virtual std::uint64_t get_disk_bytes() const = 0;
+  // Each holds a descriptor.
+  virtual std::size_t get_sst_file_count() const = 0;
   // The large files in level 0 while the account's writes outrun compaction, and otherwise 0.
   virtual std::size_t get_backlog_file_count() const = 0;
   // Whether a compaction is running or queued.

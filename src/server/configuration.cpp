@@ -174,10 +174,16 @@ void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
                         "The longest time between checkpoints.");
   settings.add_byte_count("storage.account_flush_size", options.account_flush_bytes, 64 * kKiB,
                           "The unflushed bytes at which an account flushes by itself.");
+  settings.add_byte_count("storage.account_min_flush_size", options.account_min_flush_bytes, 0,
+                          "A checkpoint flushes an account with more unflushed bytes, and writes "
+                          "those of the others to a shared file.");
   settings.add_byte_count("storage.min_staged_size", options.min_staged_bytes, 0,
                           "A transaction of this size is staged ahead of its commit.");
+  settings.add_byte_count("storage.open_accounts_memory", options.open_memory_bytes, 0,
+                          "Beyond this estimated memory of open accounts, the least recently used "
+                          "ones close.");
   settings.add_duration("storage.idle_timeout", options.idle_timeout, 10ms,
-                        "An account that is idle for this long is closed, and costs no memory.");
+                        "An account that is idle for this long is flushed and closed.");
   settings.add_integer("storage.max_concurrent_flushes", options.engine.max_concurrent_flushes, 1,
                        256, "The most accounts that flush at a time.");
   settings.add_integer("storage.max_concurrent_compactions",

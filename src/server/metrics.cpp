@@ -187,6 +187,10 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
                     statistics.wal_bytes_since_checkpoint);
   metrics.add_counter("tenantdb_checkpoints_total", "Checkpoints.", statistics.checkpoint_count);
   metrics.add_gauge("tenantdb_copies_open", "Account copies that are open.", statistics.open_count);
+  metrics.add_counter("tenantdb_copies_evicted_total", "Copies that a budget has closed.",
+                      statistics.eviction_count);
+  metrics.add_gauge("tenantdb_shared_checkpoint_bytes", "Unflushed records in shared files.",
+                    statistics.shared_checkpoint_bytes);
   metrics.add_gauge("tenantdb_copies_quarantined", "Account copies that are damaged.",
                     statistics.quarantined_count);
   metrics.add_gauge("tenantdb_change_log_bytes", "The size of all change logs.",

@@ -33,7 +33,8 @@ sigset_t get_stop_signals() {
   return signals;
 }
 
-void raise_descriptor_limit(std::size_t max_connections) {
+// Returns the new limit.
+rlim_t raise_descriptor_limit(std::size_t max_connections) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
@@ -46,6 +47,7 @@ void raise_descriptor_limit(std::size_t max_connections) {
   // accept() for an RCU grace period, of 20 ms or more. This sizes the table beforehand.
   const rlim_t count = std::min<rlim_t>(limit.rlim_cur, max_connections + kStorageDescriptorCount);
   close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, count - 1));
+  return limit.rlim_cur;
 }
 
 // The protocol of sd_notify(3), for a unit of Type=notify.
@@ -144,14 +146,16 @@ Result<void> check_credentials(ProcessKind kind, const Configuration& configurat
   return check_directory_access(configuration.access, *context);
 }
 
-Result<void> run_process(ProcessKind kind, const Configuration& configuration) {
+Result<void> run_process(ProcessKind kind, Configuration configuration) {
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   umask(S_IRWXG | S_IRWXO);  // Customers' code may run on this machine.
   configure_logging(configuration.logging);
   enable_iteration_log();
   log_info("starting: name={} version={} pid={}", configuration.name, get_version(), getpid());
-  raise_descriptor_limit(configuration.mysql.max_connections);
+  // The other half is for connections.
+  configuration.store.open_descriptor_count =
+      raise_descriptor_limit(configuration.mysql.max_connections) / 2;
   // An expired certificate must not keep the process from serving the clients that use no TLS.
   if (const Result<void> result = check_sql_certificate(configuration); !result) {
     log_error("{}", result.error().message);

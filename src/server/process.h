@@ -17,7 +17,7 @@ std::optional<int> wait_for_stop_signal(Duration timeout);
 
 // Runs a server or a gateway until a signal stops it. SIGTERM first hands the accounts to their
 // standbys, and SIGINT does not. Requires: no other thread exists.
-Result<void> run_process(ProcessKind kind, const Configuration& configuration);
+Result<void> run_process(ProcessKind kind, Configuration configuration);
 
 // Checks that the certificates and keys load, and that the certificate's role suits `kind`.
 Result<void> check_credentials(ProcessKind kind, const Configuration& configuration);

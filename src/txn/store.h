@@ -38,6 +38,9 @@ struct StoreOptions {
   Duration checkpoint_interval = std::chrono::seconds(30);
   // An account flushes by itself when its memtable and change log buffers reach this size.
   std::uint64_t account_flush_bytes = std::uint64_t{64} << 20;
+  // A checkpoint flushes an account whose unflushed records exceed this size. Those of the others
+  // go to a shared file, which holds `checkpoint_wal_bytes` at most.
+  std::uint64_t account_min_flush_bytes = std::uint64_t{256} << 10;
   // An account's unapplied records beyond this size overflow to disk.
   std::uint64_t account_queue_bytes = std::uint64_t{16} << 20;
   // A transaction of this size is staged ahead of its commit, as is every spilled one.
@@ -47,7 +50,11 @@ struct StoreOptions {
   // Bytes per second of one account's large commits, while other accounts commit small ones. It
   // rises as far as their latency allows. 0 removes the limit.
   std::uint64_t large_commit_rate = std::uint64_t{32} << 20;
-  Duration idle_timeout = std::chrono::seconds(30);
+  // The least recently used accounts close when the open ones exceed either budget.
+  std::uint64_t open_memory_bytes = std::uint64_t{1} << 30;
+  std::uint64_t open_descriptor_count = 16'384;
+  // An account is flushed and closed after this idle time, and no commit stays unflushed longer.
+  Duration idle_timeout = std::chrono::hours(24);
   // A statement fails with kNotOwner after waiting this long for its OwnershipConfirmer.
   Duration confirmation_timeout = std::chrono::milliseconds(1500);
 
@@ -107,6 +114,8 @@ struct StoreStatistics {
   Duration io_wait_time{};
   std::uint64_t wal_bytes_since_checkpoint = 0;
   std::uint64_t checkpoint_count = 0;
+  std::uint64_t shared_checkpoint_bytes = 0;  // Unflushed records in shared files.
+  std::uint64_t eviction_count = 0;
   std::uint64_t write_error_count = 0;  // Flushes and checkpoints that an I/O error has failed.
   std::uint64_t log_bytes = 0;
   std::uint64_t log_bytes_removed_early = 0;  // Before StoreOptions::log_min_age.

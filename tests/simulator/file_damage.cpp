@@ -33,13 +33,13 @@ void collect_files(const std::shared_ptr<Inode>& directory, std::string_view nam
   }
 }
 
-bool damage_engine_file(Random& random, Disk& disk, std::string_view name_part) {
+bool damage_stored_file(Random& random, Disk& disk, std::string_view name_part) {
   std::vector<Disk::EntryChange> entries;
   collect_files(disk.get_root(), name_part, entries);
   if (entries.empty()) {
     return false;
   }
-  TDB_PROBE("fault.engine_file_damaged");
+  TDB_PROBE("fault.stored_file_damaged");
   const Disk::EntryChange& entry = random.pick(entries);
   const std::size_t size = entry.target->durable_contents.size();
   damage_file(random, disk, entry, size - random.draw_scale(1, size));
@@ -79,14 +79,18 @@ bool damage_wal(World& world, Machine& machine) {
 
 bool damage_one_file(World& world, Machine& machine) {
   Random& random = world.random;
-  switch (random.draw_below(3)) {
+  switch (random.draw_below(4)) {
     case 0:
       return random.draw_chance(0.5) ? machine.get_disk().flip_bit(".sst")
-                                     : damage_engine_file(random, machine.get_disk(), ".sst");
+                                     : damage_stored_file(random, machine.get_disk(), ".sst");
     case 1:
       return damage_wal(world, machine);
+    case 2:
+      // A shared file has parts of several copies, so each must have a complete second one.
+      return world.wait_until_converged(3s).empty() &&
+             damage_stored_file(random, machine.get_disk(), ".parts");
     default:
-      return damage_engine_file(random, machine.get_disk(),
+      return damage_stored_file(random, machine.get_disk(),
                                 random.draw_chance(0.7) ? "MANIFEST-" : "CURRENT");
   }
 }

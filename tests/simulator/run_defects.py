@@ -46,6 +46,12 @@ DEFECTS = [
         "recycle_wal_before_change_log_sync", "src/changelog/log_set.cpp",
         "TDB_TRY(file->sync());", "TDB_TRY(file->get_size());"),
     Defect(
+        "recycle_wal_before_shared_file_sync", "src/txn/store/shared_file_writer.cpp",
+        "TDB_TRY(file_->sync());", ""),
+    Defect(
+        "recycle_wal_before_shared_directory_sync", "src/txn/store/shared_file_writer.cpp",
+        "return context_.file_system.sync_directory(get_parent_path(*path_));", "return {};"),
+    Defect(
         "delete_source_before_history_arrives", "src/cluster/replication/copy_check.cpp",
         "if (!history_sources.empty()) {", "if (false) {"),
     Defect(

@@ -81,6 +81,9 @@ txn::StoreOptions draw_store_options(Random& random) {
   options.transactions.snapshot_memory_bytes = random.draw_scale(1 << 10, 1 << 20);
   options.transactions.lock_escalation_count = random.draw_scale(20, 2000);
   options.transactions.lock_escalation_bytes = 0;
+  options.account_min_flush_bytes =
+      random.draw_chance(0.1) ? 0 : random.draw_scale(4 << 10, 4 << 20);
+  options.open_memory_bytes = random.draw_scale(64 << 10, 16 << 20);
   return options;
 }
 

@@ -11,7 +11,7 @@ namespace {
 // While a backlog is replayed, its progress is reported after this many commits.
 constexpr std::uint64_t kReportIntervalCommits = 256;
 constexpr Duration kSyncTimeout = 30s;
-// Well below the default of StoreOptions::idle_timeout.
+// An owner's reads count as uses of its standby this often, which keeps both copies from eviction.
 constexpr Duration kKeepOpenInterval = 5s;
 
 std::uint64_t get_unapplied_bytes(const txn::Progress& progress) {

@@ -83,6 +83,7 @@ class Instance {
   // Blocks.
   Result<void> verify_files(FileFilter is_verified);
   std::uint64_t get_disk_bytes() const { return disk_bytes_; }
+  std::size_t get_file_count() const { return file_count_; }
   std::size_t get_level0_file_count() const { return level0_file_count_; }
   std::size_t get_backlog_file_count() const {
     return is_writable() ? backlog_file_count_.load() : 0;
@@ -144,6 +145,7 @@ class Instance {
   FileAccessState files_;
   std::mutex layout_mutex_;  // Orders the updates of the atomic members below.
   std::atomic<std::uint64_t> disk_bytes_ = 0;
+  std::atomic<std::size_t> file_count_ = 0;
   std::atomic<std::size_t> level0_file_count_ = 0;
   std::atomic<std::size_t> backlog_file_count_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = std::numeric_limits<std::uint64_t>::max();

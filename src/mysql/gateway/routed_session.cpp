@@ -14,7 +14,7 @@ namespace {
 // the others' stall; a command ends the wait.
 constexpr Duration kIdleResumeDelay = 50ms;
 constexpr Duration kIdleResumeRetryDelay = 500ms;
-// Well below the default of txn::StoreOptions::idle_timeout.
+// After this idle time, a connection no longer keeps its account from eviction.
 constexpr Duration kAccountReleaseDelay = 5s;
 // Bounds each wait for a route, so that a closed client is noticed.
 constexpr Duration kRouteWaitInterval = 250ms;

@@ -47,27 +47,42 @@ AccountCopy::AccountCopy(StoreContext& context, const CopyImage& image)
       checkpointer_(context, log_, storage_manager_),
       policy_(context) {}
 
-void AccountCopy::close_if_idle() {
-  const TimePoint now = context_.runtime.now();
-  take_prepared_sequencer(now - kPreparationLifetime);
+void AccountCopy::check_background_work() {
+  take_prepared_sequencer(context_.runtime.now() - kPreparationLifetime);
   if (const std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open()) {
     std::ignore = storage_manager_.report_table_read(storage->get_engine().check_compactions());
   }
-  bool is_used = storage_manager_.take_usage();
-  {
-    const std::lock_guard guard(lock_);
-    is_used |= std::exchange(is_sequencer_used_, false);
+}
+
+bool AccountCopy::take_usage() {
+  const bool is_storage_used = storage_manager_.take_usage();
+  const std::lock_guard guard(lock_);
+  return std::exchange(is_sequencer_used_, false) || is_storage_used;
+}
+
+std::optional<OpenCost> AccountCopy::estimate_open_cost() const {
+  return log_.is_deleted() ? std::nullopt : storage_manager_.estimate_open_cost();
+}
+
+bool AccountCopy::try_release_idle_reservations() {
+  std::unique_lock lock(lock_);
+  const std::shared_ptr<Sequencer> sequencer = sequencer_;
+  lock.unlock();
+  if (sequencer != nullptr && sequencer->get_transactions().has_open_transactions()) {
+    return false;
   }
-  if (is_used) {
-    last_use_time_ = now;
-  } else if (now - last_use_time_ >= context_.options.idle_timeout &&
-             storage_manager_.get_if_open() != nullptr && try_close_sequencer()) {
-    if (log_.check_health().ok() && !storage_manager_.flush_before_closing().ok()) {
-      last_use_time_ = now;  // Checkpoints report the error.
-    } else if (storage_manager_.try_close()) {
-      TDB_PROBE("store.idle_account_closed");
-    }
+  release_counter_reservations();
+  return true;
+}
+
+Result<bool> AccountCopy::try_close_storage(bool must_flush) {
+  if (!try_close_sequencer()) {
+    return false;
   }
+  if (log_.check_health().ok() && (must_flush || !storage_manager_.capture_deferrable_tail())) {
+    TDB_TRY(storage_manager_.flush_before_closing());
+  }
+  return storage_manager_.try_close();
 }
 
 bool AccountCopy::try_close_sequencer() {

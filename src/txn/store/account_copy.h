@@ -29,9 +29,17 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   AccountLog& get_log() { return log_; }
   CopyCheckpointer& get_checkpointer() { return checkpointer_; }
   const std::string& get_directory() const { return storage_manager_.get_directory(); }
-  // Reports damage that compactions have found. Flushes and closes the copy if it has been unused
-  // for the idle timeout. One task calls it periodically. Suspends.
-  void close_if_idle();
+  // Reports damage that compactions have found, and ends an expired prepare_ownership(). Suspends.
+  void check_background_work();
+  // Returns whether the copy has been used since the last call.
+  bool take_usage();
+  // nullopt if the copy is closed or deleted.
+  std::optional<OpenCost> estimate_open_cost() const;
+  // Returns false while a transaction is open.
+  bool try_release_idle_reservations();
+  // Returns whether the copy is closed, or the error of its flush. Without `must_flush`, a small
+  // tail stays unflushed. Suspends.
+  Result<bool> try_close_storage(bool must_flush);
   Result<void> remove_unfinished_files() { return storage_manager_.remove_unfinished_files(); }
   // Writes the deletion to the WAL, and fails all later calls.
   void mark_deleted();
@@ -138,7 +146,6 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   std::atomic<Epoch> first_owner_epoch_{};
   Mutex order_mutex_;      // Held by whoever changes the end of `log_`.
   Mutex sequencer_mutex_;  // Held while a sequencer is prepared, or opened or closed within a term.
-  TimePoint last_use_time_;  // Used by close_if_idle() only.
 
   mutable SpinLock lock_;
   std::shared_ptr<const Term> term_ TDB_GUARDED_BY(lock_);

@@ -64,6 +64,7 @@ AccountLog::AccountLog(StoreContext& context, CopyImage image, Applier& applier)
                 .durable = image.end.head.sequence,
                 .applied = image.storage.flushed.sequence},
       applied_hash_(image.storage.flushed.hash),
+      tail_start_(image.storage.flushed.sequence),
       decided_(std::max(image.decided, progress_.applied)),
       entry_number_(image.entry_number),
       is_awaiting_snapshot_(image.is_awaiting_snapshot),
@@ -97,16 +98,65 @@ std::uint64_t AccountLog::get_owner_commit_count() const {
   return owner_commit_count_;
 }
 
-CopyImage AccountLog::capture_image(Sequence& applied) const {
+AccountLog::Capture AccountLog::capture_image(Sequence flushed) {
   const std::lock_guard guard(lock_);
-  applied = progress_.applied;
-  return {.key = key_,
-          .entry_number = entry_number_,
-          .metadata = metadata_,
-          .is_awaiting_snapshot = is_awaiting_snapshot_,
-          .end = end_,
-          .decided = decided_,
-          .chunks = queue_.get_unapplied_chunks()};
+  set_flushed(flushed);
+  const Sequence start = tail_start_.value_or(progress_.applied);
+  return {.image = {.key = key_,
+                    .entry_number = entry_number_,
+                    .metadata = metadata_,
+                    .is_awaiting_snapshot = is_awaiting_snapshot_,
+                    .end = end_,
+                    .decided = decided_,
+                    .chunks = queue_.get_chunks(RecordIndex::get_first_after(start))},
+          .start = start,
+          .applied = progress_.applied,
+          .discard_count = discard_count_};
+}
+
+void AccountLog::set_flushed(Sequence flushed) {
+  if (tail_start_ ? flushed > *tail_start_
+                  : flushed >= progress_.applied ||
+                        queue_.contains(RecordIndex::get_first_after(flushed))) {
+    tail_start_ = flushed;
+    trim_queue();
+  }
+}
+
+void AccountLog::mark_flushed(Sequence flushed) {
+  const std::lock_guard guard(lock_);
+  set_flushed(flushed);
+}
+
+void AccountLog::begin_deferral(Sequence flushed) {
+  const std::lock_guard guard(lock_);
+  set_flushed(flushed);
+  TDB_CHECK(tail_start_.has_value() || is_deleted_, "flushed_sequence={} applied_sequence={}",
+            to_number(flushed), to_number(progress_.applied));
+  is_deferring_ = true;
+}
+
+void AccountLog::end_deferral() {
+  const std::lock_guard guard(lock_);
+  is_deferring_ = false;
+}
+
+bool AccountLog::try_defer() {
+  if (!is_deferring_ ||
+      queue_.get_applied_bytes() + queue_.get_unapplied_bytes() > context_.get_max_tail_bytes() ||
+      !queue_.can_defer_unapplied()) {
+    return false;
+  }
+  const Sequence committed = progress_.committed;
+  const std::optional<std::uint64_t> hash =
+      committed == end_.head.sequence
+          ? end_.head.hash
+          : queue_.find_previous_hash(RecordIndex::get_first_after(committed));
+  if (hash.has_value()) {
+    TDB_PROBE("store.commits_deferred");
+    set_applied({committed, *hash}, 0);
+  }
+  return hash.has_value();
 }
 
 std::uint64_t AccountLog::get_entry_number() const {
@@ -317,7 +367,7 @@ void AccountLog::decide_through(Sequence sequence, bool as_owner) {
 void AccountLog::publish_progress() {
   progress_.committed = std::min(progress_.durable, decided_);
   if (!is_applying_ && progress_.applied < progress_.committed && !is_awaiting_snapshot_ &&
-      health_.ok()) {
+      health_.ok() && !try_defer()) {
     is_applying_ = true;
     if (committers_.empty()) {
       applier_.apply_in_background();
@@ -395,6 +445,16 @@ void AccountLog::end_batch_wait() {
 
 void AccountLog::mark_applied(Head head, std::uint64_t byte_count) {
   const Guard guard(lock_);
+  set_applied(head, byte_count);
+  // The open storage has these records, and stays open until it has flushed them.
+  if (tail_start_ && queue_.get_applied_bytes() > context_.get_max_tail_bytes()) {
+    tail_start_.reset();
+    trim_queue();
+  }
+  publish_progress();
+}
+
+void AccountLog::set_applied(Head head, std::uint64_t byte_count) {
   progress_.applied = head.sequence;
   applied_hash_ = head.hash;
   decided_ = std::max(decided_, head.sequence);
@@ -406,7 +466,6 @@ void AccountLog::mark_applied(Head head, std::uint64_t byte_count) {
        committers_.pop_front()) {
     committers_.front()->wake(Committer::Action::kReturn);
   }
-  publish_progress();
 }
 
 void AccountLog::finish_applying() {
@@ -475,6 +534,10 @@ std::optional<Sequence> AccountLog::get_pinned_sequence() const {
   return std::ranges::min(pins_, {}, &Pin::after)->after;
 }
 
+RecordIndex AccountLog::get_first_kept() const {
+  return RecordIndex::get_first_after(tail_start_.value_or(progress_.applied));
+}
+
 void AccountLog::trim_queue() {
   Sequence last_unneeded = progress_.applied;
   for (const Pin* pin : pins_) {
@@ -482,7 +545,7 @@ void AccountLog::trim_queue() {
       last_unneeded = std::min(last_unneeded, pin->after);
     }
   }
-  queue_.trim(RecordIndex::get_first_after(last_unneeded), kMaxRetainedBytes);
+  queue_.trim(RecordIndex::get_first_after(last_unneeded), kMaxRetainedBytes, get_first_kept());
 }
 
 bool AccountLog::copy_chunks(RecordIndex first, Sequence last, ChunkList& output) const {
@@ -490,6 +553,11 @@ bool AccountLog::copy_chunks(RecordIndex first, Sequence last, ChunkList& output
   const RecordIndex end =
       last <= end_.head.sequence ? RecordIndex::get_first_after(last) : end_.get_next_index();
   return first >= end || queue_.copy_chunks(first, end, output);
+}
+
+bool AccountLog::is_queued(RecordIndex index) const {
+  const std::lock_guard guard(lock_);
+  return queue_.contains(index);
 }
 
 std::uint64_t AccountLog::get_unapplied_bytes() const {
@@ -509,19 +577,29 @@ Result<void> AccountLog::spill_queue() {
     return {};
   }
   const std::uint64_t discard_count = discard_count_;
-  std::vector<Chunk> chunks = queue_.get_unapplied_chunks();
+  std::vector<Chunk> chunks = queue_.get_chunks(RecordIndex::get_first_after(progress_.applied));
   lock.unlock();
 
-  // The chunks in memory are the newest ones.
-  std::erase_if(chunks, [](const Chunk& chunk) { return chunk.bytes == nullptr; });
+  const auto last_on_disk = std::find_if(chunks.rbegin(), chunks.rend(),
+                                         [](const Chunk& chunk) { return chunk.bytes == nullptr; });
+  chunks.erase(chunks.begin(), last_on_disk.base());
   TDB_ASSIGN(const std::vector<Chunk> backlog, context_.runtime.run_blocking([&] {
     return write_backlog_file(context_.file_system, context_.scratch, chunks);
   }));
   const std::lock_guard guard(lock_);
   if (discard_count == discard_count_) {
-    queue_.replace_with_backlog(backlog);
+    for (const Chunk& chunk : backlog) {
+      queue_.replace_chunks(chunk, get_first_kept());
+    }
   }
   return {};
+}
+
+void AccountLog::replace_chunks(const Capture& capture, const Chunk& replacement) {
+  const std::lock_guard guard(lock_);
+  if (capture.discard_count == discard_count_) {
+    queue_.replace_chunks(replacement, get_first_kept());
+  }
 }
 
 bool AccountLog::fail(Error reason) {

@@ -35,6 +35,10 @@ struct Term {
 // At most one task at a time holds the right to apply. It goes to a waiting committer if there is
 // one, so that a commit needs no hand-off besides the one from the WAL's thread.
 //
+// The *tail* is the records after the commit at which the copy's files end. The log retains it
+// while it is small. A closed copy's commits are then *deferred*: they count as applied, and the
+// next open replays them.
+//
 // Thread-safe, but the caller orders the functions that change the log's end among themselves.
 class AccountLog final : private wal::DurabilityListener {
  public:
@@ -56,6 +60,14 @@ class AccountLog final : private wal::DurabilityListener {
     bool is_stream = false;
   };
 
+  // The copy at one moment.
+  struct Capture {
+    CopyImage image;   // `storage` is empty, and `chunks` hold the records after `start`.
+    Sequence start{};  // The flushed commit if the tail is retained, or else `applied`.
+    Sequence applied{};
+    std::uint64_t discard_count = 0;
+  };
+
   // Everything in `image` is durable. Nothing is applied before start().
   AccountLog(StoreContext& context, CopyImage image, Applier& applier);
   void start() { finish_applying(); }
@@ -64,8 +76,8 @@ class AccountLog final : private wal::DurabilityListener {
   LogEnd get_end() const;
   Head get_applied_head() const;
   std::uint64_t get_owner_commit_count() const;
-  // The copy as of now; `storage` is left empty, and `chunks` are the unapplied ones.
-  CopyImage capture_image(Sequence& applied) const;
+  // Includes mark_flushed().
+  Capture capture_image(Sequence flushed);
   std::uint64_t get_entry_number() const;
 
   // Changing the end.
@@ -108,6 +120,15 @@ class AccountLog final : private wal::DurabilityListener {
   void mark_applied(Head head, std::uint64_t byte_count);
   void finish_applying();
 
+  // Deferring. It is on until the first open.
+
+  // Releases the tail through `flushed`, and retains the later records if it still has them.
+  void mark_flushed(Sequence flushed);
+  // Requires: the storage is closed, and the tail after `flushed` is empty or retained.
+  void begin_deferral(Sequence flushed);
+  // Call it before the storage opens.
+  void end_deferral();
+
   // Observing and reading.
 
   void add_observer(ProgressObserver& observer);
@@ -126,12 +147,16 @@ class AccountLog final : private wal::DurabilityListener {
   // false if `first` is only in the change logs by now.
   bool copy_chunks(RecordIndex first, Sequence last, ChunkList& output) const;
 
+  bool is_queued(RecordIndex index) const;
+
   // Memory.
 
   std::uint64_t get_unapplied_bytes() const;
   std::uint64_t get_queue_memory_bytes() const;
   // Moves the unapplied records to a backlog file if they exceed the queue's limit. Suspends.
   Result<void> spill_queue();
+  // Replaces queued records with a copy on disk, unless a discard has followed `capture`.
+  void replace_chunks(const Capture& capture, const Chunk& replacement);
 
   // Failure.
 
@@ -151,6 +176,10 @@ class AccountLog final : private wal::DurabilityListener {
   void truncate_to(Head head) TDB_REQUIRES(lock_);
   void end_term_locked() TDB_REQUIRES(lock_);
   void fail_locked(Error reason) TDB_REQUIRES(lock_);
+  void set_applied(Head head, std::uint64_t byte_count) TDB_REQUIRES(lock_);
+  bool try_defer() TDB_REQUIRES(lock_);
+  void set_flushed(Sequence flushed) TDB_REQUIRES(lock_);
+  RecordIndex get_first_kept() const TDB_REQUIRES(lock_);
   void trim_queue() TDB_REQUIRES(lock_);
   void end_batch_wait() TDB_REQUIRES(lock_);
   void publish_progress() TDB_REQUIRES(lock_);
@@ -166,6 +195,9 @@ class AccountLog final : private wal::DurabilityListener {
   LogEnd end_ TDB_GUARDED_BY(lock_);
   Progress progress_ TDB_GUARDED_BY(lock_);
   std::uint64_t applied_hash_ TDB_GUARDED_BY(lock_);
+  // If set, the files are durable through this commit, and `queue_` has all later records.
+  std::optional<Sequence> tail_start_ TDB_GUARDED_BY(lock_);
+  bool is_deferring_ TDB_GUARDED_BY(lock_) = true;
   Sequence decided_ TDB_GUARDED_BY(lock_);
   std::uint64_t entry_number_ TDB_GUARDED_BY(lock_);
   std::uint64_t owner_commit_count_ TDB_GUARDED_BY(lock_) = 0;

@@ -11,8 +11,6 @@ namespace {
 
 // A bulk commit syncs its change log records at each multiple of this size.
 constexpr std::uint64_t kBulkLogBytes = std::uint64_t{8} << 20;
-// Age limits are kept to within this fraction.
-constexpr int kSegmentsPerRetentionAge = 4;
 constexpr std::size_t kVerifyConcurrency = 4;
 
 Result<void> verify_log(const std::shared_ptr<const changelog::LogSet>& logs,
@@ -80,12 +78,9 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
                       directory, to_number(head.sequence), head.hash, to_number(flushed.sequence),
                       flushed.hash);
   }
-  const changelog::SegmentLimits limits{
-      .max_bytes = std::min({context.options.log_segment_bytes,
-                             context.options.log_target_bytes / kSegmentsPerRetentionAge,
-                             context.options.log_retention_bytes / kSegmentsPerRetentionAge}),
-      .max_age = context.options.log_retention_age / kSegmentsPerRetentionAge,
-      .sealed_through = snapshot_head.sequence};
+  const changelog::SegmentLimits limits{.max_bytes = context.get_max_segment_bytes(),
+                                        .max_age = context.get_max_segment_age(),
+                                        .sealed_through = snapshot_head.sequence};
   TDB_ASSIGN(auto logs, changelog::LogSet::open(context.runtime, context.file_system,
                                                 fmt::format("{}/{}", directory, kLogDirectory),
                                                 limits, log_manifest));

@@ -97,6 +97,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   StorageSummary get_summary() const;
   // Memory that a flush would release.
   std::uint64_t get_unflushed_bytes() const;
+  Sequence get_flushed_sequence() const { return flushed_sequence_; }
   bool is_flushed() const { return flushed_sequence_ == logs_->get_published_sequence(); }
 
   // These suspend.

@@ -4,13 +4,15 @@
 
 #include "base/coding.h"
 #include "base/hash.h"
+#include "txn/store/store_context.h"
 
 namespace tenantdb::txn {
 namespace {
 
 // It also stands for the formats of all other files, so that an older program refuses the whole
-// directory before it reads or changes any of them. Version 1 has no age marks.
-constexpr std::uint32_t kCheckpointVersion = 2;
+// directory before it reads or changes any of them. Version 1 has no age marks, and version 2 no
+// shared files.
+constexpr std::uint32_t kCheckpointVersion = 3;
 
 std::string get_checkpoint_path(const std::string& directory) {
   return directory + "/checkpoint";
@@ -46,11 +48,18 @@ void append_copy(std::string& output, const CopyImage& copy) {
     append_index(output, chunk.end);
     append_fixed(output, chunk.file_offset);
     append_fixed(output, chunk.size);
-    append_length_prefixed(output, chunk.path->substr(chunk.path->rfind('/') + 1));
+    append_length_prefixed(output,
+                           std::string_view(*chunk.path).substr(chunk.path->rfind('/') + 1));
+    append_fixed<std::uint8_t>(output, chunk.is_shared() ? 1 : 0);
+    if (chunk.is_shared()) {
+      append_fixed(output, *chunk.part_hash);
+    }
   }
 }
 
-CopyImage read_copy(ByteReader& reader, std::uint32_t version, ScratchSpace& scratch) {
+using PathFinder = absl::FunctionRef<ScratchSpace::Path(std::string_view name, bool is_shared)>;
+
+CopyImage read_copy(ByteReader& reader, std::uint32_t version, PathFinder find_path) {
   CopyImage copy{.key = reader.read_fixed<CopyKey>(),
                  .entry_number = reader.read_fixed<std::uint64_t>(),
                  .metadata = std::string(reader.read_length_prefixed()),
@@ -63,17 +72,15 @@ CopyImage read_copy(ByteReader& reader, std::uint32_t version, ScratchSpace& scr
        --count) {
     copy.age_marks.push_back(reader.read_fixed<HistoryAge::Mark>());
   }
-  std::map<std::string_view, ScratchSpace::Path> paths;
   for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
     Chunk chunk{.first = read_index(reader), .end = read_index(reader)};
     chunk.file_offset = reader.read_fixed<std::uint64_t>();
     chunk.size = reader.read_fixed<std::uint64_t>();
     const std::string_view name = reader.read_length_prefixed();
-    ScratchSpace::Path& path = paths[name];
-    if (path == nullptr) {
-      path = scratch.adopt_path(fmt::format("{}/{}", scratch.get_directory(), name));
+    if (version > 2 && reader.read_fixed<std::uint8_t>() != 0) {
+      chunk.part_hash = reader.read_fixed<std::uint64_t>();
     }
-    chunk.path = path;
+    chunk.path = find_path(name, chunk.is_shared());
     copy.chunks.push_back(std::move(chunk));
   }
   return copy;
@@ -82,9 +89,9 @@ CopyImage read_copy(ByteReader& reader, std::uint32_t version, ScratchSpace& scr
 }  // namespace
 
 Result<std::optional<Checkpoint>> read_checkpoint(FileSystem& file_system,
-                                                  const std::string& directory,
+                                                  const StoreOptions& options,
                                                   ScratchSpace& scratch) {
-  const std::string path = get_checkpoint_path(directory);
+  const std::string path = get_checkpoint_path(options.directory);
   const Result<std::string> contents = read_file(file_system, path);
   if (contents.has_error(ErrorCode::kNotFound)) {
     return std::nullopt;
@@ -104,8 +111,18 @@ Result<std::optional<Checkpoint>> read_checkpoint(FileSystem& file_system,
   Checkpoint checkpoint{reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
                         reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
                         reader.read_fixed<Lsn>()};
+  // A file has one Path, whose destruction removes it.
+  std::map<std::pair<std::string_view, bool>, ScratchSpace::Path> paths;
+  const auto find_path = [&](std::string_view name, bool is_shared) {
+    ScratchSpace::Path& file_path = paths[{name, is_shared}];
+    if (file_path == nullptr) {
+      file_path = scratch.adopt_path(fmt::format(
+          "{}/{}", is_shared ? get_shared_directory(options) : scratch.get_directory(), name));
+    }
+    return file_path;
+  };
   while (!reader.empty()) {
-    checkpoint.copies.push_back(read_copy(reader, version, scratch));
+    checkpoint.copies.push_back(read_copy(reader, version, find_path));
   }
   if (!reader.ok()) {
     return make_error(ErrorCode::kCorruption, "the checkpoint file is malformed: path={}", path);

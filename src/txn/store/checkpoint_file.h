@@ -8,6 +8,7 @@
 #include "base/file_system.h"
 #include "base/result.h"
 #include "txn/account.h"
+#include "txn/store.h"
 #include "txn/store/account_state.h"
 #include "txn/store/history_age.h"
 #include "txn/store/record_queue.h"
@@ -50,9 +51,9 @@ struct Checkpoint {
   std::vector<CopyImage> copies;  // Their chunks are on disk.
 };
 
-// Both block. Without a file the result is nullopt. `scratch` takes over the backlog files.
+// Both block. Without a file the result is nullopt. `scratch` takes over the chunks' files.
 Result<std::optional<Checkpoint>> read_checkpoint(FileSystem& file_system,
-                                                  const std::string& directory,
+                                                  const StoreOptions& options,
                                                   ScratchSpace& scratch);
 Result<void> write_checkpoint(FileSystem& file_system, const std::string& directory,
                               const Checkpoint& checkpoint);

@@ -8,7 +8,8 @@
 namespace tenantdb::txn {
 namespace {
 
-constexpr std::size_t kConcurrency = 4;
+constexpr std::size_t kPacedConcurrency = 4;
+constexpr std::size_t kFullSpeedConcurrency = 16;
 // A checkpoint spreads its flushes over this part of the time or WAL size between checkpoints. It
 // must end before the WAL has twice that size, at which large commits wait.
 constexpr double kSpreadFraction = 0.9;
@@ -20,19 +21,33 @@ constexpr Duration kRetryInterval = 500ms;
 
 }  // namespace
 
-Checkpointer::Checkpointer(StoreContext& context, CopyTable& copies, Checkpoint checkpoint)
+Checkpointer::Checkpointer(StoreContext& context, CopyTable& copies, const Checkpoint& checkpoint)
     : context_(context),
       copies_(copies),
-      checkpoints_{std::move(checkpoint)},
+      header_{checkpoint.store_id, checkpoint.incarnation, checkpoint.wal_checksum_seed,
+              checkpoint.wal_segment_bytes},
+      shared_(context, checkpoint),
       start_time_(context.runtime.now()),
-      next_time_(start_time_ + context.options.checkpoint_interval) {}
+      next_time_(start_time_ + context.options.checkpoint_interval) {
+  const std::lock_guard guard(mutex_);
+  retain_files(checkpoint);
+}
+
+void Checkpointer::retain_files(const Checkpoint& checkpoint) {
+  for (const CopyImage& image : checkpoint.copies) {
+    for (const Chunk& chunk : image.chunks) {
+      retained_files_.try_emplace(*chunk.path, chunk.path);
+    }
+  }
+}
 
 void Checkpointer::run_if_due() {
   const std::lock_guard guard(mutex_);
   if (!is_due()) {
     return;
   }
-  if (const Result<void> result = run(); !result.ok() && !context_.is_stopping) {
+  if (const Result<void> result = run(/*shares_tails=*/true);
+      !result.ok() && !context_.is_stopping) {
     TDB_PROBE("checkpoint.failed");
     context_.write_error_count += result.has_error(ErrorCode::kIoError) ? 1 : 0;
     log_warning("checkpoint failed, will retry: {}", result.error().message);
@@ -44,7 +59,7 @@ Result<void> Checkpointer::run_now() {
   ++waiter_count_;
   const std::lock_guard guard(mutex_);
   divide_log_budget();
-  Result<void> result = run();
+  Result<void> result = run(/*shares_tails=*/false);
   --waiter_count_;
   return result;
 }
@@ -68,64 +83,64 @@ bool Checkpointer::is_due() {
   }
   next_time_ = now + context_.options.checkpoint_interval;
   divide_log_budget();
-  return wal_bytes > 0 || std::ranges::any_of(copies_.list(), [](const auto& copy) {
+  return wal_bytes > 0 || shared_.has_work() ||
+         std::ranges::any_of(copies_.list(), [](const auto& copy) {
+           yield_if_due();
            return copy->get_checkpointer().has_work();
          });
 }
 
-Result<void> Checkpointer::run() {
-  const Checkpoint& previous = checkpoints_.front();
-  Checkpoint checkpoint{previous.store_id, previous.incarnation, previous.wal_checksum_seed,
-                        previous.wal_segment_bytes, context_.wal.get_durable_lsn()};
-  TDB_ASSIGN(checkpoint.copies, checkpoint_copies());
+Result<void> Checkpointer::run(bool shares_tails) {
+  Checkpoint checkpoint = header_;
+  checkpoint.lsn = context_.wal.get_durable_lsn();
+  CopyTable::Copies copies = copies_.list();
+  if (shares_tails) {
+    TDB_ASSIGN(copies, context_.runtime.run_blocking(
+                           [&] { return shared_.write_tails(copies, checkpoint.copies); }));
+  }
+  TDB_TRY(flush_copies(copies, /*tolerates_full_disk=*/shares_tails, checkpoint.copies));
   // The images may reflect entries that are still queued, deletions among them.
   TDB_TRY(context_.wal.sync());
 
   const Result<void> written = context_.runtime.run_blocking([&] {
     return write_checkpoint(context_.file_system, context_.options.directory, checkpoint);
   });
-  if (!written.ok()) {
-    std::erase_if(checkpoint.copies, [](const CopyImage& copy) { return copy.chunks.empty(); });
-    checkpoints_.push_back(std::move(checkpoint));
-    return written;
+  if (written.ok()) {
+    retained_files_.clear();
   }
+  retain_files(checkpoint);
+  TDB_TRY(written);
   context_.wal.release_before(checkpoint.lsn);
+  shared_.record_checkpoint(checkpoint.copies);
   context_.disk_budget.set_checkpoint_lsn(checkpoint.lsn);
-  checkpoints_ = {std::move(checkpoint)};
   ++checkpoint_count_;
   return {};
 }
 
-Result<std::vector<CopyImage>> Checkpointer::checkpoint_copies() {
-  const CopyTable::Copies copies = copies_.list();
-  std::vector<std::size_t> turns;  // How many earlier copies have work.
-  std::size_t work_count = 0;
-  for (const std::shared_ptr<AccountCopy>& copy : copies) {
-    turns.push_back(work_count);
-    work_count += copy->get_checkpointer().has_work() ? 1 : 0;
-  }
+Result<void> Checkpointer::flush_copies(const CopyTable::Copies& copies, bool tolerates_full_disk,
+                                        std::vector<CopyImage>& images) {
   const Pace pace{.start_time = context_.runtime.now(),
                   .start_wal_bytes = context_.disk_budget.get_wal_bytes_since_checkpoint(),
-                  .turn_count = std::max<std::size_t>(work_count, 1)};
+                  .turn_count = std::max<std::size_t>(copies.size(), 1)};
 
   std::vector<Result<CopyImage>> results(copies.size(), Error{ErrorCode::kCancelled, "stopping"});
   run_in_parallel(
-      context_.runtime, copies.size(), kConcurrency,
+      context_.runtime, copies.size(),
+      waiter_count_ > 0 ? kFullSpeedConcurrency : kPacedConcurrency,
       [&](std::size_t index) TDB_REQUIRES(mutex_) {
-        wait_for_turn(pace, turns[index]);
+        wait_for_turn(pace, index);
         if (!context_.is_stopping && !copies[index]->get_log().is_deleted()) {
-          results[index] = copies[index]->get_checkpointer().run();
+          results[index] = copies[index]->get_checkpointer().run(tolerates_full_disk);
         }
       },
       Placement::kBulkLoop);
 
-  std::vector<CopyImage> images;
   for (std::size_t index = 0; index < copies.size(); ++index) {
     if (!copies[index]->get_log().is_deleted()) {
       TDB_ASSIGN(images.emplace_back(), std::move(results[index]));
     }
   }
-  return images;
+  return {};
 }
 
 void Checkpointer::wait_for_turn(const Pace& pace, std::size_t turn) const {
@@ -153,6 +168,7 @@ void Checkpointer::divide_log_budget() {
       configured_bytes != 0 ? configured_bytes : context_.disk_budget.get_total_bytes() / 4;
   std::vector<std::uint64_t> sizes;
   for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
+    yield_if_due();
     sizes.push_back(copy->get_statistics().log_bytes);
   }
   std::ranges::sort(sizes);

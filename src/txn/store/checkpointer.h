@@ -2,11 +2,13 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/sync.h"
 #include "txn/store/checkpoint_file.h"
 #include "txn/store/copy_table.h"
+#include "txn/store/shared_checkpoint.h"
 #include "txn/store/store_context.h"
 
 namespace tenantdb::txn {
@@ -15,14 +17,15 @@ namespace tenantdb::txn {
 // the WAL before it, replaces the checkpoint file, and only then releases the WAL. Thread-safe.
 class Checkpointer {
  public:
-  // `checkpoint` is the durable one.
-  Checkpointer(StoreContext& context, CopyTable& copies, Checkpoint checkpoint);
+  // `checkpoint` is the durable one. Blocks.
+  Checkpointer(StoreContext& context, CopyTable& copies, const Checkpoint& checkpoint);
 
   // Runs a paced checkpoint if the WAL's size, the time or the disk calls for one. Suspends.
   void run_if_due();
-  // Runs one at full speed. Suspends.
+  // Runs one at full speed that also flushes small tails. Suspends.
   Result<void> run_now();
   std::uint64_t get_checkpoint_count() const { return checkpoint_count_; }
+  std::uint64_t get_shared_bytes() const { return shared_.get_used_bytes(); }
 
  private:
   struct Pace {
@@ -32,8 +35,10 @@ class Checkpointer {
   };
 
   bool is_due() TDB_REQUIRES(mutex_);
-  Result<void> run() TDB_REQUIRES(mutex_);
-  Result<std::vector<CopyImage>> checkpoint_copies() TDB_REQUIRES(mutex_);
+  Result<void> run(bool shares_tails) TDB_REQUIRES(mutex_);
+  Result<void> flush_copies(const CopyTable::Copies& copies, bool tolerates_full_disk,
+                            std::vector<CopyImage>& images) TDB_REQUIRES(mutex_);
+  void retain_files(const Checkpoint& checkpoint) TDB_REQUIRES(mutex_);
   void wait_for_turn(const Pace& pace, std::size_t turn) const TDB_REQUIRES(mutex_);
   void divide_log_budget() TDB_REQUIRES(mutex_);
 
@@ -45,9 +50,10 @@ class Checkpointer {
   std::atomic<int> waiter_count_ = 0;  // In run_now().
 
   Mutex mutex_;
-  // The last durable checkpoint, then failed ones that may have replaced it.
-  // They keep their backlog files from removal.
-  std::vector<Checkpoint> checkpoints_ TDB_GUARDED_BY(mutex_);
+  const Checkpoint header_;  // Without an LSN and copies.
+  SharedCheckpoint shared_;  // Changed under `mutex_`.
+  // The files of the last durable checkpoint, and of failed ones that may have replaced it.
+  std::map<std::string_view, ScratchSpace::Path> retained_files_ TDB_GUARDED_BY(mutex_);
   const TimePoint start_time_;
   TimePoint next_time_ TDB_GUARDED_BY(mutex_);
   TimePoint retry_time_ TDB_GUARDED_BY(mutex_);

@@ -22,56 +22,102 @@ bool CopyCheckpointer::is_backlog_image_current() const {
           !log_.check_health().ok());
 }
 
-bool CopyCheckpointer::has_work() const {
+bool CopyCheckpointer::has_work() {
   if (backlog_image_.has_value()) {
     return !is_backlog_image_current();
   }
-  return storage_manager_.get_summary().flushed != log_.get_end().head ||
-         storage_manager_.is_retention_due();
+  return !capture_small_tail().has_value();
 }
 
-Result<CopyImage> CopyCheckpointer::run() {
+std::optional<AccountLog::Capture> CopyCheckpointer::capture_small_tail() {
+  std::optional<AccountLog::Capture> capture = storage_manager_.capture_deferrable_tail();
+  if (!capture || is_tail_expired(*capture) || storage_manager_.is_retention_due()) {
+    return std::nullopt;
+  }
+  capture->image.age_marks = storage_manager_.get_retention().get_age_marks();
+  return capture;
+}
+
+// Retention sees a closed copy's commits only once they are flushed.
+bool CopyCheckpointer::is_tail_expired(const AccountLog::Capture& capture) {
+  if (capture.applied <= capture.start) {
+    return false;
+  }
+  const TimePoint now = context_.runtime.now();
+  if (std::exchange(tail_start_, capture.start) != capture.start) {
+    tail_time_ = now;
+  }
+  return now - tail_time_ >=
+             std::min(context_.options.idle_timeout, context_.get_max_segment_age()) &&
+         log_.check_health().ok();
+}
+
+void CopyCheckpointer::adopt_parts(const AccountLog::Capture& capture,
+                                   const ScratchSpace::Path& path) {
+  backlog_image_.reset();
+  for (const Chunk& chunk : capture.image.chunks) {
+    if (chunk.path == path) {
+      log_.replace_chunks(capture, chunk);
+    }
+  }
+}
+
+Result<CopyImage> CopyCheckpointer::run(bool tolerates_full_disk) {
   if (is_backlog_image_current()) {
     return *backlog_image_;
   }
-  Sequence applied{};
-  CopyImage image = log_.capture_image(applied);
+  AccountLog::Capture capture = log_.capture_image(storage_manager_.get_summary().flushed.sequence);
+  CopyImage& image = capture.image;
   if (!image.is_awaiting_snapshot) {
     std::ignore = log_.wait_for_progress(&Progress::applied, image.end.head.sequence,
                                          context_.runtime.now() + kApplyTimeout);
   }
-  if (const Result<void> flushed = flush_applied(); !flushed.ok()) {
-    if (flushed.has_error(ErrorCode::kNoSpace)) {
-      return flushed.error();
-    }
-    log_warning("cannot flush an account: {}", flushed.error().message);
-  }
+  const Result<void> flush_result = flush_applied();
   image.storage = storage_manager_.get_summary();
   image.age_marks = storage_manager_.get_retention().get_age_marks();
-
   const Sequence flushed = image.storage.flushed.sequence;
-  std::vector<Chunk> unapplied = std::move(image.chunks);
-  TDB_ASSIGN(image.chunks, copy_from_change_logs(flushed, applied));
-  std::erase_if(unapplied, [flushed](const Chunk& chunk) {
+  if (flush_result.has_error(ErrorCode::kNoSpace) &&
+      (!tolerates_full_disk || flushed < capture.start)) {
+    return flush_result.error();
+  }
+  if (!flush_result.ok()) {
+    log_warning("cannot flush an account: {}", flush_result.error().message);
+  }
+  log_.mark_flushed(flushed);
+
+  std::vector<Chunk> queued = std::move(image.chunks);
+  TDB_ASSIGN(image.chunks, copy_from_change_logs(flushed, capture.start));
+  std::erase_if(queued, [flushed](const Chunk& chunk) {
     return chunk.end <= RecordIndex::get_first_after(flushed);
   });
-  const auto first_in_memory =
-      std::ranges::find_if(unapplied, [](const Chunk& chunk) { return chunk.bytes != nullptr; });
-  image.chunks.insert(image.chunks.end(), unapplied.begin(), first_in_memory);
-  TDB_TRY(append_backlog({first_in_memory, unapplied.end()}, image.chunks));
+  const auto is_on_disk = [](const Chunk& chunk) { return chunk.bytes == nullptr; };
+  for (auto chunk = queued.begin(); chunk != queued.end();) {
+    const auto first_on_disk = std::find_if(chunk, queued.end(), is_on_disk);
+    TDB_TRY(append_backlog({chunk, first_on_disk}, image.chunks));
+    chunk = std::find_if_not(first_on_disk, queued.end(), is_on_disk);
+    image.chunks.insert(image.chunks.end(), first_on_disk, chunk);
+  }
 
   backlog_image_ = image.chunks.empty() ? std::nullopt : std::optional(image);
-  backlog_applied_ = applied;
-  return image;
+  backlog_applied_ = capture.applied;
+  return std::move(image);
 }
 
 Result<void> CopyCheckpointer::flush_applied() {
-  if (storage_manager_.is_retention_due()) {
-    TDB_ASSIGN(const auto storage, storage_manager_.open());
+  const bool was_open = storage_manager_.get_if_open() != nullptr;
+  if (storage_manager_.get_summary().flushed.sequence >= log_.get_applied_head().sequence &&
+      !storage_manager_.is_retention_due()) {
+    return {};
+  }
+  if (was_open) {
     return storage_manager_.flush();
   }
-  const std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open();
-  return storage == nullptr || storage->is_flushed() ? Result<void>() : storage_manager_.flush();
+  if (!log_.check_health().ok()) {
+    return {};
+  }
+  Result<void> result = storage_manager_.open_and_flush();
+  storage_manager_.try_close();
+  return result;
 }
 
 Result<std::vector<Chunk>> CopyCheckpointer::copy_from_change_logs(Sequence after,

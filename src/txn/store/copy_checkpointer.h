@@ -15,14 +15,21 @@ class CopyCheckpointer {
   CopyCheckpointer(StoreContext& context, AccountLog& log, StorageManager& storage_manager)
       : context_(context), log_(log), storage_manager_(storage_manager) {}
 
-  // Whether run() would write to disk or release a backlog file.
-  bool has_work() const;
+  // Whether a checkpoint would flush the copy, or write or release a backlog file.
+  bool has_work();
+  // Returns an image that reflects all of the copy's earlier WAL entries, and whose chunks may go
+  // to a shared file, or nullopt if the copy needs run().
+  std::optional<AccountLog::Capture> capture_small_tail();
+  // Call it once the chunks of `capture` that are in the shared file `path` are durable.
+  void adopt_parts(const AccountLog::Capture& capture, const ScratchSpace::Path& path);
   // Returns an image that reflects all of the copy's earlier WAL entries. Applied commits are
-  // flushed. The others, and those that cannot be flushed, are copied to backlog files. Suspends.
-  Result<CopyImage> run();
+  // flushed. The others, and those that cannot be flushed, are copied to backlog files. A full
+  // disk is an error, unless `tolerates_full_disk` and the tail is small. Suspends.
+  Result<CopyImage> run(bool tolerates_full_disk);
 
  private:
   bool is_backlog_image_current() const;
+  bool is_tail_expired(const AccountLog::Capture& capture);
   Result<void> flush_applied();
   Result<std::vector<Chunk>> copy_from_change_logs(Sequence after, Sequence through);
   Result<void> append_backlog(std::span<const Chunk> chunks, std::vector<Chunk>& backlog);
@@ -33,6 +40,9 @@ class CopyCheckpointer {
   // The last image if it has a backlog, so that a copy that stays in doubt writes it only once.
   std::optional<CopyImage> backlog_image_;
   Sequence backlog_applied_{};
+  // When a capture first had applied commits after `tail_start_`.
+  std::optional<Sequence> tail_start_;
+  TimePoint tail_time_;
 };
 
 }  // namespace tenantdb::txn

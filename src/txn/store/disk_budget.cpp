@@ -87,7 +87,8 @@ std::int64_t DiskBudget::get_usable_bytes() const {
   const std::uint64_t wal_growth = to_number(wal_.get_durable_lsn()) - to_number(measured_lsn);
   return available_bytes_ + compaction_bytes_ -
          static_cast<std::int64_t>(get_margin_bytes() + reserved_bytes_ + wal_growth +
-                                   kCheckpointAmplification * get_wal_bytes_since_checkpoint());
+                                   kCheckpointAmplification *
+                                       (get_wal_bytes_since_checkpoint() + shared_bytes_));
 }
 
 std::int64_t DiskBudget::get_spare_compaction_bytes() const {

@@ -13,7 +13,7 @@
 namespace tenantdb::txn {
 
 // Decides whether the disk has bytes and inodes for a write. It keeps back a margin, and room for
-// the checkpoint that everything in the WAL will need. The output of running compactions counts as
+// flushing everything in the WAL and in shared files. The output of running compactions counts as
 // free, because they stop when it is needed. Thread-safe; a check writes no memory.
 class DiskBudget final : public engine::CompactionBudget {
  public:
@@ -23,6 +23,7 @@ class DiskBudget final : public engine::CompactionBudget {
   // `lsn` is the durable LSN from before `space` was measured.
   void update_space(DiskSpace space, Lsn lsn);
   void set_checkpoint_lsn(Lsn lsn) { checkpoint_lsn_ = lsn; }
+  void set_shared_bytes(std::uint64_t byte_count) { shared_bytes_ = byte_count; }
 
   std::uint64_t get_wal_bytes_since_checkpoint() const;
   std::uint64_t get_total_bytes() const { return total_bytes_; }
@@ -63,6 +64,7 @@ class DiskBudget final : public engine::CompactionBudget {
   const wal::Wal& wal_;
   const std::uint64_t min_free_bytes_;
   std::atomic<Lsn> checkpoint_lsn_;
+  std::atomic<std::uint64_t> shared_bytes_ = 0;
   std::atomic<Lsn> measured_lsn_{};
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::int64_t> available_bytes_ = 0;

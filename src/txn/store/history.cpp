@@ -61,7 +61,7 @@ class HistoryReader {
     while (true) {
       if (log_run_bytes_ == 0) {
         Result<std::optional<changelog::Record>> record = queue_.read_next(last);
-        if (!record.has_error(ErrorCode::kNotFound)) {
+        if (record.ok() || !(record.has_error(ErrorCode::kNotFound) || can_read_logs_instead())) {
           logs_ = nullptr;
           return record;
         }
@@ -91,6 +91,12 @@ class HistoryReader {
   }
 
  private:
+  // An open storage has the applied records of an unreadable shared file.
+  bool can_read_logs_instead() const {
+    return queue_.get_next_index().sequence <= log_.get_progress().applied &&
+           log_.check_health().ok();
+  }
+
   Result<void> begin_log_run() {
     if (logs_ == nullptr) {
       TDB_PROBE("store.stream_reads_change_logs");
@@ -113,7 +119,7 @@ class HistoryReader {
     return changelog::open_directory_reader(
         context_.runtime, context_.file_system,
         fmt::format("{}/{}", storage_manager_.get_directory(), kLogDirectory), get_last_complete(),
-        log_.get_progress().applied);
+        storage_manager_.get_summary().flushed.sequence);
   }
 
   StoreContext& context_;
@@ -255,7 +261,8 @@ Result<std::unique_ptr<CommitStream>> open_stream(const History& history, Sequen
   if (after > progress.sequenced.sequence) {
     return make_beyond_end_error(after, progress.sequenced);
   }
-  if (after < progress.applied && !is_quarantined(history.log)) {
+  if (after < progress.applied && !is_quarantined(history.log) &&
+      !history.log.is_queued(RecordIndex::get_first_after(after))) {
     TDB_ASSIGN(const auto storage, history.storage_manager.open());
     TDB_TRY(storage->get_logs().seek_after(after));
   }

@@ -36,4 +36,10 @@ Result<std::optional<changelog::Record>> QueueReader::read_next(Sequence last) {
   }
 }
 
+void QueueReader::skip_to(RecordIndex index) {
+  next_index_ = index;
+  chunks_.clear();
+  begun_count_ = 0;
+}
+
 }  // namespace tenantdb::txn

@@ -18,10 +18,10 @@ class QueueReader {
   RecordIndex get_next_index() const { return next_index_; }
   // Returns the next record, valid until the next call, or nullopt at the log's end or after the
   // commit `last`, which must not decrease. kNotFound: the record has left the queue. Suspends
-  // only for records in a backlog file.
+  // only for records on disk.
   Result<std::optional<changelog::Record>> read_next(Sequence last);
-  // Requires: read_next() has returned kNotFound.
-  void skip_to(RecordIndex index) { next_index_ = index; }
+  // Requires: read_next() has failed.
+  void skip_to(RecordIndex index);
 
  private:
   StoreContext& context_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "base/hash.h"
 #include "base/probe.h"
 
 namespace tenantdb::txn {
@@ -12,15 +13,6 @@ namespace {
 constexpr std::size_t kBacklogChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxCopiedChunks = 64;
 
-std::string_view get_live_records(const Chunk& chunk) {
-  std::string_view rest = *chunk.bytes;
-  for (std::string_view next = rest;
-       !next.empty() && changelog::take_record(next).header.get_index() < chunk.end;) {
-    rest = next;
-  }
-  return std::string_view(*chunk.bytes).substr(0, chunk.bytes->size() - rest.size());
-}
-
 }  // namespace
 
 Chunk Chunk::from_records(std::string records, RecordIndex end) {
@@ -28,6 +20,45 @@ Chunk Chunk::from_records(std::string records, RecordIndex end) {
           .end = end,
           .size = records.size(),
           .bytes = std::make_shared<const std::string>(std::move(records))};
+}
+
+std::string_view get_live_records(const Chunk& chunk) {
+  const auto skip_records_before = [](std::string_view records, RecordIndex index) {
+    for (std::string_view next = records;
+         !next.empty() && changelog::take_record(next).header.get_index() < index;) {
+      records = next;
+    }
+    return records;
+  };
+  const std::string_view records = skip_records_before(*chunk.bytes, chunk.first);
+  return records.substr(0, records.size() - skip_records_before(records, chunk.end).size());
+}
+
+std::uint64_t count_chunk_bytes(std::span<const Chunk> chunks) {
+  std::uint64_t byte_count = 0;
+  for (const Chunk& chunk : chunks) {
+    byte_count += chunk.size;
+  }
+  return byte_count;
+}
+
+bool is_deferrable(const Chunk& chunk) {
+  if (chunk.bytes == nullptr) {
+    return chunk.is_shared();
+  }
+  for (std::string_view rest = *chunk.bytes; !rest.empty();) {
+    const changelog::Record record = changelog::take_record(rest);
+    bool has_drop = false;
+    const auto find_drop = [&](const changelog::Mutation& mutation) {
+      has_drop |= mutation.is_drop();
+      return Result<void>();
+    };
+    if (record.header.is_fragment() || record.header.is_staged() || record.header.is_bulk() ||
+        !record.visit_mutations(find_drop).ok() || has_drop) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Result<std::vector<Chunk>> write_backlog_file(FileSystem& file_system, ScratchSpace& scratch,
@@ -62,10 +93,16 @@ Result<std::shared_ptr<const std::string>> read_backlog_chunk(FileSystem& file_s
   std::string bytes(chunk.size, '\0');
   const Result<std::unique_ptr<File>> file = file_system.open_file(*chunk.path, {});
   if (file.has_error(ErrorCode::kNotFound)) {
-    return Error{ErrorCode::kCorruption, "a backlog file is missing: path=" + *chunk.path};
+    return make_error(ErrorCode::kCorruption, "a {} file is missing: path={}",
+                      chunk.is_shared() ? "shared" : "backlog", *chunk.path);
   }
   TDB_TRY(file);
   TDB_TRY((*file)->read_at(chunk.file_offset, bytes));
+  if (chunk.is_shared() && compute_hash64(bytes) != chunk.part_hash) {
+    return make_error(ErrorCode::kCorruption,
+                      "a part of a shared file is damaged: path={} offset={} size={}", *chunk.path,
+                      chunk.file_offset, chunk.size);
+  }
   for (std::string_view rest = bytes; !rest.empty();) {
     if (const auto record = changelog::parse_record(rest); !record.ok()) {
       return make_error(record.error().code, "a backlog file is unreadable: path={} offset={}: {}",
@@ -108,8 +145,8 @@ void RecordQueue::mark_applied(RecordIndex end) {
   }
 }
 
-void RecordQueue::trim(RecordIndex first_needed, std::uint64_t max_bytes) {
-  while (applied_count_ > 0 &&
+void RecordQueue::trim(RecordIndex first_needed, std::uint64_t max_bytes, RecordIndex first_kept) {
+  while (applied_count_ > 0 && chunks_.front().end <= first_kept &&
          (chunks_.front().end <= first_needed || applied_bytes_ > max_bytes)) {
     applied_bytes_ -= chunks_.front().size;
     chunks_.pop_front();
@@ -117,22 +154,37 @@ void RecordQueue::trim(RecordIndex first_needed, std::uint64_t max_bytes) {
   }
 }
 
-void RecordQueue::replace_with_backlog(std::span<const Chunk> backlog) {
-  for (const Chunk& replacement : backlog) {
-    const auto unapplied = chunks_.begin() + static_cast<std::ptrdiff_t>(applied_count_);
-    const auto first =
-        std::ranges::upper_bound(unapplied, chunks_.end(), replacement.first, {}, &Chunk::end);
-    const auto last =
-        std::ranges::upper_bound(first, chunks_.end(), replacement.end, {}, &Chunk::end);
-    if (first != last) {
-      std::for_each(first, last, [this](const Chunk& chunk) { subtract_unapplied(chunk); });
-      const RecordIndex first_index = first->first;
-      *first = replacement;
-      first->first = first_index;
-      add_unapplied(*first);
-      chunks_.erase(first + 1, last);
+void RecordQueue::replace_chunks(const Chunk& replacement, RecordIndex first_kept) {
+  auto first = std::ranges::upper_bound(chunks_, replacement.first, {}, &Chunk::end);
+  if (first != chunks_.end() && first->first < replacement.first &&
+      (replacement.first > first_kept || first != chunks_.begin())) {
+    ++first;
+  }
+  const auto last =
+      std::ranges::upper_bound(first, chunks_.end(), replacement.end, {}, &Chunk::end);
+  if (first == last) {
+    return;
+  }
+  const auto first_unapplied = chunks_.begin() + static_cast<std::ptrdiff_t>(applied_count_);
+  for (auto chunk = first; chunk != last; ++chunk) {
+    if (chunk < first_unapplied) {
+      applied_bytes_ -= chunk->size;
+      --applied_count_;
+    } else {
+      subtract_unapplied(*chunk);
     }
   }
+  Chunk clipped = replacement;
+  clipped.first = std::max(first->first, replacement.first);
+  clipped.end = std::prev(last)->end;
+  if (last <= first_unapplied) {
+    applied_bytes_ += clipped.size;
+    ++applied_count_;
+  } else {
+    add_unapplied(clipped);
+  }
+  *first = std::move(clipped);
+  chunks_.erase(first + 1, last);
 }
 
 bool RecordQueue::copy_chunks(RecordIndex first, RecordIndex end, ChunkList& output) const {
@@ -148,8 +200,31 @@ bool RecordQueue::copy_chunks(RecordIndex first, RecordIndex end, ChunkList& out
   return true;
 }
 
-std::vector<Chunk> RecordQueue::get_unapplied_chunks() const {
-  return {chunks_.begin() + static_cast<std::ptrdiff_t>(applied_count_), chunks_.end()};
+std::vector<Chunk> RecordQueue::get_chunks(RecordIndex first) const {
+  return {std::ranges::upper_bound(chunks_, first, {}, &Chunk::end), chunks_.end()};
+}
+
+bool RecordQueue::contains(RecordIndex index) const {
+  return !chunks_.empty() && chunks_.front().first <= index && index < chunks_.back().end;
+}
+
+bool RecordQueue::can_defer_unapplied() const {
+  return std::all_of(chunks_.begin() + static_cast<std::ptrdiff_t>(applied_count_), chunks_.end(),
+                     is_deferrable);
+}
+
+std::optional<std::uint64_t> RecordQueue::find_previous_hash(RecordIndex index) const {
+  const auto chunk = std::ranges::upper_bound(chunks_, index, {}, &Chunk::end);
+  if (chunk == chunks_.end() || chunk->bytes == nullptr) {
+    return std::nullopt;
+  }
+  for (std::string_view rest = *chunk->bytes; !rest.empty();) {
+    if (const changelog::Record record = changelog::take_record(rest);
+        record.header.get_index() == index) {
+      return record.header.previous_hash;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace tenantdb::txn

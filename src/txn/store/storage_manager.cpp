@@ -19,6 +19,10 @@ namespace {
 // reserve to the WAL, checkpoints and accounts that close.
 constexpr double kMinDescriptorReserveForOpen = 0.75;
 constexpr double kMinDescriptorReserveForFlush = 0.5;
+// Measured for an account with one table, and for each further SST file.
+constexpr std::uint64_t kOpenCopyBytes = std::uint64_t{128} << 10;
+constexpr std::uint64_t kOpenSstFileBytes = std::uint64_t{16} << 10;
+constexpr std::size_t kReplayBatchBytes = std::size_t{32} << 10;
 constexpr Duration kDiscardTimeout = 5s;
 constexpr Duration kDiscardRetryInterval = 100ms;
 
@@ -81,8 +85,43 @@ std::shared_ptr<AccountStorage> StorageManager::get_if_open() const {
 }
 
 void StorageManager::set_storage(std::shared_ptr<AccountStorage> storage) {
-  const std::lock_guard guard(lock_);
-  storage_.swap(storage);
+  const bool is_open = storage != nullptr;
+  {
+    const std::lock_guard guard(lock_);
+    storage_.swap(storage);
+  }
+  if (is_open) {
+    context_.on_open(key_);
+  }
+}
+
+std::optional<OpenCost> StorageManager::estimate_open_cost() const {
+  const std::shared_ptr<AccountStorage> storage = get_if_open();
+  if (storage == nullptr) {
+    return std::nullopt;
+  }
+  const std::uint64_t file_count = storage->get_engine().get_sst_file_count();
+  // Beyond the size of a tail, the next checkpoint releases the memory.
+  const std::uint64_t tail_bytes =
+      std::min(storage->get_unflushed_bytes(), 2 * context_.get_max_tail_bytes());
+  return OpenCost{.memory_bytes = kOpenCopyBytes + file_count * kOpenSstFileBytes + tail_bytes,
+                  .descriptor_count = file_count + 1};
+}
+
+std::optional<AccountLog::Capture> StorageManager::capture_deferrable_tail() {
+  const StorageSummary summary = get_summary();
+  const std::uint64_t max_bytes = context_.get_max_tail_bytes();
+  if (log_.get_unapplied_bytes() > max_bytes) {
+    return std::nullopt;
+  }
+  AccountLog::Capture capture = log_.capture_image(summary.flushed.sequence);
+  const std::vector<Chunk>& chunks = capture.image.chunks;
+  if (capture.start != summary.flushed.sequence || count_chunk_bytes(chunks) > max_bytes ||
+      !std::ranges::all_of(chunks, is_deferrable)) {
+    return std::nullopt;
+  }
+  capture.image.storage = summary;
+  return capture;
 }
 
 Result<std::shared_ptr<AccountStorage>> StorageManager::open() {
@@ -106,17 +145,53 @@ Result<std::shared_ptr<AccountStorage>> StorageManager::open_files() {
                       "the copy has not received its snapshot: directory={}", directory_);
   }
   TDB_TRY(check_descriptors(kMinDescriptorReserveForOpen));
-  TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, get_summary().flushed));
-  // Concurrent opens have all passed the first check.
-  TDB_TRY(check_descriptors(kMinDescriptorReserveForFlush));
-  TDB_TRY(adopt_head(storage->get_end().head));
-  TDB_TRY(restore_segment_sizes(*storage));
-  set_storage(storage);
-  return storage;
+  log_.end_deferral();
+  // The steps' own blocking calls stay on this thread.
+  return context_.runtime.run_blocking([&]() -> Result<std::shared_ptr<AccountStorage>> {
+    TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, get_summary().flushed));
+    // Concurrent opens have all passed the first check.
+    TDB_TRY(check_descriptors(kMinDescriptorReserveForFlush));
+    TDB_TRY(restore_segment_sizes(*storage));
+    const Head head = storage->get_end().head;
+    TDB_TRY(head.sequence < log_.get_applied_head().sequence ? replay_tail(*storage)
+                                                             : adopt_head(head));
+    set_storage(storage);
+    return storage;
+  });
+}
+
+// The first record's link to its predecessor also checks the head of the files.
+Result<void> StorageManager::replay_tail(AccountStorage& storage) {
+  TDB_PROBE("store.tail_replayed");
+  const Head applied = log_.get_applied_head();
+  QueueReader reader(context_, log_, storage.get_end().get_next_index());
+  std::string batch;
+  while (reader.get_next_index().sequence <= applied.sequence) {
+    const Result<std::optional<changelog::Record>> record = reader.read_next(applied.sequence);
+    if (record.has_error(ErrorCode::kNotFound) || (record.ok() && !record->has_value())) {
+      break;
+    }
+    TDB_TRY(record);
+    batch.append((*record)->bytes);
+    if (const changelog::RecordHeader& header = (*record)->header;
+        header.is_last_part() &&
+        (batch.size() >= kReplayBatchBytes || header.sequence == applied.sequence)) {
+      TDB_TRY(storage.commit(batch));
+      batch.clear();
+    }
+  }
+  if (const Head head = storage.get_end().head; head != applied) {
+    return make_error(ErrorCode::kCorruption,
+                      "the deferred commits are incomplete: directory={} sequence={} "
+                      "expected_sequence={}",
+                      directory_, to_number(head.sequence), to_number(applied.sequence));
+  }
+  return {};
 }
 
 Result<void> StorageManager::check_descriptors(double min_reserve) const {
   if (context_.file_system.measure_descriptor_reserve() < min_reserve) {
+    context_.on_descriptor_shortage();
     return make_error(ErrorCode::kResourceExhausted,
                       "the server is nearly out of file descriptors: copy={}", get_copy_name(key_));
   }
@@ -159,17 +234,26 @@ bool StorageManager::try_close() {
     return false;
   }
   const bool is_deleted = log_.is_deleted();
-  const StorageSummary summary = get_summary();
-  std::shared_ptr<AccountStorage> storage;  // Destroyed after `guard`.
-  const std::lock_guard guard(lock_);
-  if (storage_.use_count() > 1 ||
-      (storage_ != nullptr && !is_deleted &&
-       (storage_->get_logs().get_published_sequence() != summary.flushed.sequence ||
-        storage_->get_engine().is_compacting()))) {
-    return false;
+  const std::optional<AccountLog::Capture> tail = capture_deferrable_tail();
+  const StorageSummary summary = tail ? tail->image.storage : get_summary();
+  // The next open can restore the commits through this one.
+  const Sequence restorable = tail ? tail->applied : summary.flushed.sequence;
+  std::shared_ptr<AccountStorage> storage;
+  {
+    const std::lock_guard guard(lock_);
+    if (storage_ == nullptr) {
+      return true;
+    }
+    if (storage_.use_count() > 1 ||
+        (!is_deleted && (storage_->get_logs().get_published_sequence() != restorable ||
+                         storage_->get_flushed_sequence() != summary.flushed.sequence ||
+                         storage_->get_engine().is_compacting()))) {
+      return false;
+    }
+    closed_summary_ = summary;
+    storage_.swap(storage);
   }
-  closed_summary_ = summary;
-  storage_.swap(storage);
+  log_.begin_deferral(summary.flushed.sequence);
   return true;
 }
 
@@ -183,6 +267,7 @@ void StorageManager::release() {
 
 Result<AccountContents> StorageManager::verify_contents() {
   TDB_ASSIGN(const auto storage, open());
+  TDB_TRY(flush_if_parts_are_damaged());
   TDB_TRY(report_table_read(storage->get_engine().verify_files()));
   // A mismatch in valid files may come from a commit, and then every copy has it.
   Result<AccountContents> contents = storage->verify_checksums();
@@ -194,6 +279,24 @@ Result<AccountContents> StorageManager::verify_contents() {
   record_verification(log_result);
   TDB_TRY(log_result);
   return contents;
+}
+
+// The open storage has the records of the tail, so a flush repairs the copy.
+Result<void> StorageManager::flush_if_parts_are_damaged() {
+  const AccountLog::Capture capture = log_.capture_image(get_summary().flushed.sequence);
+  const Result<void> result = context_.runtime.run_blocking([&]() -> Result<void> {
+    for (const Chunk& chunk : capture.image.chunks) {
+      if (chunk.is_shared()) {
+        TDB_TRY(read_backlog_chunk(context_.file_system, chunk));
+      }
+    }
+    return {};
+  });
+  if (result.ok()) {
+    return {};
+  }
+  log_error("{}: copy={}", result.error().message, get_copy_name(key_));
+  return flush();
 }
 
 Result<void> StorageManager::restore_segment_sizes(AccountStorage& storage) {
@@ -253,6 +356,11 @@ Result<void> StorageManager::flush() {
   return flush_before_closing();
 }
 
+Result<void> StorageManager::open_and_flush() {
+  TDB_ASSIGN(const auto storage, open());
+  return flush();
+}
+
 Result<void> StorageManager::flush_before_closing() {
   const std::shared_ptr<AccountStorage> storage = get_if_open();
   if (storage == nullptr) {
@@ -270,7 +378,9 @@ Result<void> StorageManager::flush_before_closing() {
   }
   context_.write_error_count += result.has_error(ErrorCode::kIoError) ? 1 : 0;
   TDB_TRY(result);
-  retention_.mark_applied(policy, flushed, storage->get_summary());
+  const StorageSummary summary = storage->get_summary();
+  log_.mark_flushed(summary.flushed.sequence);  // So that no reader finds removed commits there.
+  retention_.mark_applied(policy, flushed, summary);
   return {};
 }
 
@@ -409,6 +519,7 @@ Result<void> StorageManager::install_snapshot(bool tolerates_log_damage,
   record_verification(log_result);
 
   is_used_ = true;
+  log_.end_deferral();
   set_storage(storage);
   TDB_TRY(log_.write_installation());
   return context_.wal.sync();

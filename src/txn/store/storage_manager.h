@@ -16,6 +16,12 @@
 
 namespace tenantdb::txn {
 
+// An estimate of what closing a copy would release.
+struct OpenCost {
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t descriptor_count = 0;
+};
+
 // Opens, flushes and closes one copy's AccountStorage. Thread-safe; most functions may suspend.
 class StorageManager {
  public:
@@ -27,18 +33,25 @@ class StorageManager {
   StorageSummary get_summary() const;
   // nullptr if closed. Does not count as a use.
   std::shared_ptr<AccountStorage> get_if_open() const;
+  // Replays the deferred commits before it returns a closed storage.
   Result<std::shared_ptr<AccountStorage>> open();
+  // nullopt if closed.
+  std::optional<OpenCost> estimate_open_cost() const;
+  // Returns nullopt unless the log retains the tail, and that may stay outside the files.
+  std::optional<AccountLog::Capture> capture_deferrable_tail();
   // Returns whether open() has been called since the last call of this function.
   bool take_usage() { return is_used_.exchange(false); }
   // Returns whether the storage is closed. It stays open while anyone holds it and, unless the
-  // copy has been deleted, while it has unflushed commits or is compacting.
+  // copy has been deleted, while it is compacting or has unflushed commits that cannot be deferred.
   bool try_close();
   // Drops this object's reference, flushed or not.
   void release();
 
   // Applies retention too. Does nothing if the storage is closed.
   Result<void> flush();
-  // The same before try_close(). It runs even if descriptors are scarce, since closing frees them.
+  Result<void> open_and_flush();
+  // As flush(), before try_close(). It runs even if descriptors are scarce, since closing frees
+  // them.
   Result<void> flush_before_closing();
   bool is_retention_due();
   const Retention& get_retention() const { return retention_; }
@@ -105,6 +118,8 @@ class StorageManager {
   void record_verification(const Result<void>& log_result);
   Result<std::shared_ptr<AccountStorage>> open_files();
   Result<void> adopt_head(Head head);
+  Result<void> replay_tail(AccountStorage& storage);
+  Result<void> flush_if_parts_are_damaged();
   void set_storage(std::shared_ptr<AccountStorage> storage);
 
   StoreContext& context_;

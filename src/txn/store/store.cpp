@@ -9,6 +9,7 @@
 #include "base/sync.h"
 #include "txn/replay.h"
 #include "txn/store/checkpointer.h"
+#include "txn/store/copy_evictor.h"
 #include "txn/store/copy_table.h"
 #include "txn/store/quarantine_file.h"
 #include "txn/store/recovery.h"
@@ -20,7 +21,6 @@ namespace tenantdb::txn {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
-constexpr int kIdleChecksPerTimeout = 8;
 
 Result<void> check_options(const StoreOptions& options) {
   if (options.wal_segment_bytes == 0 || options.wal_segment_bytes % kBlockBytes != 0) {
@@ -72,10 +72,12 @@ class LocalStore final : public Store {
     }));
     identity_ = {checkpoint.store_id, checkpoint.incarnation, wal_->get_durable_lsn(),
                  may_lack_commits(end_mark)};
-    context_.reset(new StoreContext{runtime_, file_system_, io_scheduler_, options_, *wal_,
-                                    environment_, scratch_, *disk_budget_, snapshot_reserve_,
-                                    tasks_, [this](CopyKey key) { report_damage(key); }});
-    checkpointer_.emplace(*context_, copies_, std::move(checkpoint));
+    context_.reset(new StoreContext{
+        runtime_, file_system_, io_scheduler_, options_, *wal_, environment_, scratch_,
+        *disk_budget_, snapshot_reserve_, tasks_, [this](CopyKey key) { report_damage(key); },
+        [this](CopyKey key) { evictor_->record_open(key); }, [this] { evictor_->request_scan(); }});
+    evictor_.emplace(*context_, copies_);
+    runtime_.run_blocking([&] { checkpointer_.emplace(*context_, copies_, checkpoint); });
 
     for (RecoveredCopy& copy : recovered) {
       TDB_TRY(copies_.insert(AccountCopy::create(*context_, copy.image, copy.damage), false));
@@ -88,6 +90,7 @@ class LocalStore final : public Store {
     const std::lock_guard guard(stop_mutex_);
     if (context_ != nullptr) {
       context_->is_stopping = true;
+      evictor_->request_scan();
     }
     stop_requested_.set();
     const CopyTable::Copies copies = copies_.close();
@@ -128,6 +131,8 @@ class LocalStore final : public Store {
         .io_wait_time = io_scheduler_.get_wait_time(),
         .wal_bytes_since_checkpoint = disk_budget_->get_wal_bytes_since_checkpoint(),
         .checkpoint_count = checkpointer_->get_checkpoint_count(),
+        .shared_checkpoint_bytes = checkpointer_->get_shared_bytes(),
+        .eviction_count = evictor_->get_eviction_count(),
         .write_error_count = context_->write_error_count,
         .log_bytes_removed_early = context_->log_bytes_removed_early,
         .disk_total_bytes = disk_budget_->get_total_bytes(),
@@ -222,10 +227,10 @@ class LocalStore final : public Store {
   // Returns the checkpoint with the new incarnation, once that is durable.
   Result<Checkpoint> begin_incarnation() {
     TDB_ASSIGN(std::optional<Checkpoint> checkpoint,
-               read_checkpoint(file_system_, options_.directory, scratch_));
+               read_checkpoint(file_system_, options_, scratch_));
     for (const std::string& directory :
          {get_default_wal_directory(options_), get_copies_directory(options_),
-          scratch_.get_directory()}) {
+          get_shared_directory(options_), scratch_.get_directory()}) {
       TDB_TRY(file_system_.create_directory(directory));
       TDB_ASSIGN(const auto names, file_system_.list_directory(directory));
       if (!checkpoint.has_value() && !names.empty()) {
@@ -283,7 +288,7 @@ class LocalStore final : public Store {
     return false;
   }
 
-  // Finds what earlier processes left behind: deleted copies, snapshots, old backlog files.
+  // Finds what earlier processes left behind: deleted copies, snapshots, old chunks' files.
   Result<void> queue_unused_files(const Checkpoint& checkpoint,
                                   const std::vector<RecoveredCopy>& copies) {
     absl::flat_hash_set<std::string> used_paths;
@@ -296,7 +301,8 @@ class LocalStore final : public Store {
       used_paths.insert(get_copy_directory(options_, copy.image.key));
     }
     for (const std::string& directory :
-         {get_copies_directory(options_), scratch_.get_directory()}) {
+         {get_copies_directory(options_), get_shared_directory(options_),
+          scratch_.get_directory()}) {
       TDB_ASSIGN(const auto names, file_system_.list_directory(directory));
       for (const std::string& name : names) {
         if (std::string path = directory + "/" + name; !used_paths.contains(path)) {
@@ -322,7 +328,7 @@ class LocalStore final : public Store {
       snapshot_reserve_.create_if_missing(*disk_budget_);
       std::ignore = scratch_.create_directory_if_missing();  // The next run repeats it.
     });
-    repeat("checkpoint", kMaintenanceInterval, Placement::kAnyLoop,
+    repeat("checkpoint", kMaintenanceInterval, Placement::kBulkLoop,
            [this] { checkpointer_->run_if_due(); });
     repeat("remove-files", kMaintenanceInterval, Placement::kBulkLoop, [this] {
       copies_.release_deleted(scratch_);
@@ -340,13 +346,8 @@ class LocalStore final : public Store {
           }
         },
         Placement::kBulkLoop);
-    repeat("close-idle",
-           std::max(kMaintenanceInterval, options_.idle_timeout / kIdleChecksPerTimeout),
-           Placement::kAnyLoop, [this] {
-             for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
-               copy->close_if_idle();
-             }
-           });
+    tasks_.spawn(
+        "evict-copies", [this] { evictor_->run(); }, Placement::kBulkLoop);
   }
 
   void repeat(const char* name, Duration interval, Placement placement, TaskFunction function) {
@@ -390,6 +391,7 @@ class LocalStore final : public Store {
   std::unique_ptr<StoreContext> context_;
   CopyTable copies_;
   std::optional<Checkpointer> checkpointer_;
+  std::optional<CopyEvictor> evictor_;
 
   Mutex handler_mutex_;
   std::function<void(CopyKey)> damage_handler_ TDB_GUARDED_BY(handler_mutex_);

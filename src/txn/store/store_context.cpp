@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint64_t kLargeWriteBytes = std::uint64_t{64} << 10;
 constexpr Duration kWalCapacityTimeout = 10s;
 constexpr Duration kWalCapacityPollInterval = 5ms;
+// Retention limits are kept to within this fraction.
+constexpr int kSegmentsPerRetentionLimit = 4;
 
 }  // namespace
 
@@ -52,6 +54,20 @@ std::uint64_t StoreContext::get_checkpoint_wal_bytes() const {
   return txn::get_checkpoint_wal_bytes(options, disk_budget.get_total_bytes());
 }
 
+std::uint64_t StoreContext::get_max_segment_bytes() const {
+  return std::min({options.log_segment_bytes, options.log_target_bytes / kSegmentsPerRetentionLimit,
+                   options.log_retention_bytes / kSegmentsPerRetentionLimit});
+}
+
+Duration StoreContext::get_max_segment_age() const {
+  return options.log_retention_age / kSegmentsPerRetentionLimit;
+}
+
+std::uint64_t StoreContext::get_max_tail_bytes() const {
+  return std::min(
+      {options.account_min_flush_bytes, options.account_flush_bytes, get_max_segment_bytes()});
+}
+
 std::uint64_t get_checkpoint_wal_bytes(const StoreOptions& options,
                                        std::uint64_t disk_total_bytes) {
   return std::min(options.checkpoint_wal_bytes, disk_total_bytes / 32);
@@ -59,6 +75,10 @@ std::uint64_t get_checkpoint_wal_bytes(const StoreOptions& options,
 
 std::string get_copies_directory(const StoreOptions& options) {
   return options.directory + "/accounts";
+}
+
+std::string get_shared_directory(const StoreOptions& options) {
+  return options.directory + "/shared";
 }
 
 std::string get_copy_name(CopyKey key) {

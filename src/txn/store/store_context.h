@@ -35,6 +35,8 @@ struct StoreContext {
   ReserveFile& snapshot_reserve;
   TaskGroup& tasks;
   std::function<void(CopyKey)> on_damage;
+  std::function<void(CopyKey)> on_open;  // Never suspends.
+  std::function<void()> on_descriptor_shortage;
   std::atomic<bool> is_stopping = false;
   std::atomic<std::uint64_t> write_error_count = 0;  // See StoreStatistics.
   // What each account may retain so that all of them stay within the change log budget.
@@ -61,11 +63,17 @@ struct StoreContext {
     return append();
   }
   std::uint64_t get_checkpoint_wal_bytes() const;
+  std::uint64_t get_max_segment_bytes() const;
+  Duration get_max_segment_age() const;
+  // The most record bytes of a copy that stay outside its files. They fit in one change log
+  // segment, so retention keeps its granularity.
+  std::uint64_t get_max_tail_bytes() const;
 };
 
 // The WAL size at which a checkpoint starts.
 std::uint64_t get_checkpoint_wal_bytes(const StoreOptions& options, std::uint64_t disk_total_bytes);
 std::string get_copies_directory(const StoreOptions& options);
+std::string get_shared_directory(const StoreOptions& options);
 std::string get_copy_name(CopyKey key);
 std::string get_copy_directory(const StoreOptions& options, CopyKey key);
 

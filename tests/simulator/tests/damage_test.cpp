@@ -144,7 +144,9 @@ TEST(DamageTest, DamagedStandbyIsReplacedWhenAMoveStartsDuringItsRemoval) {
 }
 
 TEST(DamageTest, TheStandbyReplacesAnOwnerThatCannotBeOpened) {
-  ScriptedCluster::run(make_uncached_scenario(2), [](ScriptedCluster& cluster) {
+  Scenario scenario = make_uncached_scenario(2);
+  scenario.store.idle_timeout = 30s;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
     create_flushed_account(cluster);
     cluster.root.sleep_for(2 * cluster.scenario.store.idle_timeout);
     const CopyId copy_id = cluster.get_record("shop").owner.copy_id;

@@ -146,7 +146,9 @@ TEST(FailoverTest, TakeoverWaitsUntilTheOwnersReadLeaseHasEnded) {
 }
 
 TEST(FailoverTest, StandbyStaysOpenWhileTheOwnerServesReads) {
-  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+  Scenario scenario = make_scripted_scenario(2, 2);
+  scenario.store.idle_timeout = 30s;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
     cluster.insert_key("shop", "key").value();
     const auto is_standby_open = [&] {
