@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/error.h"
+#include "sql/parser/lexer.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/planner/nodes.h"
@@ -25,6 +26,40 @@ bool contains_call(const std::string& text, bool (*predicate)(const ast::Call&))
   };
   visit_expression(text, {.inspect = inspect});
   return is_called;
+}
+
+bool has_floating_or_long_literal(const std::string& text) {
+  Lexer lexer(text, {});
+  for (Token token; (token = lexer.read_token()).type != TokenType::kEnd;) {
+    if (token.type == TokenType::kFloat ||
+        (token.type == TokenType::kDecimal && token.text.size() > Decimal::kMaxScale))
+      return true;
+  }
+  return false;
+}
+
+// Release 0.3.0 differs for floating-point operands, for literals beyond Decimal::kMaxScale, and
+// where a number or a string is read as a date or time.
+bool may_have_corrected_result(const std::string& text, const Type& target,
+                               const TableDefinition& definition) {
+  constexpr std::string_view kNonTemporalNames =
+      " * + - / < <= <=> <> = > >= abs and between case char_length coalesce concat concat_ws crc32"
+      " hex if ifnull in isnull lcase left like ltrim md5 negate not nullif octet_length or regexp"
+      " replace reverse right rtrim sha sha2 substr substring_index trim ucase unhex ";
+  bool may_convert_times = target.is_temporal();
+  const auto inspect = [&](const ast::Expression& node) {
+    const auto* call = node.try_as<ast::Call>();
+    may_convert_times |=
+        call == nullptr ||
+        (!call->arguments.empty() && !call->name.starts_with("json_") &&
+         kNonTemporalNames.find(fmt::format(" {} ", call->name)) == std::string_view::npos);
+  };
+  visit_expression(text, {.inspect = inspect});
+  return has_floating_or_long_literal(text) ||
+         std::ranges::any_of(list_used_columns(text, definition), [&](std::uint32_t index) {
+           const Type& type = definition.columns[index].type;
+           return type.is_floating() || (may_convert_times && !type.is_temporal());
+         });
 }
 
 }  // namespace
@@ -78,16 +113,15 @@ bool may_depend_on_table_collation(const std::string& text) {
   });
 }
 
-bool may_depend_on_expression_rules(const std::string& text) {
-  bool has_cast = false;
-  const auto inspect = [&](const ast::Expression& node) {
-    has_cast |= node.kind == ast::ExpressionKind::kCast;
+bool has_corrected_expressions(const TableDefinition& definition) {
+  const auto is_corrected = [&](const std::string& text, const Type& target = {}) {
+    return may_have_corrected_result(text, target, definition);
   };
-  visit_expression(text, {.inspect = inspect});
-  return has_cast || may_depend_on_table_collation(text) ||
-         contains_call(text, [](const ast::Call& call) {
-           return call.name == "/" || call.name == "between" || call.name == "date" ||
-                  (call.name.starts_with("json_") && call.name != "json_valid");
+  return std::ranges::any_of(definition.checks, is_corrected, &CheckDefinition::expression) ||
+         std::ranges::any_of(definition.columns, [&](const ColumnDefinition& column) {
+           return is_corrected(column.generated_expression, column.type) ||
+                  is_corrected(column.default_expression, column.type) ||
+                  is_corrected(column.check_expression);
          });
 }
 

@@ -19,8 +19,8 @@ bool uses_time_locale(const ast::Call& call);
 bool calls_time_zone_function(const std::string& text);
 // False only if the result is the same under every collation of the table.
 bool may_depend_on_table_collation(const std::string& text);
-// False only if TableDefinition::has_legacy_expressions has no effect on the result.
-bool may_depend_on_expression_rules(const std::string& text);
+// False only if release 0.3.0 gives the same results for all expressions of `definition`.
+bool has_corrected_expressions(const TableDefinition& definition);
 
 // Returns the indexes of the columns of `definition` that the expression `text` names.
 std::set<std::uint32_t> list_used_columns(const std::string& text,

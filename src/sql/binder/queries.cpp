@@ -160,11 +160,7 @@ void QueryBinder::unify_set_operation(Query& root) {
   std::vector<ResultColumn> columns;
   for (std::size_t column = 0; column < root.columns.size(); ++column) {
     std::vector<Type> types;
-    for (const Query* operand : operands) {
-      // A nested operation's column of NULL literals leaves the type to the other operands.
-      const Type& own_type = operand->columns[column].type;
-      types.push_back(own_type.coercibility == Coercibility::kIgnorable ? Type() : own_type);
-    }
+    for (const Query* operand : operands) types.push_back(operand->columns[column].type);
     Type type = unify_types(types, "UNION");
     if (type.id == TypeId::kNull) {
       type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary));

@@ -150,7 +150,7 @@ struct TableDefinition {
   // utf8mb4_general_ci instead of `collation`, JSON functions return utf8mb4, and quotients are
   // rounded for every comparison.
   bool has_legacy_expressions = false;
-  // An expression may have another result under those rules, so f901cce must not open the table.
+  // An expression may have another result in release 0.3.0, which must not open the table.
   bool requires_current_expressions = false;
 
   // Whether stored rows may still hold the values of dropped columns.

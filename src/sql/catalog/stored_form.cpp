@@ -15,8 +15,8 @@ namespace {
 constexpr std::uint32_t kDatabaseFormatVersion = 1;
 // Version 1 is a subset, in which every table's engine is InnoDB.
 constexpr std::uint32_t kTableFormatVersion = 2;
-// Has the same fields, and marks TableDefinition::requires_current_expressions.
-constexpr std::uint32_t kCurrentExpressionsFormatVersion = 3;
+// Versions 3 and 4 have the same fields. 4 marks TableDefinition::requires_current_expressions.
+constexpr std::uint32_t kCurrentExpressionsFormatVersion = 4;
 
 void require(bool condition, std::string_view subject) {
   if (!condition) {

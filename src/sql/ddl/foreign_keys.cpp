@@ -304,6 +304,8 @@ void validate_cascaded_columns(const TableDefinition& definition) {
 
 void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, TableDraft& draft) {
   SessionContext& context = change.get_context();
+  const bool is_new_table =
+      std::ranges::none_of(draft.source_columns, &std::optional<std::uint32_t>::has_value);
   for (ForeignKeyDefinition& foreign_key :
        std::span(draft.definition.foreign_keys).last(draft.added_foreign_key_count)) {
     const QualifiedName parent_name = get_parent_name(name.database, foreign_key);
@@ -323,8 +325,9 @@ void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, T
     require_no_defect(name, find_defect(draft.definition, foreign_key, parent));
     for (std::size_t part = 0; part < foreign_key.column_indexes.size(); ++part) {
       const ColumnDefinition& column = draft.definition.columns[foreign_key.column_indexes[part]];
-      // A dump must load even if its source allowed such a key.
-      if (!column.type.is_nullable && context.get_variables().checks_foreign_keys &&
+      // Without @@foreign_key_checks, InnoDB adds a key to an existing table unchecked.
+      if (!column.type.is_nullable &&
+          (is_new_table || context.get_variables().checks_foreign_keys) &&
           requires_nullable_child(change, foreign_key, parent, part)) {
         require_no_defect(
             name,

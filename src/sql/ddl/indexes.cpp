@@ -174,7 +174,8 @@ void sort_indexes(TableDefinition& definition) {
   });
 }
 
-void normalize_indexes(SessionContext& context, TableDefinition& definition) {
+void normalize_indexes(SessionContext& context, TableDefinition& definition,
+                       bool has_lost_clustered_index) {
   for (IndexDefinition& index : definition.indexes) {
     validate_parts(definition, index);
     if (index.kind == IndexKind::kFulltext) {
@@ -189,7 +190,7 @@ void normalize_indexes(SessionContext& context, TableDefinition& definition) {
                 kMaxIndexCount);
   }
   validate_index_names(definition);
-  if (!definition.has_primary_key() ||
+  if (has_lost_clustered_index ||
       std::ranges::count(definition.indexes, IndexDefinition::kNewWritePosition,
                          &IndexDefinition::write_position) != 0) {
     sort_indexes(definition);

@@ -24,8 +24,9 @@ std::string choose_index_name(const TableDefinition& definition, const std::stri
 void sort_indexes(TableDefinition& definition);
 // Validates the indexes, adjusts their prefixes to the columns' types, removes the implicit ones
 // that another makes redundant, makes the primary key's columns NOT NULL, and sorts them if one is
-// new or there is no primary key.
-void normalize_indexes(SessionContext& context, TableDefinition& definition);
+// new or `has_lost_clustered_index`.
+void normalize_indexes(SessionContext& context, TableDefinition& definition,
+                       bool has_lost_clustered_index);
 
 // Removes each index of a foreign key that another index can replace.
 void remove_redundant_indexes(std::vector<IndexDefinition>& indexes);

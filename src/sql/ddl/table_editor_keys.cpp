@@ -49,16 +49,6 @@ void validate_prefix(const ast::KeyPart& part, const Type& type) {
   }
 }
 
-bool has_rule_dependent_expressions(const TableDefinition& definition) {
-  return std::ranges::any_of(definition.checks, may_depend_on_expression_rules,
-                             &CheckDefinition::expression) ||
-         std::ranges::any_of(definition.columns, [](const ColumnDefinition& column) {
-           return may_depend_on_expression_rules(column.generated_expression) ||
-                  may_depend_on_expression_rules(column.default_expression) ||
-                  may_depend_on_expression_rules(column.check_expression);
-         });
-}
-
 [[noreturn]] void throw_missing_key_column(std::string_view name) {
   throw_error(ErrorNumber::kKeyColumnMissing, "Key column '{}' doesn't exist in table", name);
 }
@@ -265,9 +255,9 @@ TableDraft TableEditor::apply_key_changes(ast::List<Change> changes) {
   }
   update_expression_rules();
   update_index_expressions();
-  definition_.requires_current_expressions =
-      !definition_.has_legacy_expressions && has_rule_dependent_expressions(definition_);
-  normalize_indexes(context_, definition_);
+  definition_.requires_current_expressions = has_corrected_expressions(definition_);
+  normalize_indexes(context_, definition_,
+                    original_.has_clustered_index() && !definition_.has_clustered_index());
   validate_volatile_columns(definition_, original_);
   validate_evaluation_order(definition_, original_);
   context_.get_executor().validate_expressions(definition_, context_.make_statement_context());

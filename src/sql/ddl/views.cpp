@@ -78,6 +78,12 @@ void assign_definer(SessionContext& context, const ast::UserName& stated, ViewDe
   }
 }
 
+Type get_view_column_type(const ResultColumn& column) {
+  return column.type.id == TypeId::kNull
+             ? make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary))
+             : column.type.get_column_type();
+}
+
 void add_view_columns(TableDefinition& view, const ast::CreateView& statement,
                       const std::vector<ResultColumn>& result_columns) {
   if (!statement.column_names.empty() && statement.column_names.size() != result_columns.size()) {
@@ -95,7 +101,7 @@ void add_view_columns(TableDefinition& view, const ast::CreateView& statement,
     if (view.find_column(name)) {
       throw_error(ErrorNumber::kDuplicateColumnName, "Duplicate column name '{}'", name);
     }
-    view.columns.push_back({std::move(name), column.type.get_column_type()});
+    view.columns.push_back({std::move(name), get_view_column_type(column)});
     if (ColumnDefinition& added = view.columns.back();
         column.original_name.empty() && !added.type.is_nullable) {
       added.default_kind = DefaultKind::kValue;
@@ -197,7 +203,7 @@ Table refresh_view_columns(SessionContext& context, const Table& view, bool must
         make_view_query(get_qualified_name(view), arena), context.make_statement_context());
     for (std::size_t index = 0; index < std::min(columns.size(), definition.columns.size());
          ++index) {
-      definition.columns[index].type = columns[index].type.get_column_type();
+      definition.columns[index].type = get_view_column_type(columns[index]);
     }
   } catch (const StorageError&) {
     throw;

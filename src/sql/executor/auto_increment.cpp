@@ -111,6 +111,12 @@ void AutoIncrement::reserve_values() {
       writer.table().get_row_space(), value_count * increment_, get_maximum()));
   next_ = get_successor(previous);
   reserved_end_ = next_ + static_cast<unsigned __int128>(value_count - 1) * increment_;
+  // InnoDB stores the next value of this sequence, so a smaller increment continues from there.
+  if (increment_ > 1 && writer.table().definition->engine == TableEngine::kInnoDb) {
+    const auto counter = std::min<unsigned __int128>(reserved_end_ + increment_ - 1, get_maximum());
+    get_or_throw(writer.transaction().raise_counter(writer.table().get_row_space(),
+                                                    static_cast<std::uint64_t>(counter)));
+  }
 }
 
 }  // namespace tenantdb::sql

@@ -37,10 +37,7 @@ class InsertRunner {
       }
     }
     if (skips_duplicates()) editor_.writer().share_duplicate_locks();
-    if (!plan.on_duplicate_key.empty()) {
-      editor_.writer().check_long_keys_first();
-      editor_.validate_updated_virtual_columns();
-    }
+    if (!plan.on_duplicate_key.empty()) editor_.writer().check_long_keys_first();
     if (plan.row_count == 1 && !execution.plan().is_ignore) editor_.reject_nulls();
     if (plan.row_count == 1) editor_.reject_failed_checks();
   }
@@ -331,6 +328,7 @@ class InsertRunner {
         throw_error(ErrorNumber::kStorageError, "An index of table '{}' refers to a missing row",
                     editor_.writer().table().definition->name);
       }
+      editor_.validate_conflicting_row(existing->values);
       if (!plan_.is_replace) {
         update_existing_row(*existing);
         return false;

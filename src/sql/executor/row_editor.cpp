@@ -131,7 +131,23 @@ void RowEditor::compute_generated_column(const GeneratedColumn& generated) {
 
 void RowEditor::compute_generated_columns() {
   for (const GeneratedColumn& generated : target_.generated_columns)
-    compute_generated_column(generated);
+    compute_generated_column(validates_virtual_columns_ ? GeneratedColumn{generated.column}
+                                                        : generated);
+}
+
+void RowEditor::validate_conflicting_row(std::span<const Value> existing_row) {
+  if (target_.generated_columns.empty()) return;
+  validates_virtual_columns_ = true;
+  const std::vector<Value> new_row(row_.begin(), row_.end());
+  std::ranges::copy(existing_row, row_.begin());
+  for (const GeneratedColumn& generated : target_.generated_columns) {
+    const std::uint32_t column = generated.column;
+    compute_generated_column({.column = column, .ignores_warnings = true});
+    // A value that an earlier release has computed differently must not block its row.
+    if (are_identical(existing_row[column], row_[column])) compute_generated_column({column});
+    row_[column] = existing_row[column];
+  }
+  std::ranges::copy(new_row, row_.begin());
 }
 
 void RowEditor::propagate_generated_id() {
@@ -181,7 +197,7 @@ bool RowEditor::has_changed_input(const Expression& expression,
 
 void RowEditor::update_generated_column(const GeneratedColumn& generated,
                                         std::span<const Value> old_row) {
-  if (validates_updated_virtual_columns_ && generated.ignores_warnings &&
+  if (validates_virtual_columns_ && generated.ignores_warnings &&
       has_changed_input(*target_.column_expressions[generated.column], old_row))
     return compute_generated_column({.column = generated.column});
   std::optional<SqlError> failure;

@@ -34,8 +34,9 @@ class RowEditor {
   void reject_nulls(bool rejects_nulls = true) { rejects_nulls_ = rejects_nulls; }
   // In a single-row INSERT, IGNORE does not cover CHECK constraints.
   void reject_failed_checks() { rejects_failed_checks_ = true; }
-  // Unlike UPDATE, an upsert reports the warnings of each VIRTUAL column whose inputs it changes.
-  void validate_updated_virtual_columns() { validates_updated_virtual_columns_ = true; }
+  // For the row that an upsert or REPLACE conflicts with. As in MariaDB, this reports the warnings
+  // of its generated columns, and from then on those of all VIRTUAL columns.
+  void validate_conflicting_row(std::span<const Value> existing_row);
 
   // Sets each column to its constant default, or else to its implicit default.
   void reset_row();
@@ -100,7 +101,7 @@ class RowEditor {
   std::uint64_t row_number_ = 0;
   bool rejects_nulls_ = false;
   bool rejects_failed_checks_ = false;
-  bool validates_updated_virtual_columns_ = false;
+  bool validates_virtual_columns_ = false;
 };
 
 }  // namespace tenantdb::sql

@@ -134,6 +134,17 @@ bool is_day_interval(Value value) {
   return digit_count < kMinDateDigitCount && (text.starts_with(' ') || text.starts_with(':'));
 }
 
+// Whether a delimiter and more text follow the first number in `text`, unlike in '101'.
+bool has_interval_delimiter(std::string_view text) {
+  text = ascii::skip_spaces(text);
+  if (text.starts_with('-') || text.starts_with('+')) text.remove_prefix(1);
+  const std::size_t digit_count = ascii::count_leading_digits(text);
+  text.remove_prefix(digit_count);
+  return digit_count > 0 &&
+         (text.starts_with(':') || text.starts_with('.') || text.starts_with('-') ||
+          ascii::count_leading_digits(ascii::skip_spaces(text)) > 0);
+}
+
 // As in MariaDB, a number is a duration if it can be one. Otherwise its date is not checked.
 std::optional<ParsedTemporal> read_numeric_duration(const Arguments& arguments) {
   const auto duration = restore_excess_hours(parse_duration(get_seconds(arguments, 0)));
@@ -151,12 +162,14 @@ std::optional<ParsedTemporal> read_extract_operand(const Arguments& arguments,
   const ConversionContext& context = arguments.context;
   if (fields.first >= IntervalFields::kDay && type.is_numeric() && type.id != TypeId::kYear)
     return read_numeric_duration(arguments);
-  // Text such as '90 05:00:00' is an interval of days, although it also parses as a date.
-  const bool prefers_time =
-      (fields.first > IntervalFields::kDay &&
-       !(type.is_string() && starts_with_delimited_date(value.as_string()))) ||
-      (fields.first == IntervalFields::kDay &&
-       (is_day_interval(value) || !read_temporal(value, type, false, context)));
+  bool prefers_time = false;
+  if (fields.first > IntervalFields::kDay || fields.last == IntervalFields::kMicrosecond) {
+    prefers_time = !(type.is_string() && starts_with_delimited_date(value.as_string()));
+  } else if (fields.first == IntervalFields::kDay) {
+    // Text such as '90 05:00:00' is an interval of days, although it also parses as a date.
+    prefers_time = (!type.is_string() || has_interval_delimiter(value.as_string())) &&
+                   (is_day_interval(value) || !read_temporal(value, type, false, context));
+  }
   return read_unclamped_temporal(value, type, prefers_time, context);
 }
 

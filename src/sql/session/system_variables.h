@@ -43,6 +43,7 @@ struct SystemVariables {
   bool is_read_only = false;
   bool is_autocommit = true;
   bool checks_foreign_keys = true;
+  bool quotes_all_identifiers = true;
   bool records_notes = true;
   bool tracks_database = true;
   std::string tracked_variables =

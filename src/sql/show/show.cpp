@@ -8,6 +8,7 @@
 #include "sql/access/access_statements.h"
 #include "sql/ddl/schema_change.h"
 #include "sql/ddl/views.h"
+#include "sql/show/identifier_quoting.h"
 #include "sql/show/information_rows.h"
 #include "sql/show/show_create.h"
 #include "sql/storage_error.h"
@@ -206,6 +207,11 @@ class ShowRunner {
     });
   }
 
+  std::string apply_session_quoting(std::string_view text) const {
+    return requote_identifiers(text, context_.get_sql_mode(),
+                               context_.get_variables().quotes_all_identifiers);
+  }
+
   ResultTable show_create_table() const {
     const Table& table = get_visible_table();
     const std::string& name = table.definition->name;
@@ -214,7 +220,7 @@ class ShowRunner {
                                                             kShowViewPrivilege);
       ResultTable result(
           parse_columns("View,Create View*,character_set_client,collation_connection"));
-      result.add_row({name, format_create_view(context_, table), "utf8mb4",
+      result.add_row({name, apply_session_quoting(format_create_view(context_, table)), "utf8mb4",
                       table.definition->collation->name});
       return result;
     }
@@ -224,7 +230,7 @@ class ShowRunner {
     }
     ResultTable result(parse_columns("Table,Create Table*"));
     if (lists_rows_) {  // Reading the auto-increment counter needs a transaction.
-      result.add_row({name, format_create_table(context_, table)});
+      result.add_row({name, apply_session_quoting(format_create_table(context_, table))});
     }
     return result;
   }
@@ -233,8 +239,9 @@ class ShowRunner {
     const std::string name(get_visible_database());
     const Database* database = context_.get_catalog().find_database(name);
     ResultTable result(parse_columns("Database,Create Database"));
-    result.add_row({name, format_create_database(database != nullptr ? *database : Database{name},
-                                                 statement_.if_not_exists)});
+    result.add_row(
+        {name, apply_session_quoting(format_create_database(
+                   database != nullptr ? *database : Database{name}, statement_.if_not_exists))});
     return result;
   }
 

@@ -54,7 +54,7 @@ class TableFormatter {
       : context_(context),
         table_(table),
         definition_(*table.definition),
-        quote_(context.get_sql_mode().has(SqlMode::kAnsiQuotes) ? '"' : '`') {}
+        mode_(context.get_sql_mode()) {}
 
   std::string format_table() const {
     std::vector<std::string> lines;
@@ -70,17 +70,16 @@ class TableFormatter {
       lines.push_back(format_foreign_key(foreign_key));
     }
     for (const CheckDefinition& check : definition_.checks) {
-      lines.push_back(fmt::format("CONSTRAINT {} CHECK ({})", quote(check.name), check.expression));
+      lines.push_back(
+          fmt::format("CONSTRAINT {} CHECK ({})", quote_identifier(check.name), check.expression));
     }
-    const bool has_options = !context_.get_sql_mode().has(SqlMode::kNoTableOptions);
+    const bool has_options = !mode_.has(SqlMode::kNoTableOptions) && !mode_.has(SqlMode::kAnsi);
     return fmt::format("CREATE {}TABLE {} (\n  {}\n){}", table_.is_temporary() ? "TEMPORARY " : "",
-                       quote(definition_.name), fmt::join(lines, ",\n  "),
+                       quote_identifier(definition_.name), fmt::join(lines, ",\n  "),
                        has_options ? format_options() : "");
   }
 
  private:
-  std::string quote(std::string_view name) const { return quote_identifier(name, quote_); }
-
   std::string format_value_attributes(const ColumnDefinition& column) const {
     const std::string_view visibility = column.is_invisible ? " INVISIBLE" : "";
     if (column.is_generated()) {
@@ -97,6 +96,7 @@ class TableFormatter {
     if (value || (type.is_nullable && !column.is_auto_increment)) {
       text += " DEFAULT " + value.value_or("NULL");
     }
+    if (mode_.has(SqlMode::kNoFieldOptions)) return text;
     if (column.updates_to_current_timestamp) {
       text += " ON UPDATE " + format_current_timestamp(type);
     }
@@ -105,7 +105,7 @@ class TableFormatter {
 
   std::string format_column(const ColumnDefinition& column) const {
     const Type& type = column.type;
-    std::string text = quote(column.name) + ' ' + format_type(type);
+    std::string text = quote_identifier(column.name) + ' ' + format_type(type);
     const bool implies_collation =
         type.is_uuid() || (type.is_string() && type.get_charset() == Charset::kBinary);
     if (type.collation != nullptr && type.collation != definition_.collation &&
@@ -124,35 +124,41 @@ class TableFormatter {
     const bool is_hashed = is_long_unique_key(definition_, index);
     std::vector<std::string> parts;
     for (const KeyPart& part : index.parts) {
-      parts.push_back(quote(definition_.columns[part.column_index].name) +
+      parts.push_back(quote_identifier(definition_.columns[part.column_index].name) +
                       (part.prefix_length != 0 ? fmt::format("({})", part.prefix_length) : "") +
                       (part.is_descending && !is_hashed ? " DESC" : ""));
     }
-    return fmt::format("{}{} ({}){}{}", kKeywords[static_cast<std::size_t>(index.kind)],
-                       index.kind == IndexKind::kPrimary ? "" : quote(index.name),
-                       fmt::join(parts, ","), is_hashed ? " USING HASH" : "",
-                       index.comment.empty() ? "" : " COMMENT " + quote_string(index.comment));
+    std::string options;
+    if ((mode_.flags & (SqlMode::kNoKeyOptions | SqlMode::kNoFieldOptions | SqlMode::kAnsi)) == 0) {
+      options += is_hashed ? " USING HASH" : "";
+      options += index.comment.empty() ? "" : " COMMENT " + quote_string(index.comment);
+    }
+    return fmt::format("{}{} ({}){}", kKeywords[static_cast<std::size_t>(index.kind)],
+                       index.kind == IndexKind::kPrimary ? "" : quote_identifier(index.name),
+                       fmt::join(parts, ","), options);
   }
 
   std::string format_foreign_key(const ForeignKeyDefinition& foreign_key) const {
     std::vector<std::string> columns;
     std::vector<std::string> parent_columns;
     for (std::size_t part = 0; part < foreign_key.column_indexes.size(); ++part) {
-      columns.push_back(quote(definition_.columns[foreign_key.column_indexes[part]].name));
-      parent_columns.push_back(quote(foreign_key.parent_columns[part]));
+      columns.push_back(
+          quote_identifier(definition_.columns[foreign_key.column_indexes[part]].name));
+      parent_columns.push_back(quote_identifier(foreign_key.parent_columns[part]));
     }
     const auto format_action = [](std::string_view event, ReferentialAction action) {
       return action == ReferentialAction::kRestrict
                  ? ""
                  : fmt::format(" ON {} {}", event, get_action_name(action));
     };
-    return fmt::format(
-        "CONSTRAINT {} FOREIGN KEY ({}) REFERENCES {}{} ({}){}{}", quote(foreign_key.name),
-        fmt::join(columns, ", "),
-        foreign_key.parent_database.empty() ? "" : quote(foreign_key.parent_database) + '.',
-        quote(foreign_key.parent_table), fmt::join(parent_columns, ", "),
-        format_action("DELETE", foreign_key.on_delete),
-        format_action("UPDATE", foreign_key.on_update));
+    return fmt::format("CONSTRAINT {} FOREIGN KEY ({}) REFERENCES {}{} ({}){}{}",
+                       quote_identifier(foreign_key.name), fmt::join(columns, ", "),
+                       foreign_key.parent_database.empty()
+                           ? ""
+                           : quote_identifier(foreign_key.parent_database) + '.',
+                       quote_identifier(foreign_key.parent_table), fmt::join(parent_columns, ", "),
+                       format_action("DELETE", foreign_key.on_delete),
+                       format_action("UPDATE", foreign_key.on_update));
   }
 
   std::string format_options() const {
@@ -172,7 +178,7 @@ class TableFormatter {
   SessionContext& context_;
   const Table& table_;
   const TableDefinition& definition_;
-  const char quote_;
+  const SqlMode mode_;
 };
 
 // Empty if the aliases in the view's query are the names of its columns.
@@ -212,11 +218,13 @@ std::string format_create_view(SessionContext& context, const Table& view) {
           ? ""
           : fmt::format(" WITH {} CHECK OPTION",
                         kCheckOptionNames[static_cast<std::size_t>(definition.check_option)]);
+  const std::string options =
+      fmt::format("ALGORITHM={} DEFINER={}@{} SQL SECURITY {} ", definition.get_algorithm_name(),
+                  quote_identifier(definer.substr(0, separator)),
+                  quote_identifier(definer.substr(separator + 1)),
+                  definition.has_invoker_rights ? "INVOKER" : "DEFINER");
   return fmt::format(
-      "CREATE ALGORITHM={} DEFINER={}@{} SQL SECURITY {} VIEW {} AS {}{}",
-      definition.get_algorithm_name(), quote_identifier(definer.substr(0, separator)),
-      quote_identifier(definer.substr(separator + 1)),
-      definition.has_invoker_rights ? "INVOKER" : "DEFINER",
+      "CREATE {}VIEW {} AS {}{}", context.get_sql_mode().has(SqlMode::kAnsi) ? "" : options,
       quote_identifier(view.definition->name) + format_view_columns(*view.definition),
       definition.query_text, check_clause);
 }

@@ -87,13 +87,16 @@ Type unify_floating_numbers(std::span<const Type> types) {
   });
   Type result = make_floating_type(fits_float ? TypeId::kFloat : TypeId::kDouble);
   result.scale = get_maximum(types, &Type::scale);
-  if (result.scale < kFloatingScale) result.length += result.scale;
+  if (result.scale < kFloatingScale)
+    result.length = types.size() == 1 ? types.front().length : result.length + result.scale;
   return result;
 }
 
 Type unify_strings(std::span<const Type> types, std::string_view operation) {
   UnifiedCollation unified = unify_collations(types, operation, false);
-  if (unified.collation == nullptr) {
+  // A column of NULL literals is a binary string that gives no collation to numbers and dates.
+  if (unified.coercibility == Coercibility::kIgnorable &&
+      !std::ranges::all_of(types, &Type::has_collation)) {
     unified = {&get_default_collation(Charset::kUtf8mb4), Coercibility::kNumeric};
   }
   const bool is_binary = unified.collation->charset == Charset::kBinary;

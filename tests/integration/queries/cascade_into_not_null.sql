@@ -25,3 +25,8 @@ INSERT INTO loaded VALUES ();
 UPDATE parents SET optional = 2;
 UPDATE parents SET optional = NULL;
 SELECT * FROM loaded;
+-- Without foreign_key_checks, only a new table's keys are checked.
+SET foreign_key_checks = 0;
+CREATE TABLE unchecked (code INT NOT NULL, FOREIGN KEY (code) REFERENCES parents (optional) ON UPDATE CASCADE);
+CREATE TABLE altered (code INT NOT NULL);
+ALTER TABLE altered ADD FOREIGN KEY (code) REFERENCES parents (optional) ON UPDATE CASCADE;
