@@ -241,6 +241,7 @@ Result<void> Service::create_mysql_server() {
   mysql_server_ = std::make_unique<mysql::Server>(dependencies, std::move(options), sql_options);
   if (parts_) {
     parts_->governor = &mysql_server_->get_governor();
+    parts_->sql_options = sql_options;
     parts_->sessions = &mysql_server_->get_session_registry();
     crash_reporter_.emplace(runtime_, *rpc_, *node_,
                             mysql_server_->get_governor().get_quarantine());

@@ -189,11 +189,12 @@ def test_select_keeps_the_snapshot_only_if_it_searches_a_table(tenant: Tenant) -
         "LIMIT 0": False, "WHERE id = 9": True, "WHERE id > 9": True,
         "WHERE id = 1 AND id = 2": False, "WHERE topic = 1 AND topic IN (2, 3)": False,
         "WHERE id = 1 AND id < 2": True, "WHERE id IS NULL": False, "HAVING 0": False,
-        "WHERE id IN (SELECT id FROM posts WHERE 0)": False,
+        "WHERE id IN (SELECT id FROM posts WHERE 0)": False, "WHERE id = @unset": True,
+        "WHERE id = @unset + 1": True, "WHERE id > @unset": False,
     }
     assert {clauses: keeps_snapshot(tenant, clauses) for clauses in expected} == expected
 
 
 @expect_tenantdb_failure("impossible_where_takes_snapshot")
-def test_lookup_of_null_variable_takes_the_snapshot(tenant: Tenant) -> None:
-    assert keeps_snapshot(tenant, "WHERE id = @unset")
+def test_unevaluated_unique_lookup_takes_the_snapshot(tenant: Tenant) -> None:
+    assert keeps_snapshot(tenant, "WHERE IF(1, 0, (SELECT topic FROM posts WHERE id = 1))")

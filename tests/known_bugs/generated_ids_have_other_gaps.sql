@@ -1,9 +1,5 @@
-CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY);
-INSERT INTO orders VALUES (NULL);
-INSERT INTO orders VALUES (-1);
-INSERT INTO orders VALUES (NULL);
+CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY) ENGINE = MyISAM;
 SET auto_increment_increment = 10;
-INSERT INTO orders VALUES (28);
+INSERT INTO orders VALUES (3), (NULL);
 SET auto_increment_increment = 1;
 INSERT INTO orders VALUES (NULL);
-SELECT * FROM orders ORDER BY id;

@@ -83,15 +83,16 @@ def test_old_owner_refuses_tables_that_it_would_evaluate_differently(make_cluste
     account = cluster.create_account(server=new_server.name)
     account.execute("CREATE DATABASE shop COLLATE utf8mb4_bin")
     elements = {
-        "flags": "matches INT AS (CONCAT(id, 'a') = '1A') STORED",
-        "profiles": "body TEXT CHARSET latin1, KEY ((LENGTH(JSON_VALUE(body, '$.b'))))",
-        "visits": "body TEXT, start TIME AS (CAST(body AS TIME))",
+        "laps": "seconds DOUBLE, duration TIME(6) AS (seconds) STORED",
+        "rates": "rate FLOAT(7,3), CHECK (rate IN (0.1, 5))",
+        "visits": "code INT, KEY ((EXTRACT(DAY FROM code)))",
+        "flags": "name TEXT, matches INT AS (LOWER(name) = JSON_VALUE(name, '$.a')) STORED",
         "stock": "body JSON, total INT AS (id * 2), day DATE DEFAULT (CURDATE()), CHECK (id > 0)",
     }
     for table, element in elements.items():
         account.execute(f"CREATE TABLE shop.{table} (id INT, {element})")
 
-    for server, expected in [(old_server, [1030] * 3 + [None]), (new_server, [None] * 4)]:
+    for server, expected in [(old_server, [1030] * 3 + [None] * 2), (new_server, [None] * 5)]:
         wait_until_healthy(cluster.directory)
         cluster.run("move", account.name, "--to", server.name)
         with account.connect("shop") as connection:

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "cli/commands/commands.h"
 #include "cli/password.h"
 
@@ -80,6 +82,23 @@ Result<void> run_password(Context& context, const AccessOptions& options) {
   return {};
 }
 
+Result<void> run_repair(Context& context, const AccessOptions& options) {
+  TDB_ASSIGN(const json::object result, send_request(context, options, {"account/repair"}));
+  const json::array& tables = result.at("tables").as_array();
+  print_rows(
+      context, "tables",
+      {{"DATABASE", "database"}, {"TABLE", "table"}, {"STATE", "state"}, {"MESSAGE", "message"}},
+      tables);
+  const auto failure_count = std::ranges::count_if(
+      tables, [](const json::value& table) { return table.at("state") == "failed"; });
+  if (failure_count != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "some tables still have defects: account={} table_count={}", options.name,
+                      failure_count);
+  }
+  return {};
+}
+
 AccessOptions& set_access_action(Command command,
                                  Result<void> (*function)(Context&, const AccessOptions&)) {
   AccessOptions& options = command.set_action(function);
@@ -95,6 +114,9 @@ void add_access_commands(Command group) {
       run_suspend);
   set_access_action(group.add_subcommand("resume", "End an account's suspension"), run_resume);
   set_access_action(group.add_subcommand("sessions", "List an account's sessions"), run_sessions);
+  set_access_action(
+      group.add_subcommand("repair", "Recompute generated columns that an earlier release stored"),
+      run_repair);
 
   Command kill = group.add_subcommand("kill", "Close one or all of an account's sessions");
   AccessOptions& kill_options = set_access_action(kill, run_kill);

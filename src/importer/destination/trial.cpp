@@ -10,48 +10,18 @@
 #include "importer/destination/definitions.h"
 #include "importer/row_text.h"
 #include "sql/inspect.h"
-#include "sql/session.h"
+#include "sql/internal_session.h"
 
 namespace tenantdb::importer {
 namespace {
 
-class TrialSession final : private sql::SessionHost, private sql::ResultSink {
- public:
-  TrialSession(Runtime& runtime, std::shared_ptr<txn::TransactionManager> transactions,
-               const std::string& login_name)
-      : session_(sql::Session::create({runtime, options_, *this, std::move(transactions)},
-                                      {.login_name = login_name, .client_host = "localhost"})) {}
+Result<void> execute_statements(sql::InternalSession& session, std::string_view text) {
+  TDB_TRY(session.execute(text));
+  return {};
+}
 
-  Result<void> execute(std::string_view text) {
-    while (!text.empty()) {
-      const sql::Reply& reply = session_->execute(text, true, *this);
-      if (reply.outcome != sql::Outcome::kSucceeded) {
-        return make_error(ErrorCode::kFailedPrecondition, "error {}: {}", reply.error_code,
-                          reply.message);
-      }
-      text = reply.remaining_text;
-    }
-    return {};
-  }
-
- private:
-  Result<void> claim_login_name(std::string_view /*name*/) override { return {}; }
-  Result<void> release_login_name(std::string_view /*name*/) override { return {}; }
-  std::vector<sql::ProcessInfo> list_processes() override { return {}; }
-  Result<void> kill_connection(const sql::KillRequest& /*request*/,
-                               absl::FunctionRef<bool()> /*is_interrupted*/) override {
-    return Error{ErrorCode::kNotFound, "a trial has no connections"};
-  }
-  void send_columns(std::span<const sql::ResultColumn> /*columns*/,
-                    const sql::ResultFormat& /*format*/) override {}
-  void send_row(std::span<const sql::Value> /*row*/) override {}
-
-  const sql::SqlOptions options_;
-  const std::unique_ptr<sql::Session> session_;
-};
-
-void create_definitions(TrialSession& session, SourceAccount& account) {
-  const auto run = [&session](std::string_view text) { return session.execute(text); };
+void create_definitions(sql::InternalSession& session, SourceAccount& account) {
+  const auto run = [&session](std::string_view text) { return execute_statements(session, text); };
   const auto record_failure = [&account](const Result<void>& result) {
     if (!result) {
       account.findings.blockers.push_back(result.error().message);
@@ -74,13 +44,14 @@ void create_definitions(TrialSession& session, SourceAccount& account) {
 
 Result<void> run_in_new_account(Runtime& runtime, txn::Store& store, AccountId account_id,
                                 const std::string& account_name,
-                                absl::FunctionRef<void(TrialSession&)> run) {
+                                absl::FunctionRef<void(sql::InternalSession&)> run) {
   TDB_ASSIGN(const auto copy, store.create_copy({account_id, CopyId{1}}, {}));
   TDB_TRY(copy->become_owner({.epoch = Epoch{1}}));
   TDB_ASSIGN(const auto transactions, copy->get_transactions());
   TDB_TRY(sql::initialize_account(*transactions, account_name, {}));
   TaskGroup(runtime).spawn("trial", [&] {
-    TrialSession session(runtime, transactions, account_name);
+    sql::InternalSession session(runtime, {}, transactions,
+                                 {.login_name = account_name, .client_host = "localhost"});
     run(session);
   });
   return store.delete_copy(copy->get_key());
@@ -112,14 +83,16 @@ DefinitionTrial::~DefinitionTrial() {
 
 Result<void> DefinitionTrial::try_definitions(const std::string& account_name,
                                               SourceAccount& account) {
-  return run_in_new_account(runtime_, *store_, AccountId{++account_count_}, account_name,
-                            [&](TrialSession& session) { create_definitions(session, account); });
+  return run_in_new_account(
+      runtime_, *store_, AccountId{++account_count_}, account_name,
+      [&](sql::InternalSession& session) { create_definitions(session, account); });
 }
 
 Result<void> DefinitionTrial::try_statement(std::string_view text) {
   Result<void> result;
-  TDB_TRY(run_in_new_account(runtime_, *store_, AccountId{++account_count_}, "trial",
-                             [&](TrialSession& session) { result = session.execute(text); }));
+  TDB_TRY(run_in_new_account(
+      runtime_, *store_, AccountId{++account_count_}, "trial",
+      [&](sql::InternalSession& session) { result = execute_statements(session, text); }));
   return result;
 }
 

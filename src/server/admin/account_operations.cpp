@@ -5,6 +5,7 @@
 #include "sql/access/reserved_names.h"
 #include "sql/inspect.h"
 #include "sql/inspect/account_control.h"
+#include "sql/inspect/account_repair.h"
 
 namespace tenantdb::server {
 namespace {
@@ -114,6 +115,24 @@ OperationResult update_account_limits(const ServerParts& server, Request& reques
     result = update_limits(parameters, limits);
   }));
   return result;
+}
+
+OperationResult repair_account(const ServerParts& server, Request& request) {
+  constexpr std::array kStateNames{"intact", "repaired", "failed"};
+  TDB_ASSIGN(const LocalCopy copy,
+             get_owned_copy(server, get_text(request.get_parameters(), "account")));
+  TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
+  TDB_ASSIGN(const std::vector<sql::TableRepair> repairs,
+             sql::repair_generated_columns(server.runtime, server.sql_options, transactions,
+                                           [&request] { return request.check_connected(); }));
+  json::array tables;
+  for (const sql::TableRepair& repair : repairs) {
+    tables.push_back({{"database", repair.database},
+                      {"table", repair.table},
+                      {"state", kStateNames[static_cast<std::size_t>(repair.state)]},
+                      {"message", repair.message}});
+  }
+  return json::object{{"tables", std::move(tables)}};
 }
 
 OperationResult recover_account(const ServerParts& server, Request& request) {

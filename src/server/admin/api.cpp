@@ -29,6 +29,7 @@ constexpr Operation kOperations[] = {
     {"account/password", set_password, true},
     {"account/record", read_record},
     {"account/recover", recover_account, true},
+    {"account/repair", repair_account, true},
     {"account/restore", restore_account, true},
     {"account/restore/activate_logins", activate_restored_logins, true},
     {"account/restore/release_login", release_transferable_login, true},

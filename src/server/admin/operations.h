@@ -17,6 +17,7 @@ OperationResult purge_account(const ServerParts& server, Request& request);
 OperationResult show_account(const ServerParts& server, Request& request);
 OperationResult update_account_limits(const ServerParts& server, Request& request);
 OperationResult recover_account(const ServerParts& server, Request& request);
+OperationResult repair_account(const ServerParts& server, Request& request);
 OperationResult exchange_import_record(const ServerParts& server, Request& request);
 Result<bool> is_being_imported(const engine::Snapshot& snapshot);
 

@@ -8,6 +8,7 @@
 #include "net/http/server.h"
 #include "server/admin/protocol.h"
 #include "sql/inspect.h"
+#include "sql/session.h"
 #include "txn/store.h"
 
 namespace tenantdb {
@@ -41,6 +42,7 @@ struct ServerParts {
   // These are set before the first request.
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;
+  sql::SqlOptions sql_options;
   cluster::Directory* directory = nullptr;
   const archive::ArchiveOptions* archive_options = nullptr;
   const archive::Archiver* archiver = nullptr;  // Null without an archive.

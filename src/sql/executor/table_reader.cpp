@@ -11,6 +11,12 @@
 namespace tenantdb::sql {
 namespace {
 
+bool has_computed_operand(const Predicate* equality) {
+  return equality->operand != nullptr &&
+         (equality->operand->kind() == ExpressionKind::kUserVariable ||
+          equality->operand->kind() == ExpressionKind::kOther);
+}
+
 // MariaDB reads such an update's rows in a sort, which is never semi-consistent.
 bool sorts_all_rows(Execution& update) {
   const QueryBlock& block = *std::get<ModifyPlan>(update.plan().body).block;
@@ -90,7 +96,14 @@ bool TableReader::read_rows(Continuation consume) {
 
 // A key that converts with a warning, as in id = '1x', fails a strict write only if a row has it.
 bool TableReader::look_up_rows(Continuation consume) {
-  if (!build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_)) return true;
+  if (!build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_)) {
+    // MariaDB searches a unique index even for a computed NULL, which starts the snapshot.
+    if (path_.method == AccessPath::Method::kUniqueLookup && is_snapshot_open_ &&
+        !table_.is_temporary() && std::ranges::any_of(path_.equalities, has_computed_operand)) {
+      get_or_throw(transaction_.acquire_snapshot());
+    }
+    return true;
+  }
   const auto read_key = [this](Continuation accept) {
     return path_.method == AccessPath::Method::kUniqueLookup
                ? read_unique_key(key_, accept)

@@ -12,3 +12,8 @@ SET STATEMENT optimizer_switch = 'materialization=off' FOR SELECT whole FROM thi
 CREATE TABLE posts (tags SET('abc') COLLATE utf8mb4_bin);
 INSERT INTO posts VALUES ('abc');
 SELECT FIND_IN_SET('ABC', tags) FROM (SELECT tags FROM posts) derived;
+-- Without these indexes, MariaDB rounds each quotient in a temporary table.
+CREATE TABLE rollup_topics (id INT PRIMARY KEY, forum INT, KEY (forum)) SELECT 1 AS id, 1 AS forum;
+CREATE TABLE rollup_votes (topic INT, points INT, KEY (topic));
+INSERT INTO rollup_votes VALUES (1, 1), (1, 1), (1, 1);
+SELECT SUM(points / 3) FROM rollup_topics FORCE INDEX (forum) STRAIGHT_JOIN rollup_votes FORCE INDEX (topic) ON id = topic GROUP BY forum WITH ROLLUP;

@@ -1,0 +1,65 @@
+"""`account repair`, on rows that release 0.3.0 stored under since corrected expressions."""
+
+import json
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Account, Cluster
+from harness.polling import wait_until
+from harness.sql import get_error_number, query_rows
+
+# `laps` has 1000.3 DOUBLE seconds under the indexed `duration AS (SEC_TO_TIME(seconds)) STORED`.
+# `rates` has the FLOAT(7,3) rate 0.1 under `is_listed AS (rate IN (0.1, 5)) VIRTUAL`, which was 1.
+# `tiers` also has the rate 7, and its `is_listed` is unique. `totals` has `total AS (id * 2)`.
+# `notes` has no generated column.
+SNAPSHOT = Path(__file__).parent / "dumps" / "corrected_results.snapshot"
+WAITING_READ = "SET STATEMENT lock_wait_timeout = 1 FOR SELECT id FROM shop.laps"
+
+
+@pytest.fixture
+def account(cluster: Cluster) -> Iterator[Account]:
+    restored = Account(cluster, f"corrected_{uuid.uuid4().hex[:8]}", "pw")
+    cluster.run("restore", restored.name, "--snapshot", SNAPSHOT)
+    yield restored
+    restored.verify()
+
+
+def repair_account(account: Account) -> tuple[int, dict[str, str]]:
+    process = account.cluster.run("account", "repair", account.name, "--json", check=False)
+    tables = json.loads(process.stdout)["tables"]
+    return process.returncode, {table["table"]: table["state"] for table in tables}
+
+
+def is_copy_waiting(account: Account) -> bool:
+    with account.connect() as connection:
+        return get_error_number(connection, WAITING_READ) == 1205
+
+
+def test_stale_values_are_recomputed_unless_they_conflict(account: Account) -> None:
+    account.cluster.run("account", "suspend", account.name)
+    assert repair_account(account) == (
+        1, {"laps": "repaired", "rates": "repaired", "tiers": "failed", "totals": "intact"})
+    account.cluster.run("account", "resume", account.name)
+    assert account.execute("SELECT id FROM shop.laps WHERE duration = '00:16:40.299999'") == [(1,)]
+    assert account.execute("SELECT is_listed FROM shop.rates") == [(0,)]
+    assert account.execute("SELECT is_listed FROM shop.tiers ORDER BY id") == [(1,), (0,)]
+
+    account.execute("DELETE FROM shop.tiers WHERE id = 2")
+    assert repair_account(account) == (
+        0, {"laps": "intact", "rates": "intact", "tiers": "repaired", "totals": "intact"})
+
+
+def test_repair_follows_a_move(account: Account) -> None:
+    account.execute("DROP TABLE shop.tiers")
+    account.move_to("s0")
+    with account.connect("shop") as reader:
+        query_rows(reader, "BEGIN")
+        query_rows(reader, "SELECT * FROM laps")
+        repair = account.cluster.spawn("account", "repair", account.name)
+        wait_until(lambda: is_copy_waiting(account), "the repair waits for the reader")
+        account.move_to("s1")
+    assert repair.wait() == 0, repair.stdout.read() + repair.stderr.read()
+    assert account.execute("SELECT MICROSECOND(duration) FROM shop.laps") == [(299999,)]

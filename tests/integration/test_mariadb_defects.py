@@ -1,0 +1,31 @@
+"""Results that deliberately differ from MariaDB's, because those contradict their definitions."""
+
+from typing import Any
+
+import pytest
+
+from harness import Account, MariaDb
+from harness.tenant import Tenant
+
+SCHEMA = [
+    "CREATE TABLE users (name VARCHAR(9), age INT, debt DECIMAL(6,3) UNSIGNED,"
+    " matches INT AS (name = 'A') STORED, next_age INT AS (age + 1) STORED)",
+    "INSERT INTO users (name, age, debt) VALUES ('a', 1, 1.5)",
+]
+
+
+@pytest.mark.parametrize("statements, expected", [
+    (["ALTER TABLE users MODIFY name VARCHAR(9) COLLATE utf8mb4_bin",
+      "SELECT matches, name = 'A' FROM users"], [(0, 0)]),
+    (["ALTER TABLE users DROP age, ADD age INT DEFAULT 7", "SELECT age, next_age FROM users"],
+     [(7, 8)]),
+    (["SELECT FLOOR(debt - debt - debt) FROM users"], [(-2,)]),
+    (["SELECT JSON_VALID('- ')"], [(0,)]),
+    (["SELECT DISTINCT age / 2, COUNT(*) FROM users GROUP BY age WITH ROLLUP"],
+     [(0.5, 1), (None, 1)]),
+], ids=["new collation", "replaced input", "floor", "json", "rollup"])
+def test_result_follows_its_definition(
+    account: Account, mariadb: MariaDb, statements: list[str], expected: list[Any]
+) -> None:
+    assert Tenant.create_in_account(account).execute(*SCHEMA, *statements) == expected
+    assert Tenant.create_in_mariadb(mariadb).execute(*SCHEMA, *statements) != expected
