@@ -8,11 +8,12 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Transactions | One serial re-execution at `8ac2967` ended with other rows, and its first difference was not kept. It did not recur in 153,000 transactions; [two causes that MariaDB shares](interleavings.md) would explain it. |
 | | Disjoint updates of 490,000 rows beside a small writer deadlocked in 9 of 28 runs at `30549bb`, probably through lock escalation. |
 | Replay | Django's tests got one unexplained error 1213 under failovers, and TCP resets under load gave some too. |
-| Upgrade | An old owner does not refuse new tables with `CAST(text AS TIME)` of 30 February, or with literals of 80 digits. A session with a new temporary table can get error 1053 in a move to an old server. |
+| Upgrade | A session with a new temporary table can get error 1053 in a move to an old server. |
 | Servers | Clients stalled for 6.3 s with gateways cut from two of three servers, 5 s after a host lost one of its addresses, and 3.5 s behind a paused relay. Some `move` commands timed out around faults. |
 | | The first login to an unreadable idle account gets error 1053 before the takeover. |
 | Backups | `restore --no-replay` failed once during moves. `restore --to-sequence` fails if it is the first to meet damaged logins, and succeeds when repeated. |
-| SQL | `SHOW CREATE` ignores `sql_quote_show_create=0`, `NO_FIELD_OPTIONS`, `NO_KEY_OPTIONS` and part of `ANSI`. A strict `UPDATE … WHERE indexed_datetime = ''` gives error 1292. Altering a `DECIMAL` of 1.5 to `ENUM` picks another member than MariaDB. Quotients in views may differ. |
+| SQL | Under `foreign_key_checks=0`, or if one statement makes both columns nullable, error 1833 for a self-referencing cascade differed from MariaDB. Dropping a clustered key that a self-reference needs gives error 1553, where MariaDB gives 1025 or succeeds. |
+| | MariaDB substitutes an equality's constant into other conditions, so `rate = 0.1 AND rate IN (0.1, 5)` matches a `FLOAT(7,3)` only there. |
 | | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
 | Restores | In-place restores under alternating table names [can repeat an id](bugs/restore_after_swap_across_databases_reissues_ids.md); one such schedule was not read. |
 | Moves | With one copy and a gateway cut off from both servers, one of three moves gave error 1213. Throttled writers under `LOCK TABLES` stalled for 4.4 s. |

@@ -60,3 +60,25 @@ assumed that every code page has single-byte case tables.
 MariaDB ends a comment only at LF, so such a dump is one comment. Ending comments at CR would change
 the meaning of valid statements, and the file's strings are ambiguous anyway. A line comment with a
 `;` after a CR is an error instead.
+
+## Migrating stored expressions
+
+Generated columns and indexes on expressions are stored with their rows, and each release has corrected some functions.
+The invariant is that a table holds either all of its former values or all recomputed ones, and that no migration
+truncates a value, drops a row or breaks a key.
+
+| Option | Verdict |
+|---|---|
+| Keep each former result for old tables | Rejected. It stores further wrong values, and adds a branch to each corrected function. |
+| Recompute when a server opens the account | Rejected. A standby of the old release can take over and write former values again. The copy also blocks writers, and its failure would have no one to report to. |
+| `REPAIR TABLE` by each customer | It was the only remedy, but an operator does not have their passwords. |
+| `account repair`, after the last server is upgraded | Chosen. It runs `REPAIR TABLE` in an internal session on each table with a generated column, and copies only those with a stale value. Each copy commits atomically, so a move or failover only makes the command start again. |
+
+`has_legacy_rules` stays. Removing it needs every table of 0.2.0 to be recomputed first, and that fails where a new value
+is a duplicate, breaks a foreign key or violates a check. Such a table must still open, and without the flag its rows
+would contradict its expressions, whereas today they agree. Even a successful migration would replace characters in
+JSON results of `latin1` tables by question marks. So that step remains the customer's `ALTER TABLE … COLLATE`.
+
+During a rolling upgrade, an old owner must not write a new table under the former results. A table whose expressions
+may be affected (`has_corrected_expressions`) therefore has format version 4, which 0.3.0 refuses. Marking all tables
+that 0.3.0 marked for 0.2.0 was rejected, because an old owner would then refuse common ones, such as `AS (LOWER(name))`.

@@ -256,3 +256,5 @@ left leads (L) without a reproducer.
 | L | `verify --snapshot` fails during continuous moves | No bug: each move restarts it, and after 10 s it says that the account has left |
 | L | `KILL QUERY` gave error 1094 behind a paused gateway, and the victim continued | Not reproduced as such. Reading found two ways for a victim to continue, a later kill that finds its session and `COM_CHANGE_USER`; [both are fixed](bugs/kill_query_revives_connection_reported_unknown.md). |
 | L | Quotients in views | Fixed: a view with `ORDER BY` or a subquery, or within an outer join, [rounded them](bugs/rare_conversions_differ_from_mariadb.md) |
+| L | `sql_quote_show_create=0` and `NO_TABLE_OPTIONS` are ignored | [Fixed](bugs/show_create_ignores_session_options.md) |
+| L | An old owner accepts new tables whose results have changed | Fixed for 0.3.0 by [format version 4](schema-semantics.md#migrating-stored-expressions). 0.2.0 no longer joins a rolling upgrade. |

@@ -1,17 +1,16 @@
-# Some alterations evaluate other checks and STORED columns than MariaDB
+# Some alterations recompute `STORED` columns that MariaDB leaves stale
 
-- Status: open
+- Status: no bug
 - Kind: wrong answer
-- Reproducer: `tests/known_bugs/alteration_evaluates_other_expressions.sql`
+- Reproducer: the tests
 - Found by: Generated tables and alterations, compared with MariaDB.
-- Symptom: A new collation recomputes the `STORED` columns that depend on it, whereas MariaDB keeps values that
-  contradict their definition. The independent check also saw differences when an input column is replaced, and in
-  `IGNORE` and nullable forms of `AUTO_INCREMENT` alterations. These were not reduced.
+- Symptom: A new collation of an input, or its replacement by another column, recomputes a `STORED` column.
+  MariaDB keeps the old values.
 - Cause: The two servers copy a table for different alterations.
-- Fix: Partial. A table with checks or `STORED` columns is now copied wherever MariaDB copies it, and otherwise no
-  check is evaluated. That covers widened integers, restated `STORED` columns, column-level checks, and `VIRTUAL`
-  columns beside other changes. The rules came from 86 alterations, each run on both servers. The new collation was
-  not changed.
-- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[alteration_evaluation]`; for the rest,
-  `[alteration_evaluates_other_expressions]`
+- Fix: None for these. An independent check confirmed that MariaDB's rows then contradict their definition: after
+  `DROP x, ADD x INT DEFAULT 7`, a column `AS (x + 1)` is 2 there, and a `CHECK (x < 5)` can be violated. Its next copy
+  gives our values. The other differences are fixed: a table with checks or `STORED` columns is copied wherever MariaDB
+  copies it, and otherwise no check is evaluated. Those rules came from 86 alterations, each run on both servers.
+- Test: `tests/integration/test_mariadb_defects.py`;
+  `tests/integration/test_queries.py::test_script_matches_mariadb[alteration_evaluation]`
 - Cost: Widening an integer copies a table that has a check, a `JSON` column or a `STORED` column.

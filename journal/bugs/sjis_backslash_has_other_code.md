@@ -5,12 +5,14 @@
 - Reproducer: none; see the test
 - Found by: A comparison of the SQL leads with MariaDB.
 - Symptom: It is stored as `0x5C`, and by MariaDB as `0x815F`. `HEX`, `LENGTH` and an `sjis` client see the difference;
-  a Unicode client reads a backslash from both.
+  a Unicode client reads a backslash from both. Its search for one misses a row that was imported with `0x815F`.
 - Cause: The conversion keeps ASCII unchanged.
 - Fix: None. A build with MariaDB's conversion was tried on a table of f901cce: `=` missed the existing row, and its
   primary key took a second copy. No migration can help, since a converted `0x5C` must become `0x815F`, one that an
   `sjis` client sent must stay, and rows do not record which they hold. Converting only for new columns was not built:
   joins and foreign keys with existing columns would face the same choice. MariaDB's code also disables the default escape
-  character of `LIKE`: there, `CONVERT('a_' USING sjis) LIKE 'a\_'` is false. An independent check should decide whether to keep ours.
+  character of `LIKE`: there, `CONVERT('a_' USING sjis) LIKE 'a\_'` is false.
+  An independent check reproduced that, and that MariaDB misses and duplicates a key with `0x5C` in the same way. It
+  still kept the bug open, because a search that worked before an import fails after it.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[sjis_backslash_has_other_code]`
 - Cost: None.
