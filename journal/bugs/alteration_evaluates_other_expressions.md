@@ -8,7 +8,7 @@
   MariaDB keeps the old values.
 - Cause: The two servers copy a table for different alterations.
 - Fix: None for these. An independent check confirmed that MariaDB's rows then contradict their definition: after
-  `DROP x, ADD x INT DEFAULT 7`, a column `AS (x + 1)` is 2 there, and a `CHECK (x < 5)` can be violated. Its next copy
+  `DROP x, ADD x INT DEFAULT 7`, a column `AS (x + 1)` is 2 there. Its next copy
   gives our values. The other differences are fixed: a table with checks or `STORED` columns is copied wherever MariaDB
   copies it, and otherwise no check is evaluated. Those rules came from 86 alterations, each run on both servers.
 - Test: `tests/integration/test_mariadb_defects.py`;

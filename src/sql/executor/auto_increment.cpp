@@ -107,12 +107,26 @@ void AutoIncrement::reserve_values() {
   if (locks_counter_) {
     get_or_throw(writer.transaction().acquire_statement_lock(writer.table().get_row_space()));
   }
-  const std::uint64_t previous = get_or_throw(writer.transaction().issue_counter_values(
-      writer.table().get_row_space(), value_count * increment_, get_maximum()));
-  next_ = get_successor(previous);
-  reserved_end_ = next_ + static_cast<unsigned __int128>(value_count - 1) * increment_;
+  const auto issue_values = [&](std::uint64_t count) -> unsigned __int128 {
+    return get_or_throw(writer.transaction().issue_counter_values(writer.table().get_row_space(),
+                                                                  count, get_maximum()));
+  };
+  const auto start_range = [&](unsigned __int128 previous) {
+    next_ = get_successor(previous);
+    reserved_end_ = next_ + static_cast<unsigned __int128>(value_count - 1) * increment_;
+  };
+  const bool is_innodb = writer.table().definition->engine == TableEngine::kInnoDb;
+  // The other engines store the last value. Reaching it exactly takes two reservations, which are
+  // abandoned if another statement has reserved between them.
+  if (increment_ > 1 && !is_innodb) {
+    const unsigned __int128 previous = issue_values(1);
+    start_range(previous);
+    const auto missing_count = static_cast<std::uint64_t>(reserved_end_ - previous - 1);
+    if (missing_count == 0 || issue_values(missing_count) == previous + 1) return;
+  }
+  start_range(issue_values(value_count * increment_));
   // InnoDB stores the next value of this sequence, so a smaller increment continues from there.
-  if (increment_ > 1 && writer.table().definition->engine == TableEngine::kInnoDb) {
+  if (increment_ > 1 && is_innodb) {
     const auto counter = std::min<unsigned __int128>(reserved_end_ + increment_ - 1, get_maximum());
     get_or_throw(writer.transaction().raise_counter(writer.table().get_row_space(),
                                                     static_cast<std::uint64_t>(counter)));

@@ -11,3 +11,11 @@ INSERT INTO orders VALUES (NULL);
 SET auto_increment_increment = 1;
 INSERT INTO orders VALUES (NULL);
 SELECT * FROM orders;
+-- The other engines continue from the last value.
+CREATE TABLE visits (id INT AUTO_INCREMENT PRIMARY KEY) ENGINE = MyISAM;
+SET auto_increment_increment = 10;
+INSERT INTO visits VALUES (3), (NULL);
+INSERT INTO visits VALUES (), ();
+SET auto_increment_increment = 1;
+INSERT INTO visits VALUES (NULL);
+SELECT * FROM visits;
