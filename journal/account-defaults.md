@@ -21,8 +21,9 @@ A site that came from a server with another `time_zone` or `sql_mode` got other 
 | Always a separate transaction | It has no receipt, so a failover repeats `SET GLOBAL n = @@global.n + 1`. |
 
 A statement outside a transaction that assigns only global values commits as any write does, with a receipt. Inside a transaction, or
-beside session assignments, it uses a separate transaction and rules out a replay of the open one. If the owner fails between that
-commit and the reply, the new owner evaluates and assigns the values again.
+beside session assignments, it uses a separate transaction and rules out a replay of the open one. That transaction has no receipt, since
+the rest of the statement must still run. Instead the entry lists the last change of each of 100 sessions: the statement's number
+and the values before it. A repeated statement finds itself there, reads those values again, and writes nothing.
 
 ## Limits
 

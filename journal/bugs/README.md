@@ -97,6 +97,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [Updates that a `FOR UPDATE` lock on another row guarded were lost](row_lock_released_before_commit_is_visible.md)
 - [A self-join UPDATE dropped assignments to a row whose key it changed](self_join_update_drops_assignment.md)
 - [An account that was set aside kept accepting writes under its former name](set_aside_account_keeps_serving.md)
+- [A repeated SET GLOBAL was applied twice](set_global_is_applied_twice.md)
 - [`snapshot create` wrote a backup that could not be restored](snapshot_of_damaged_file_is_unrestorable.md)
 - [Losing a move's source just after the switch lost the change logs](source_loss_after_switch_loses_history.md)
 - [Retention on a move's source removed history that the new owner lacked](source_retention_removes_unfetched_history.md)

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "txn/transaction.h"
 
 namespace tenantdb::sql {
 
@@ -23,6 +24,14 @@ struct ProcessInfo {
   std::uint64_t elapsed_seconds = 0;
   // Identifies the statement within its session, in all attempts. 0 if it cannot run again.
   std::uint64_t statement_number = 0;
+};
+
+// A statement in all of its attempts. The default stands for one that cannot run again.
+struct StatementId {
+  txn::SessionId session_id{};
+  std::uint64_t statement_number = 0;  // See ProcessInfo.
+
+  bool operator==(const StatementId&) const = default;
 };
 
 struct KillRequest {
@@ -48,6 +57,7 @@ class SessionHost {
                                        absl::FunctionRef<bool()> is_interrupted) = 0;
   // Whether the statement was killed before its current attempt began.
   virtual bool is_statement_killed() const { return false; }
+  virtual StatementId get_statement_id() const { return {}; }
 };
 
 }  // namespace tenantdb::sql

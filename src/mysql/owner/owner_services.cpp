@@ -27,10 +27,8 @@ std::vector<sql::ProcessInfo> OwnerServices::list_processes() {
 
 Result<void> OwnerServices::kill_connection(const sql::KillRequest& request,
                                             absl::FunctionRef<bool()> is_interrupted) {
-  std::optional<sql::KillOrigin> origin;
-  if (const std::uint64_t statement_number = handle_.get_activity().get_statement_number()) {
-    origin = {header_.identity.session_id, statement_number};
-  }
+  const sql::StatementId statement = get_statement_id();
+  const auto origin = statement.statement_number != 0 ? std::optional(statement) : std::nullopt;
   return SessionKiller(context_.runtime, context_.registry, header_.account_id, *transactions_,
                        is_interrupted, origin)
       .kill_connection(request);

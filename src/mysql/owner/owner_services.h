@@ -21,6 +21,9 @@ class OwnerServices final : public sql::SessionHost {
   Result<void> kill_connection(const sql::KillRequest& request,
                                absl::FunctionRef<bool()> is_interrupted) override;
   bool is_statement_killed() const override { return handle_.is_statement_killed(); }
+  sql::StatementId get_statement_id() const override {
+    return {header_.identity.session_id, handle_.get_activity().get_statement_number()};
+  }
 
  private:
   Context& context_;

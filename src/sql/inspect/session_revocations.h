@@ -21,11 +21,7 @@ struct KillTarget {
   bool may_run_elsewhere = false;  // It had a statement that an earlier owner may be running.
 };
 
-// A KILL statement, in all of its attempts.
-struct KillOrigin {
-  txn::SessionId session_id{};
-  std::uint64_t statement_number = 0;
-};
+using KillOrigin = StatementId;  // Of a KILL.
 
 // What revocations are matched against.
 struct KillSubject {

@@ -1,5 +1,7 @@
 #include "sql/session/account_defaults.h"
 
+#include <algorithm>
+
 #include "sql/session/stored_defaults.pb.h"
 #include "sql/storage_error.h"
 
@@ -9,12 +11,47 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr txn::Space kSystemSpace{kSystemDatabase, txn::kCatalogSpace};
 constexpr std::string_view kDefaultsKey = "g";
+// An interrupted statement runs again at once, long before this many other sessions make a change.
+constexpr std::size_t kMaxRecentChangeCount = 100;
+
+using Assignments = google::protobuf::RepeatedPtrField<stored::Defaults::Assignment>;
+
+struct Change {
+  StatementId statement;
+  SystemVariables previous_values;
+};
+
+struct Defaults {
+  const Change* find_change(StatementId statement) const {
+    const auto change = std::ranges::find(recent_changes, statement, &Change::statement);
+    return change == recent_changes.end() ? nullptr : &*change;
+  }
+
+  SystemVariables values;
+  std::vector<Change> recent_changes;
+};
 
 void assign_by_name(SystemVariables& variables, std::string_view name, std::string_view text) {
   assign_variable(variables, get_variable_definition(name), std::string(text));
 }
 
-SystemVariables decode_defaults(txn::Transaction::OptionalValue bytes) {
+SystemVariables decode_assignments(const Assignments& assignments) {
+  SystemVariables variables;
+  for (const stored::Defaults::Assignment& assignment : assignments) {
+    assign_by_name(variables, assignment.name(), assignment.value());
+  }
+  return variables;
+}
+
+void encode_assignments(const SystemVariables& variables, Assignments& output) {
+  for (const auto& [definition, text] : variables.assignments) {
+    stored::Defaults::Assignment& assignment = *output.Add();
+    assignment.set_name(std::string(definition->name));
+    assignment.set_value(text);
+  }
+}
+
+Defaults decode_defaults(txn::Transaction::OptionalValue bytes) {
   stored::Defaults message;
   if (bytes && (!message.ParseFromArray(bytes->data(), static_cast<int>(bytes->size())) ||
                 message.format_version() != kFormatVersion)) {
@@ -22,22 +59,36 @@ SystemVariables decode_defaults(txn::Transaction::OptionalValue bytes) {
                 "The account's default variables are malformed: format_version={}",
                 message.format_version());
   }
-  SystemVariables defaults;
-  for (const stored::Defaults::Assignment& assignment : message.assignments()) {
-    assign_by_name(defaults, assignment.name(), assignment.value());
+  Defaults defaults{decode_assignments(message.assignments())};
+  for (const stored::Defaults::Change& change : message.recent_changes()) {
+    defaults.recent_changes.push_back(
+        {{txn::SessionId{change.session_id()}, change.statement_number()},
+         decode_assignments(change.previous_assignments())});
   }
   return defaults;
 }
 
-std::string encode_defaults(const SystemVariables& defaults) {
+std::string encode_defaults(const Defaults& defaults) {
   stored::Defaults message;
   message.set_format_version(kFormatVersion);
-  for (const auto& [definition, text] : defaults.assignments) {
-    stored::Defaults::Assignment& assignment = *message.add_assignments();
-    assignment.set_name(std::string(definition->name));
-    assignment.set_value(text);
+  encode_assignments(defaults.values, *message.mutable_assignments());
+  for (const auto& [statement, previous_values] : defaults.recent_changes) {
+    stored::Defaults::Change& change = *message.add_recent_changes();
+    change.set_session_id(tenantdb::to_number(statement.session_id));
+    change.set_statement_number(statement.statement_number);
+    encode_assignments(previous_values, *change.mutable_previous_assignments());
   }
   return message.SerializeAsString();
+}
+
+void record_change(std::vector<Change>& changes, Change change) {
+  std::erase_if(changes, [&](const Change& other) {
+    return other.statement.session_id == change.statement.session_id;
+  });
+  if (changes.size() >= kMaxRecentChangeCount) {
+    changes.erase(changes.begin());
+  }
+  changes.push_back(std::move(change));
 }
 
 bool is_set_by_handshake_collation(std::string_view name) {
@@ -47,26 +98,35 @@ bool is_set_by_handshake_collation(std::string_view name) {
 
 }  // namespace
 
-const SystemVariables& get_cached_defaults(CatalogCache& catalog) {
-  return *catalog.find_entry<SystemVariables>(kDefaultsKey, [](txn::Transaction& transaction) {
-    std::string buffer;
-    return std::make_shared<const SystemVariables>(
-        decode_defaults(get_or_throw(transaction.get(kSystemSpace, kDefaultsKey, buffer))));
-  });
+const SystemVariables& get_cached_defaults(CatalogCache& catalog, StatementId reader) {
+  const Defaults& defaults =
+      *catalog.find_entry<Defaults>(kDefaultsKey, [](txn::Transaction& transaction) {
+        std::string buffer;
+        return std::make_shared<const Defaults>(
+            decode_defaults(get_or_throw(transaction.get(kSystemSpace, kDefaultsKey, buffer))));
+      });
+  const Change* const change = defaults.find_change(reader);
+  return change != nullptr ? change->previous_values : defaults.values;
 }
 
-void store_defaults(txn::Transaction& transaction, const SystemVariables& changes) {
+void store_defaults(txn::Transaction& transaction, const SystemVariables& changes,
+                    StatementId writer) {
   std::string buffer;
   const auto before = get_or_throw(
       transaction.get(kSystemSpace, kDefaultsKey, buffer, {.lock = txn::LockMode::kExclusive}));
-  SystemVariables defaults = decode_defaults(before);
+  Defaults defaults = decode_defaults(before);
+  SystemVariables previous_values = defaults.values;
   for (const auto& [definition, text] : changes.assignments) {
-    assign_variable(defaults, *definition, text);
+    assign_variable(defaults.values, *definition, text);
   }
-  if (const std::string after = encode_defaults(defaults);
-      !defaults.assignments.empty() && before != after) {
-    get_or_throw(transaction.put(kSystemSpace, kDefaultsKey, before, after));
+  if (defaults.find_change(writer) != nullptr ||
+      defaults.values.assignments == previous_values.assignments) {
+    return;
   }
+  if (writer.statement_number != 0) {
+    record_change(defaults.recent_changes, {writer, std::move(previous_values)});
+  }
+  get_or_throw(transaction.put(kSystemSpace, kDefaultsKey, before, encode_defaults(defaults)));
 }
 
 SystemVariables make_initial_defaults(const NewAccountDefaults& settings) {

@@ -3,16 +3,19 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/inspect.h"
 #include "sql/session/system_variables.h"
+#include "sql/session_host.h"
 
 // The values with which an account's sessions start: its "global" variables. They are stored as the
 // list of assignments that leads to them from the built-in values. Every function throws SqlError.
 namespace tenantdb::sql {
 
-// The result lives as long as `catalog`.
-const SystemVariables& get_cached_defaults(CatalogCache& catalog);
+// The result lives as long as `catalog`. If an earlier attempt of `reader` has changed the
+// defaults, it holds the values which that attempt has read.
+const SystemVariables& get_cached_defaults(CatalogCache& catalog, StatementId reader = {});
 
-// Applies the assignments of `changes` to the stored defaults.
-void store_defaults(txn::Transaction& transaction, const SystemVariables& changes);
+// Applies the assignments of `changes` to the stored defaults, unless `writer` has done so before.
+void store_defaults(txn::Transaction& transaction, const SystemVariables& changes,
+                    StatementId writer = {});
 
 // Assigns only the settings that differ from the built-in values.
 SystemVariables make_initial_defaults(const NewAccountDefaults& settings);

@@ -66,10 +66,11 @@ const VariableDefinition& get_variable_definition(std::string_view name) {
 std::optional<std::string> read_variable(SessionContext& context,
                                          const VariableDefinition& definition,
                                          ast::VariableScope scope) {
-  return read_variable(context, definition,
-                       scope == ast::VariableScope::kGlobal
-                           ? get_cached_defaults(context.get_catalog())
-                           : context.get_variables());
+  return read_variable(
+      context, definition,
+      scope == ast::VariableScope::kGlobal
+          ? get_cached_defaults(context.get_catalog(), context.get_host().get_statement_id())
+          : context.get_variables());
 }
 
 std::optional<std::string> read_variable(SessionContext& context,

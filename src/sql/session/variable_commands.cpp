@@ -114,7 +114,8 @@ class VariableChange {
 
   // Includes the earlier assignments of this statement.
   SystemVariables get_defaults() const {
-    SystemVariables defaults = get_cached_defaults(context_.get_catalog());
+    SystemVariables defaults =
+        get_cached_defaults(context_.get_catalog(), context_.get_host().get_statement_id());
     if (default_changes_) {
       for (const auto& [definition, text] : default_changes_->assignments) {
         assign_variable(defaults, *definition, text);
@@ -125,6 +126,7 @@ class VariableChange {
 
   // SET GLOBAL neither ends the open transaction nor belongs to it. If the statement has no other
   // effect, it commits like any write, whose receipt keeps a new owner from repeating it.
+  // Otherwise a new owner runs it again, and store_defaults() recognizes that.
   void write_defaults() {
     TransactionControl& transactions = context_.get_transactions();
     const std::string statement = format_global_assignments(*default_changes_);
@@ -136,7 +138,9 @@ class VariableChange {
       transactions.note_external_effect();
       get_or_throw(run_system_transaction(
           transactions.get_manager(), statement,
-          [&](txn::Transaction& transaction) { store_defaults(transaction, *default_changes_); },
+          [&](txn::Transaction& transaction) {
+            store_defaults(transaction, *default_changes_, context_.get_host().get_statement_id());
+          },
           {.max_commits_per_second =
                context_.get_session_login().get_limits().max_commits_per_second.value_or(
                    txn::CommitLimits::kUnlimited)}));

@@ -33,6 +33,7 @@ ClientReply ResumingClient::execute(std::string_view text) {
 
 Response ResumingClient::execute_statement(Request request) {
   received_trace_.clear();
+  ++statement_count_;
   for (bool is_outcome_unknown = false;;) {
     while (session_ == nullptr) {
       const Result<void> resumed = resume_session(is_outcome_unknown);

@@ -40,6 +40,9 @@ class ResumingClient final : private ReplyChannel, private sql::SessionHost {
   Result<void> kill_connection(const sql::KillRequest&, absl::FunctionRef<bool()>) override {
     return Error{ErrorCode::kNotFound, "there is no process list"};
   }
+  sql::StatementId get_statement_id() const override {
+    return {header_.identity.session_id, statement_count_};
+  }
 
   FaultyAccount& account_;
   const sql::SqlOptions options_;
@@ -49,6 +52,7 @@ class ResumingClient final : private ReplyChannel, private sql::SessionHost {
   ReplayJournal journal_{journal_budget_, {}};
   SessionState state_;
   Sequence known_sequence_{};
+  std::uint64_t statement_count_ = 0;
   std::shared_ptr<txn::TransactionManager> owner_;
   std::unique_ptr<sql::Session> session_;
   std::optional<RequestRunner> runner_;

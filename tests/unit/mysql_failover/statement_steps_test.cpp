@@ -108,6 +108,18 @@ constexpr Script kScripts[] = {
      "SET @v = 1; SET @v = @v + (SELECT MAX(n) FROM t); PREPARE p FROM 'INSERT INTO log VALUES "
      "(?)'; "
      "EXECUTE p USING @v; DEALLOCATE PREPARE p; SHOW COLUMNS FROM t"},
+    {"AccountDefaults",
+     "SET GLOBAL lock_wait_timeout = 100; "
+     "SET GLOBAL lock_wait_timeout = @@global.lock_wait_timeout + 1, "
+     "@v = @@global.lock_wait_timeout; SELECT @v, @@global.lock_wait_timeout; "
+     "SET autocommit = 0; UPDATE t SET n = n + 1; "
+     "SET GLOBAL lock_wait_timeout = @@global.lock_wait_timeout + 1, SESSION autocommit = 1; "
+     "SELECT @@global.lock_wait_timeout"},
+    {"AccountDefaultsInTransaction",
+     "SET GLOBAL lock_wait_timeout = 100; BEGIN; UPDATE t SET n = n + 1; "
+     "SET GLOBAL lock_wait_timeout = @@global.lock_wait_timeout + 1; "
+     "SELECT @@global.lock_wait_timeout",
+     true},
     {"StreamedResults",
      "SELECT REPEAT('x', 20000), IS_FREE_LOCK(a.id + b.id + c.id) FROM t a, t b, t c; "
      "SET autocommit = 0; "
