@@ -29,10 +29,9 @@ owner. Whoever accepts such a risk gets more from `read_lease`.
 - A confirmation asks about one feed, not about the link, because a standby closes feeds one at a time.
 - It has its own connection for each event loop. On the link it would wait behind other accounts' records, and a
   shared connection would cost two thread wake-ups.
-- A read waits before it executes. Waiting afterwards would hide at most the execution time, about 10 µs for a point
-  read, and every place that sends rows early would need a check.
-- Writes in an open transaction are not confirmed. A simulation that did confirm them, with round trips of up to 20 ms,
-  held row locks long enough to stall a transaction for 2.6 s.
+- Writes in an open transaction were at first not confirmed, because that held row locks long enough to stall a simulated
+  transaction for 2.6 s. Their replies can be stale too, so they now are, before they take their locks.
+- Gateways have since [taken the round trip off the path](parallel-confirmation.md). The figures below precede that.
 
 ## Cost
 

@@ -9,10 +9,11 @@ from contextlib import ExitStack, closing
 from functools import partial
 from typing import Any, Callable
 
-from driver.cpus import count_wake_ups, get_cpu_seconds, use_cpus
+from driver.cpus import count_wake_ups, use_cpus
 from driver.disk import evict_page_cache, get_table_mebibytes, preload_sync_delay
 from driver.failures import get_resident_mebibytes
 from driver.options import STANDARD_RATE, Figures, Options, Results
+from driver.resources import sample_cpu_seconds
 from driver.systems import System, TenantDb, TunedPeer
 from harness.load import PASSWORD, Group, make_group
 from harness.sql import open_connection, query_rows, query_value
@@ -27,6 +28,9 @@ STANDARD_LOADS: dict[str, dict[str, Any]] = {
     "pages": {"workload": "page", "connection_count": 64},
     "autocommit": {},
     "transactions": {"workload": "transaction"},
+    "one-page": {"workload": "page", "connection_count": 1},
+    "one-write": {"account_count": 1, "connection_count": 1},
+    "one-transaction": {"workload": "transaction", "account_count": 1, "connection_count": 1},
 }
 # 51.2 million rows of about 110 bytes, and their index.
 LARGE_DATASET = {
@@ -68,33 +72,39 @@ def make_load_group(options: Options, system: System, **fields: Any) -> Group:
     """`fields` override those of the standard server."""
     for key in fields.keys() & {"account_count", "connection_count", "rate"}:
         fields[key] = options.scale_count(fields[key])
-    if options.connection_count:
+    if options.connection_count and fields.get("connection_count") != 1:
         fields["connection_count"] = options.connection_count
     return options.make_standard_group(system.port, **fields)
 
 
-def read_process_costs(system: System) -> Figures:
-    costs: Figures = {}
-    for role, pid in zip(["server", "standby"], system.list_pids()):
-        costs[f"{role}_cpu_us"] = 1e6 * get_cpu_seconds(pid)
-        costs[f"{role}_wake_ups"] = count_wake_ups(pid)
-    return costs
-
-
 def measure_load(options: Options, system: System, group: Group) -> Figures:
+    pids = system.get_pids_by_role()
     start_counters = system.read_counters()
-    start_costs = read_process_costs(system)
-    run = options.run_load(group, warmup=1, seed=random.getrandbits(63))
+    start_wake_ups = {role: count_wake_ups(pid) for role, pid in pids.items()}
+    with ExitStack() as stack:
+        cpu_clocks = {
+            role: stack.enter_context(sample_cpu_seconds([pid])) for role, pid in pids.items()
+        }
+        run = options.run_load(group, warmup=1, seed=random.getrandbits(63))
     report = run["groups"]["shop"]
     rate = report["operations_per_second"]
+    start_time, end_time = run["window"]
+    operation_count = rate * (end_time - start_time)
+    cpu_times = {
+        f"{role}_cpu_us": 1e6 * (clock(end_time) - clock(start_time)) / operation_count
+        for role, clock in cpu_clocks.items()
+    }
     return {
         "operations_per_second": rate,
         **{f"{key}_ms": report["latency_ms"][key] for key in ("p50", "p99", "p999", "max")},
         "steal_cpus": run["steal_cpus"],
+        **cpu_times,
+        "total_cpu_us": sum(cpu_times.values()),
         # Per operation, including the two scans that check the data.
         **{
-            name: (value - start_costs[name]) / (rate * (options.seconds + 1))
-            for name, value in read_process_costs(system).items()
+            f"{role}_wake_ups":
+                (count_wake_ups(pid) - start_wake_ups[role]) / (rate * (options.seconds + 1))
+            for role, pid in pids.items()
         },
         **{name: value - start_counters[name] for name, value in system.read_counters().items()},
     }

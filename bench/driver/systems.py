@@ -50,6 +50,9 @@ class System(ABC):
     def list_pids(self) -> list[int]:
         """Returns the first server's process, and then its standby's."""
 
+    def get_pids_by_role(self) -> dict[str, int]:
+        return dict(zip(["server", "standby"], self.list_pids()))
+
     def get_pid(self) -> int:
         return self.list_pids()[0]
 
@@ -109,6 +112,11 @@ class TenantDb(System):
 
     def list_pids(self) -> list[int]:
         return [server.pid for server in self.cluster.servers]
+
+    def get_pids_by_role(self) -> dict[str, int]:
+        return super().get_pids_by_role() | {
+            "gateway": gateway.pid for gateway in self.cluster.gateways[:1]
+        }
 
     def read_counters(self) -> dict[str, float]:
         metrics = self.cluster.servers[0].read_metrics()

@@ -182,6 +182,7 @@ std::string format_report(const Scenario& scenario, TrafficLog& log) {
   }
   return json::serialize(json::object{{"groups", groups},
                                       {"events", events},
+                                      {"window", describe_intervals({log.measured}).front()},
                                       {"event_windows", describe_intervals(log.event_windows)},
                                       {"idle_windows", describe_intervals(log.idle_windows)}});
 }

@@ -508,6 +508,10 @@ Membership& Node::get_membership() {
   return implementation_->membership;
 }
 
+ParallelConfirmer::LocalFeedFinder Node::get_local_feed_finder() {
+  return std::bind_front(&ReplicaService::find_local_feed, &implementation_->replica_service);
+}
+
 Router& Node::get_router() {
   return implementation_->routes;
 }

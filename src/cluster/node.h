@@ -13,6 +13,7 @@
 #include "cluster/directory/checked_directory.h"
 #include "cluster/directory/records.h"
 #include "cluster/options.h"
+#include "cluster/replication/parallel_confirmer.h"
 #include "cluster/router.h"
 #include "cluster/status.h"
 #include "net/rpc.h"
@@ -59,6 +60,7 @@ class Node {
   void stop();
 
   Router& get_router();
+  ParallelConfirmer::LocalFeedFinder get_local_feed_finder();
   // Usable while start() waits for a rebuild of the directory.
   Membership& get_membership();
 

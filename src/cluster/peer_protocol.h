@@ -16,6 +16,7 @@ inline constexpr char kLinkMethod[] = "cluster.v1.link";
 inline constexpr char kHeartbeatMethod[] = "cluster.v1.heartbeat";
 inline constexpr char kProbeMethod[] = "cluster.v1.probe";
 inline constexpr char kConfirmationMethod[] = "cluster.v1.confirmation";
+inline constexpr char kTermConfirmationMethod[] = "cluster.v1.term_confirmation";
 inline constexpr char kCatchUpMethod[] = "cluster.v1.catch_up";
 inline constexpr char kFileMethod[] = "cluster.v1.files";
 inline constexpr char kHistoryMethod[] = "cluster.v1.history";

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/runtime.h"
+#include "base/sync.h"
 #include "cluster/commit_watermark.h"
 #include "cluster/directory/directory.h"
 #include "net/rpc.h"
@@ -18,6 +19,8 @@ class Account;
 }
 
 namespace tenantdb::cluster {
+
+struct ConfirmationTicket;
 
 // Where an account's statements run. It may be out of date, in which case they fail with kNotOwner
 // or the connection to `peer_address` fails.
@@ -66,6 +69,20 @@ class AccountRoute {
   // unreachable owner) or a drop. It runs on another task, must not suspend, and must not call this
   // object. Use it to interrupt a session's blocking read.
   virtual std::unique_ptr<RouteSubscription> subscribe(std::function<void()> callback) = 0;
+
+  // The last one that an owner has sent, or null. An outdated one only costs a round trip.
+  std::shared_ptr<const ConfirmationTicket> get_ticket() const {
+    const std::lock_guard guard(ticket_lock_);
+    return ticket_;
+  }
+  void set_ticket(std::shared_ptr<const ConfirmationTicket> ticket) {
+    const std::lock_guard guard(ticket_lock_);
+    ticket_.swap(ticket);
+  }
+
+ private:
+  mutable SpinLock ticket_lock_;
+  std::shared_ptr<const ConfirmationTicket> ticket_ TDB_GUARDED_BY(ticket_lock_);
 };
 
 enum class LoginLookup : std::uint8_t {

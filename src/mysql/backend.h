@@ -74,6 +74,9 @@ struct Request {
   // See sql::ProcessInfo. For kResume, that of the statement which waits for it.
   std::uint64_t statement_number = 0;
 
+  // The gateway confirms this ticket's feeds in parallel, if it is not 0; see ConfirmedReply.
+  txn::TicketId ticket_id{};
+
   bool releases_account = false;  // For kCancel between requests; see Backend::release_account().
 
   // For a request whose earlier attempt was lost with its owner.
@@ -88,6 +91,7 @@ struct Request {
 
   Sequence known_sequence{};        // From the last SessionSummary.
   bool is_outcome_unknown = false;  // The next request may have run before.
+  bool has_no_commit = false;       // With `is_outcome_unknown`: its reply was withdrawn.
   std::string_view journal;         // From ReplayJournal::encode().
   // The route's, if the next request follows at once; otherwise 0. A server that became the owner
   // later refuses both: they were delayed, and another owner may have run the request meanwhile.
@@ -133,6 +137,7 @@ struct Response {
   std::uint16_t error_code = 0;  // Of the error packet that ends the reply, if there is one.
   std::size_t executed_text_bytes = 0;
   bool has_sent_rows = false;  // The client has received part of a result.
+  bool is_withdrawn = false;   // With kOutcomeUnknown: the reply is unconfirmed, and has no commit.
   // Of the reply so far; empty for a whole reply that no replay needs or allows. Valid until the
   // next request.
   std::string_view trace;
@@ -159,6 +164,9 @@ class ReplyChannel {
   void raise_requested_timeout(Duration timeout) {
     requested_timeout_ = std::max(requested_timeout_, timeout);
   }
+  // Whether the request's reply so far may be used only once Request::ticket_id is confirmed.
+  bool needs_gateway_confirmation() const { return needs_gateway_confirmation_; }
+  void set_needs_gateway_confirmation(bool is_needed) { needs_gateway_confirmation_ = is_needed; }
 
  protected:
   ReplyChannel() = default;
@@ -170,6 +178,7 @@ class ReplyChannel {
   PacketWriter own_writer_;
   PacketWriter& writer_ = own_writer_;
   Duration requested_timeout_{};
+  bool needs_gateway_confirmation_ = false;
 };
 
 // One stay of a session on one server. Destroying it ends the session there.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/resources/resource_governor.h"
+#include "cluster/node.h"
 #include "mysql/gateway/buffer_budget.h"
 #include "mysql/gateway/handover_tracker.h"
 #include "mysql/gateway/loop_balancer.h"
@@ -49,6 +50,8 @@ struct Context : Server::Dependencies {
   const TimePoint start_time = runtime.now();
   Counters counters{runtime};
   SessionRegistry registry{runtime};
+  cluster::ParallelConfirmer confirmer{runtime, rpc,
+                                       node ? node->get_local_feed_finder() : nullptr};
   HandoverTracker handovers{runtime, rpc, registry};
   LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};

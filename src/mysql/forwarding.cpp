@@ -68,6 +68,7 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
   fields.set_has_no_backslash_escapes(session.status.has_no_backslash_escapes);
   fields.set_has_ansi_quotes(session.status.has_ansi_quotes);
   fields.set_has_session_state(session.status.has_session_state);
+  fields.set_has_writes(session.status.has_writes);
   fields.set_wait_timeout_seconds(session.wait_timeout / 1s);
   fields.set_known_sequence(to_number(session.known_sequence));
   fields.set_transaction_id(to_number(session.transaction_id));
@@ -78,7 +79,8 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
 
 SessionSummary decode_summary(const wire::SessionSummary& fields) {
   return {{fields.is_in_transaction(), fields.is_read_only_transaction(), fields.is_autocommit(),
-           fields.has_no_backslash_escapes(), fields.has_ansi_quotes(), fields.has_session_state()},
+           fields.has_no_backslash_escapes(), fields.has_ansi_quotes(), fields.has_session_state(),
+           fields.has_writes()},
           fields.wait_timeout_seconds() * 1s,
           Sequence{fields.known_sequence()},
           TransactionId{fields.transaction_id()},
@@ -169,6 +171,11 @@ void encode_request(const ForwardedRequest& forwarded, std::string& message) {
   fields.set_watermark_epoch(to_number(request.watermark.owner_epoch));
   fields.set_watermark_sequence(to_number(request.watermark.sequence));
   fields.set_is_outcome_unknown(request.is_outcome_unknown);
+  fields.set_has_no_commit(request.has_no_commit);
+  fields.set_ticket_id(to_number(request.ticket_id));
+  if (forwarded.known_ticket_id) {
+    fields.set_known_ticket_id(to_number(*forwarded.known_ticket_id));
+  }
   fields.set_pipelining_epoch(to_number(request.pipelining_epoch));
   std::string_view text = forwarded.continues_query ? "" : request.text;
   if (request.kind == RequestKind::kExecute) {
@@ -200,6 +207,11 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   request.known_sequence = Sequence{fields.known_sequence()};
   request.watermark = {Epoch{fields.watermark_epoch()}, Sequence{fields.watermark_sequence()}};
   request.is_outcome_unknown = fields.is_outcome_unknown();
+  request.has_no_commit = fields.has_no_commit();
+  request.ticket_id = txn::TicketId{fields.ticket_id()};
+  if (fields.has_known_ticket_id()) {
+    forwarded.known_ticket_id = txn::TicketId{fields.known_ticket_id()};
+  }
   request.pipelining_epoch = Epoch{fields.pipelining_epoch()};
   request.statement = &statement;
   if (request.kind == RequestKind::kExecute) {
@@ -212,7 +224,12 @@ void encode_reply(const ForwardedReply& reply, std::string& message) {
   wire::Reply fields;
   fields.set_next_sequence_id(reply.next_sequence_id);
   fields.set_write_timeout_seconds(reply.write_timeout / 1s);
+  fields.set_needs_confirmation(reply.needs_confirmation);
+  if (reply.ticket) {
+    fields.set_ticket(*reply.ticket);
+  }
   if (reply.response) {
+    fields.set_is_withdrawn(reply.response->is_withdrawn);
     fields.set_completion(to_number(reply.response->completion));
     fields.set_error_code(reply.response->error_code);
     fields.set_executed_text_bytes(reply.response->executed_text_bytes);
@@ -245,10 +262,15 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
   }
   reply.next_sequence_id = fields.next_sequence_id();
   reply.write_timeout = fields.write_timeout_seconds() * 1s;
+  reply.needs_confirmation = fields.needs_confirmation();
+  if (fields.has_ticket()) {
+    reply.ticket = std::move(*fields.mutable_ticket());
+  }
   if (fields.has_completion()) {
     reply.response = {.completion = static_cast<Completion>(fields.completion()),
                       .error_code = static_cast<std::uint16_t>(fields.error_code()),
-                      .executed_text_bytes = fields.executed_text_bytes()};
+                      .executed_text_bytes = fields.executed_text_bytes(),
+                      .is_withdrawn = fields.is_withdrawn()};
     if (fields.has_session()) {
       reply.response->session = decode_summary(fields.session());
     }

@@ -28,6 +28,7 @@ struct ForwardedRequest {
   Request request;
   std::uint8_t sequence_id = 0;  // Of the reply's first packet.
   bool continues_query = false;  // The text is not sent: it is the rest of the previous request's.
+  std::optional<txn::TicketId> known_ticket_id;  // If set, the owner sends its ticket unless equal.
 };
 
 void encode_request(const ForwardedRequest& forwarded, std::string& message);
@@ -39,13 +40,16 @@ struct ForwardedReply {
   std::string_view packets;
   std::uint8_t next_sequence_id = 0;
   std::string_view trace;  // See Response::trace.
-  // The next five members are set only in a final reply.
+  // The next six members are set only in a final reply.
   std::optional<Response> response;
   std::optional<std::string_view> settings;  // If they have changed.
   std::string_view database;                 // With `settings`.
   std::string_view progress;
   std::optional<sql::PreparedStatement> statement;  // After a successful kPrepare.
-  Duration write_timeout{};  // In every reply; see ReplyChannel::get_requested_timeout().
+  std::optional<std::string> ticket;                // Empty if the owner has none.
+  // These are in every reply; see ReplyChannel.
+  Duration write_timeout{};
+  bool needs_confirmation = false;
 };
 
 void encode_reply(const ForwardedReply& reply, std::string& message);

@@ -27,7 +27,7 @@ constexpr std::array kTotals = {
     &ServerStatistics::forwarded_request_count,   &ServerStatistics::resumed_session_count,
     &ServerStatistics::unknown_outcome_count,     &ServerStatistics::loop_migration_count,
     &ServerStatistics::recovered_commit_count,    &ServerStatistics::replayed_transaction_count,
-    &ServerStatistics::lost_transaction_count};
+    &ServerStatistics::lost_transaction_count,    &ServerStatistics::parallel_confirmation_count};
 
 }  // namespace
 
@@ -112,7 +112,7 @@ class Server::Implementation {
         ByteReader(request).read_fixed<AccountId>(), context_.runtime.now());
     if (account) {
       if (const auto transactions = (*account)->get_transactions()) {
-        std::ignore = (*transactions)->check_ownership();
+        std::ignore = (*transactions)->confirm_ownership();
       }
     }
     return {};

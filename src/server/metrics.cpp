@@ -120,6 +120,9 @@ std::string format_sql_metrics(const mysql::ServerStatistics& statistics) {
                       statistics.slow_query_count);
   metrics.add_counter("tenantdb_requests_forwarded_total", "Requests sent to another server.",
                       statistics.forwarded_request_count);
+  metrics.add_counter("tenantdb_parallel_confirmations_total",
+                      "Replies that this gateway has confirmed in place of the owner.",
+                      statistics.parallel_confirmation_count);
   metrics.add_counter("tenantdb_sessions_resumed_total", "Sessions resumed on a new owner.",
                       statistics.resumed_session_count);
   metrics.add_counter("tenantdb_connection_migrations_total",

@@ -11,7 +11,9 @@ constexpr int kMaxFailedOwnerCount = 2;
 }  // namespace
 
 bool RequestMachine::record_failed_attempt(const FailedAttempt& attempt) {
-  if (attempt.is_outcome_unknown) {
+  if (attempt.is_reply_withdrawn) {
+    is_withdrawn_ = true;
+  } else if (attempt.is_outcome_unknown) {
     state_ = State::kOutcomeUnknown;
   } else if (attempt.has_ended_transaction && state_ == State::kNoEffect) {
     state_ = State::kMayHaveCommitted;
@@ -22,6 +24,7 @@ bool RequestMachine::record_failed_attempt(const FailedAttempt& attempt) {
 }
 
 void RequestMachine::record_resumption(bool is_takeover) {
+  is_withdrawn_ = false;
   if (state_ != State::kOutcomeUnknown) {
     return;
   }

@@ -16,6 +16,7 @@
 //    The attempt ends with                   State              Then
 //    "not the owner"                         unchanged          Resume, and send it again
 //    the same, with the transaction ended    kMayHaveCommitted  Resume, and send it again
+//    a withdrawn reply (no commit)           unchanged          Resume, and check for changes
 //    no reply, or a commit in doubt          kOutcomeUnknown    Resume with a search for its commit
 //
 //    If the resumption fails, the connection closes. An error precedes that only in kNoEffect,
@@ -62,10 +63,13 @@ class RequestMachine {
     bool is_outcome_unknown = false;
     bool has_ended_transaction = false;
     bool has_sent_untraced_rows = false;
+    bool is_reply_withdrawn = false;  // It has not committed, but may have changed transactions.
   };
 
   State get_state() const { return state_; }
   bool is_outcome_only() const { return is_outcome_only_; }
+  // Whether an owner may have changed the session since the gateway's copy of its state.
+  bool is_session_outdated() const { return state_ == State::kOutcomeUnknown || is_withdrawn_; }
   // Returns false if the connection must close instead of another attempt.
   bool record_failed_attempt(const FailedAttempt& attempt);
   // `is_takeover` is false if the owner was only unreachable, or has handed the account over.
@@ -75,6 +79,7 @@ class RequestMachine {
   State state_ = State::kNoEffect;
   int failed_owner_count_ = 0;
   bool is_outcome_only_ = false;
+  bool is_withdrawn_ = false;  // Until the next resumption.
 };
 
 // What an earlier attempt of the next statement has committed.

@@ -101,6 +101,7 @@ struct SessionStatus {
   bool has_no_backslash_escapes = false;
   bool has_ansi_quotes = false;
   bool has_session_state = false;  // Named locks, table locks or temporary tables.
+  bool has_writes = false;         // Of the open transaction.
 };
 
 // Plain data that is not tied to a session or a server.
@@ -117,6 +118,7 @@ struct PreparedStatement {
 
 // The SQL state of one client connection on the server that owns its account. One task at a time
 // may use it, except for cancel(). No call throws. The destructor rolls back and releases locks.
+// Its replies may be stale on a replaced owner; see mysql::ConfirmedReply.
 class Session {
  public:
   struct Dependencies {

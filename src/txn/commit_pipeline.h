@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "txn/ownership_confirmer.h"
 #include "txn/space.h"
 #include "txn/transaction.h"
 
@@ -78,10 +79,13 @@ class CommitPipeline {
  public:
   // Fails with kNotOwner unless this server believes that it owns the account. Called for every
   // statement. Suspends while the standby is disconnected.
-  virtual Result<void> check_ownership() = 0;
+  virtual Result<void> wait_until_connected() = 0;
   // Fails with kNotOwner unless this server is proven to have owned the account when the call
   // began. Costs a round trip to the standby.
   virtual Result<void> confirm_ownership() = 0;
+  // See OwnershipConfirmer for these two. The second is null if no other copy can take over.
+  virtual bool confirm_term() { return confirm_ownership().ok(); }
+  virtual OwnershipConfirmer* get_confirmer() { return nullptr; }
   // Waits for the account's quota and the server's capacity, before a commit of `byte_count` bytes.
   // A fence does not wait for it.
   virtual Result<void> admit_commit(std::uint64_t byte_count,

@@ -1,11 +1,17 @@
 #pragma once
 
+#include <cstdint>
+#include <string>
+
 #include "base/time.h"
 
 namespace tenantdb::txn {
 
-// Tells an owner whether another copy may have replaced it. Thread-safe. All functions return
-// false after `timeout`, or once the ownership is known to have ended.
+// Names one term's set of copies that could take over, with their feeds. Random; 0 names none.
+enum class TicketId : std::uint64_t {};
+
+// Tells an owner whether another copy may have replaced it, for one term. Thread-safe. The waits
+// return false after `timeout`, or once the ownership is known to have ended.
 class OwnershipConfirmer {
  public:
   virtual ~OwnershipConfirmer() = default;
@@ -18,6 +24,14 @@ class OwnershipConfirmer {
   // Waits while this process lacks its server's lease, and so may have been replaced
   // by a clone. Costs no message.
   virtual bool wait_for_lease(Duration timeout) = 0;
+  // Proves the same for every earlier time at which the account was not fenced. It also succeeds
+  // after the term, if that has ended with an accepted hand-over.
+  virtual bool confirm_term(Duration timeout) { return confirm_ownership(timeout); }
+
+  // A ticket tells a gateway whom to ask in place of the owner. Neither function suspends.
+  virtual TicketId get_ticket_id() const { return {}; }
+  // Empty if there is none.
+  virtual std::string export_ticket() { return {}; }
 };
 
 }  // namespace tenantdb::txn

@@ -157,9 +157,8 @@ struct StatementOptions {
   TimePoint deadline = kNoDeadline;  // A wait for a snapshot's history then fails with kCancelled.
   // Replaces `lock_timeout` for lock_space() and for the keys of catalogs.
   std::optional<Duration> metadata_lock_timeout;
-  // Whether the ownership has been confirmed since the client's request began. The transactions of
-  // one session share it, and it must outlive them.
-  bool* is_confirmed = nullptr;
+  // The caller confirms the ownership before it reveals anything, so the transaction does not.
+  bool is_confirmed_by_caller = false;
 };
 
 // The account's limits, which the caller passes with each commit.
@@ -236,11 +235,8 @@ class Transaction {
   virtual Result<void> begin_statement(const StatementOptions& options) = 0;
   // Keeps the statement's writes. Waits until the commits that its locking reads saw, and those of
   // its locks' previous holders, are visible. Call it, or one of the next three, before replying.
+  // Unless the statement keeps a write, it confirms the ownership, as a new snapshot does.
   virtual Result<void> end_statement() = 0;
-  // Proves that no newer owner existed when this transaction's reads began. A new snapshot does so
-  // by itself, as does the end of a statement that keeps no write. After a write the commit is the
-  // proof, so call this before end_statement() only if such a statement returns rows.
-  virtual Result<void> confirm_reads() = 0;
   // Ends the statement and undoes its writes; its locks remain, except on the keys that it has
   // inserted. If this fails, report its error instead of the statement's, which may rest on a
   // commit that was lost.

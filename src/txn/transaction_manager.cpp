@@ -127,10 +127,12 @@ class LocalTransactionManager final : public TransactionManager,
 
   Result<void> confirm_serving() override {
     TDB_TRY(cutover_guard_.get_outer_gate().pass());
-    return check_ownership();
+    return confirm_ownership();
   }
 
-  Result<void> check_ownership() override { return shared_.pipeline.confirm_ownership(); }
+  Result<void> confirm_ownership() override { return shared_.pipeline.confirm_ownership(); }
+  bool confirm_term() override { return shared_.pipeline.confirm_term(); }
+  OwnershipConfirmer* get_confirmer() override { return shared_.pipeline.get_confirmer(); }
 
   AdvanceExport export_ahead(bool is_first) override {
     if (is_first) {

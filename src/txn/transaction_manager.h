@@ -14,6 +14,7 @@
 #include "base/result.h"
 #include "base/runtime.h"
 #include "base/task_group.h"
+#include "txn/ownership_confirmer.h"
 #include "txn/transaction.h"
 
 namespace tenantdb::engine {
@@ -142,7 +143,11 @@ class TransactionManager {
                                        const Transaction* transaction) = 0;
   virtual ReplayBarrier& get_replay_barrier() = 0;
   virtual CutoverGuard& get_cutover_guard() = 0;
-  // As check_ownership(), but it first waits while the account is fenced, since a move's
+  // See CommitPipeline for these three.
+  virtual Result<void> confirm_ownership() = 0;
+  virtual bool confirm_term() = 0;
+  virtual OwnershipConfirmer* get_confirmer() = 0;
+  // As confirm_ownership(), but it first waits while the account is fenced, since a move's
   // destination may serve by then.
   virtual Result<void> confirm_serving() = 0;
 
@@ -157,9 +162,6 @@ class TransactionManager {
   virtual Attachment& get_attachment(absl::FunctionRef<std::unique_ptr<Attachment>()> create) = 0;
 
   // For the cluster and storage layers. One task at a time may call these, except close().
-
-  // See CommitPipeline::confirm_ownership().
-  virtual Result<void> check_ownership() = 0;
 
   // Serializes the next part of the open transactions, or of their changes since earlier exports,
   // without stopping any. The destination must import each export since the one with `is_first`.

@@ -167,7 +167,7 @@ SCENARIOS = {
 }
 
 
-def run_scenario(directory, name):
+def run_scenario(directory, scenario):
     enable_private_loopback()
     cluster = Cluster(Path(directory), gateway_count=1)
     members = [*cluster.etcd_members, *cluster.servers, *cluster.gateways]
@@ -177,7 +177,7 @@ def run_scenario(directory, name):
             start_member(member, firewall)
         account = cluster.create_account(server="s0")
         account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT)")
-        SCENARIOS[name](cluster, firewall, account)
+        scenario(cluster, firewall, account)
     finally:
         cluster.close()
 
@@ -192,4 +192,4 @@ def test_scenario(tmp_path, name):
 
 
 if __name__ == "__main__":
-    run_scenario(*sys.argv[1:])
+    run_scenario(sys.argv[1], SCENARIOS[sys.argv[2]])

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/directory/checked_directory.h"
+#include "cluster/replication/parallel_confirmer.h"
 #include "cluster/router.h"
 #include "simulator/environment/directory.h"
 
@@ -18,13 +19,15 @@ struct Gateway {
         store(service.create_client(kGatewayHost, [] {})),
         directory(process, *store),
         rpc(process, *network),
-        router(cluster::make_gateway_router(process, directory, rpc)) {}
+        router(cluster::make_gateway_router(process, directory, rpc)),
+        confirmer(process, rpc) {}
 
   const std::unique_ptr<net::Network> network;
   const std::unique_ptr<cluster::Directory> store;
   cluster::CheckedDirectory directory;
   net::RpcNode rpc;
   const std::unique_ptr<cluster::Router> router;
+  cluster::ParallelConfirmer confirmer;
 };
 
 }  // namespace tenantdb::simulator

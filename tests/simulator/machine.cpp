@@ -84,6 +84,8 @@ Result<void> Machine::open_server(Server& server) {
   server.node = std::make_unique<cluster::Node>(server.process, *server.file_system,
                                                 *server.checked_directory, *server.rpc,
                                                 *server.store, identity, scenario_.cluster);
+  server.confirmer = std::make_unique<cluster::ParallelConfirmer>(
+      server.process, *server.rpc, server.node->get_local_feed_finder());
   server.node->set_replacement_handler([this] {
     if (has_duplicate) {
       exit_process("the server was replaced");
@@ -128,6 +130,7 @@ void Machine::stop(bool hands_over_accounts) {
       server.process.sleep_for(10ms);
     }
     server.pins.clear();
+    server.confirmer.reset();
     server.node.reset();
     server.rpc.reset();
     server.store.reset();

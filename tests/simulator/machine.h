@@ -26,6 +26,7 @@ struct Server {
   std::unique_ptr<txn::Store> store;
   std::unique_ptr<net::RpcNode> rpc;
   std::unique_ptr<cluster::Node> node;
+  std::unique_ptr<cluster::ParallelConfirmer> confirmer;
   // Under Scenario::has_archive_pins, these keep the commits that have not been archived.
   std::vector<std::pair<std::shared_ptr<txn::Account>, std::unique_ptr<txn::RetentionPin>>> pins;
 };

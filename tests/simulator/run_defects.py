@@ -127,6 +127,14 @@ DEFECTS = [
         "read_without_confirmation", "src/txn/transaction/local_transaction.cpp",
         "TDB_TRY(shared_.pipeline.confirm_ownership());", ""),
     Defect(
+        "gateway_ignores_closed_feed", "src/cluster/replication/parallel_confirmer.cpp",
+        "return query.wait_for_answer(deadline) && query.get_lease();",
+        "return query.wait_for_answer(deadline) || true;"),
+    Defect(
+        "reply_without_confirmation", "src/mysql/owner/confirmed_reply.cpp",
+        "state_ == State::kDelegated && !has_committed()", "false",
+        "tests/faults/test_stale_reads.py"),
+    Defect(
         "delete_copy_before_replacement", "src/cluster/replication/retired_copies.cpp",
         "return copy.is_awaiting_snapshot();", "return true;"),
     Defect(

@@ -13,16 +13,13 @@
 #include "cluster/directory/registration.h"
 #include "cluster/options.h"
 #include "cluster/replication/disk_monitor.h"
+#include "cluster/replication/feed_ids.h"
+#include "cluster/replication/term_table.h"
 #include "cluster/replication/transfer_scheduler.h"
 #include "net/rpc.h"
 #include "txn/store.h"
 
 namespace tenantdb::cluster {
-
-// Unique within one link.
-enum class FeedId : std::uint64_t {};
-// Random.
-enum class LinkId : std::uint64_t {};
 
 // What the links and feeds of one server share. Everything in it is thread-safe.
 struct ReplicationContext {
@@ -42,6 +39,7 @@ struct ReplicationContext {
   std::atomic<bool> is_draining = false;
   std::atomic<bool> is_handing_over = false;  // Before a planned stop.
   std::atomic<std::uint64_t> sent_bytes = 0;
+  TermTable terms;
   Mutex verification_mutex;  // Held while a CopyCheck reads a whole copy.
 
   // Fails while this server's disk hangs. The server then exchanges no heartbeats, removes no

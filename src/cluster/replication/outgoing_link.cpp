@@ -2,117 +2,65 @@
 
 #include <algorithm>
 
-#include "cluster/peer_protocol.h"
-
 namespace tenantdb::cluster {
 namespace {
 
-constexpr Duration kIdleTimeout = 10s;
 // A firewall may let established connections pass, and drop new ones.
 constexpr Duration kFallbackDelay = 300ms;
 constexpr Duration kFallbackDuration = 5s;
 
 }  // namespace
 
+OutgoingLink::Confirmation::Confirmation(OutgoingLink& link, FeedId feed, TimePoint deadline)
+    : link_(link),
+      feed_(feed),
+      start_time_(link.context_.runtime.now()),
+      deadline_(deadline),
+      starts_with_fallback_(start_time_ < link.fallback_deadline_.load()) {
+  send_query(starts_with_fallback_
+                 ? link.fallback_channel_
+                 : link.channels_[link.context_.runtime.get_current_loop_index()]);
+}
+
+void OutgoingLink::Confirmation::send_query(const std::shared_ptr<ConfirmationChannel>& channel) {
+  query_.emplace(
+      channel, [this] { return link_.get_address(); }, feed_,
+      channel == link_.fallback_channel_ ? deadline_
+                                         : std::min(deadline_, start_time_ + kFallbackDelay));
+}
+
+std::optional<Duration> OutgoingLink::Confirmation::wait_for_lease() {
+  if (!starts_with_fallback_ &&
+      !query_->wait_for_answer(std::min(deadline_, start_time_ + kFallbackDelay)) &&
+      link_.context_.runtime.now() < deadline_) {
+    link_.fallback_deadline_ = start_time_ + kFallbackDuration;
+    send_query(link_.fallback_channel_);
+  }
+  if (!query_->wait_for_answer(deadline_) || !query_->get_lease()) {
+    return std::nullopt;
+  }
+  return std::min(*query_->get_lease(), link_.context_.options.read_lease);
+}
+
 OutgoingLink::OutgoingLink(ReplicationContext& context, std::string server)
     : Link(context.runtime, LinkId{context.runtime.generate_random()}),
       context_(context),
       server_(std::move(server)),
-      channels_(context.runtime.get_loop_count()) {}
-
-std::optional<Duration> OutgoingLink::confirm_feed(FeedId id, TimePoint deadline) {
-  if (const TimePoint now = context_.runtime.now(); now >= fallback_deadline_.load()) {
-    Request request;
-    send_request(channels_[context_.runtime.get_current_loop_index()], id, request,
-                 std::min(deadline, now + kFallbackDelay));
-    if (request.has_reply || context_.runtime.now() >= deadline) {
-      return request.lease;
-    }
-    fallback_deadline_ = now + kFallbackDuration;
-  }
-  Request request;
-  send_request(fallback_channel_, id, request, deadline);
-  return request.lease;
+      channels_(context.runtime.get_loop_count()),
+      fallback_channel_(make_channel(net::Lane::kReplication)) {
+  std::ranges::generate(channels_, [this] { return make_channel(net::Lane::kConfirmation); });
 }
 
-void OutgoingLink::send_request(Channel& channel, FeedId id, Request& request, TimePoint deadline) {
-  std::unique_lock lock(channel.lock);
-  if (!channel.stream) {
-    lock.unlock();
-    open_stream(channel);
-    lock.lock();
-  }
-  const std::shared_ptr<net::RpcStream> stream = channel.stream;
-  if (!stream) {
-    return;
-  }
-  wire::Confirmation message;
-  message.set_request_id(++channel.request_count);
-  message.set_feed_id(to_number(id));
-  channel.requests.emplace(message.request_id(), &request);
-  lock.unlock();
-  if (!cluster::send_message(*stream, message, deadline).ok() ||
-      !request.answered.wait_until(deadline)) {
-    const std::lock_guard guard(channel.lock);
-    channel.requests.erase(message.request_id());
-  }
-}
-
-void OutgoingLink::open_stream(Channel& channel) {
-  if (has_failed()) {
-    return;
-  }
-  const net::Lane lane =
-      &channel == &fallback_channel_ ? net::Lane::kReplication : net::Lane::kConfirmation;
-  const std::shared_ptr<net::RpcStream> stream = context_.rpc.open_stream(
-      context_.addresses.find_address(server_).value(), lane, kConfirmationMethod);
-  wire::FeedAddress address;
-  address.set_server(context_.identity.name);
-  address.set_link_id(to_number(get_id()));
-  std::ignore = cluster::send_message(*stream, address);  // The receiver sees the same error.
-  {
-    const std::lock_guard guard(channel.lock);
-    if (channel.stream || has_failed()) {
-      return;
-    }
-    channel.stream = stream;
-    // Under the lock, so that no task starts after close_confirmation_streams().
-    context_.tasks.spawn(
-        "confirmation receiver",
-        [self = shared_from_this(), &channel, stream] { self->receive_answers(channel, *stream); },
-        Placement::kCurrentLoop);
-  }
-}
-
-void OutgoingLink::receive_answers(Channel& channel, net::RpcStream& stream) {
-  wire::Confirmation answer;
-  while (receive_message(stream, answer, context_.runtime.now() + kIdleTimeout).ok()) {
-    const std::lock_guard guard(channel.lock);
-    if (const auto request = channel.requests.extract(answer.request_id())) {
-      if (answer.has_lease_ns()) {
-        request.mapped()->lease =
-            std::min(Duration(answer.lease_ns()), context_.options.read_lease);
-      }
-      request.mapped()->has_reply = true;
-      request.mapped()->answered.set();
-    }
-  }
-  const std::lock_guard guard(channel.lock);
-  channel.stream.reset();
-  for (const auto& [id, request] : std::exchange(channel.requests, {})) {
-    request->answered.set();
-  }
+std::shared_ptr<ConfirmationChannel> OutgoingLink::make_channel(net::Lane lane) const {
+  return std::make_shared<ConfirmationChannel>(ConfirmationChannel::Parameters{
+      context_.runtime, context_.rpc, context_.tasks, lane, context_.identity.name, get_id()});
 }
 
 void OutgoingLink::close_confirmation_streams() {
-  for (Channel& channel : channels_) {
-    std::unique_lock lock(channel.lock);
-    const std::shared_ptr<net::RpcStream> stream = channel.stream;
-    lock.unlock();
-    if (stream) {
-      stream->close();
-    }
+  for (const auto& channel : channels_) {
+    channel->close();
   }
+  fallback_channel_->close();
 }
 
 }  // namespace tenantdb::cluster

@@ -16,8 +16,11 @@ namespace tenantdb::cluster {
 // standby. Thread-safe.
 class Quorum {
  public:
-  Quorum(Runtime& runtime, const ServerLease& lease, std::shared_ptr<txn::Account> account)
-      : account_(std::move(account)), confirmer_(std::make_shared<ReadConfirmer>(runtime, lease)) {}
+  Quorum(ReplicationContext& context, const ServerLease& lease,
+         std::shared_ptr<txn::Account> account)
+      : account_(std::move(account)), confirmer_(std::make_shared<ReadConfirmer>(context, lease)) {}
+
+  const std::shared_ptr<ReadConfirmer>& get_confirmer() const { return confirmer_; }
 
   // Makes the account an owner. Requires: the required replicas hold its whole log durably.
   Result<void> start_serving(Epoch epoch, std::string_view carried_transactions,

@@ -11,6 +11,7 @@
 #include "cluster/directory/registration.h"
 #include "cluster/replication/failure_detector.h"
 #include "cluster/replication/incoming_feed.h"
+#include "cluster/replication/parallel_confirmer.h"
 
 namespace tenantdb::cluster {
 
@@ -34,6 +35,8 @@ class ReplicaService {
   // they continue although its port is blocked. If this server cannot reach that port either, it
   // ends the link and gives the owner up. Never suspends.
   void check_owner(const std::string& server);
+  // See ParallelConfirmer::LocalFeedFinder.
+  LocalFeedCheck find_local_feed(const std::string& owner, LinkId link_id, FeedId feed_id);
 
  private:
   void run_owner_check(const std::string& server);

@@ -12,7 +12,7 @@ ReplicaSet::ReplicaSet(NodeContext& context, std::shared_ptr<txn::Account> accou
                        bool follows_handover, std::function<void()> wake)
     : context_(context),
       account_(std::move(account)),
-      quorum_(std::make_shared<Quorum>(context.replication.runtime, context.lease, account_)),
+      quorum_(std::make_shared<Quorum>(context.replication, context.lease, account_)),
       base_(account_->get_progress().sequenced),
       wake_(std::move(wake)),
       follows_handover_(follows_handover) {}

@@ -174,6 +174,9 @@ Result<void> RoleExecutor::refresh_record() {
 
 Result<void> RoleExecutor::attach_feed(std::shared_ptr<IncomingFeed> feed,
                                        const AccountRecord& record, const wire::Attach& attach) {
+  if (const auto term = std::exchange(handed_over_term_, nullptr)) {
+    term->end_handover(attach.follows_handover() ? record.epoch : Epoch{});
+  }
   const CopyId copy_id{attach.copy_id()};
   const std::shared_ptr<txn::Account>& account = copies_.get_named_copy();
   // This server may have taken over, moved the account away and forgotten it. It would then confirm

@@ -94,6 +94,7 @@ class RoleExecutor {
   std::shared_ptr<RouteEntry> route_;
   std::shared_ptr<IncomingFeed> feed_;
   std::optional<ReplicaSet> replicas_;
+  std::shared_ptr<ReadConfirmer> handed_over_term_;  // Until the next owner attaches.
   TimePoint observation_time_ = kNoDeadline;  // When the observation changes without a wake-up.
   std::optional<TimePoint> detach_time_;      // Since when the standby has had no feed.
   CopyId watched_owner_{};                    // The one that `detach_time_` refers to.

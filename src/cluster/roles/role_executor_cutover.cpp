@@ -72,6 +72,8 @@ void RoleExecutor::perform(const action::Unfence& /*action*/) {
 
 void RoleExecutor::perform(const action::SendHandover& /*action*/) {
   const TimePoint deadline = context_.now() + context_.get_options().get_decision_timeout();
+  handed_over_term_ = replicas_->get_quorum().get_confirmer();
+  handed_over_term_->begin_handover(machine_.get_record().epoch);
   // A fence does not stop the staging of uncommitted changes, so only this fixes the log's end.
   replicas_->get_quorum().stop_serving(deadline);
   const AccountRecord& record = machine_.get_record();

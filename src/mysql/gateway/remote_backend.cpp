@@ -1,6 +1,9 @@
 #include "mysql/gateway/remote_backend.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/coding.h"
+#include "mysql/confirmation_need.h"
 #include "mysql/split_messages.h"
 
 namespace tenantdb::mysql {
@@ -24,6 +27,7 @@ RemoteBackend::RemoteBackend(Dependencies dependencies, std::shared_ptr<const cl
       handover_(dependencies.handover),
       on_partial_reply_(std::move(on_partial_reply)),
       route_(std::move(route)),
+      ticket_(account_.get_ticket()),
       stream_(context_.rpc.open_stream(route_->peer_address, net::Lane::kSession, kSessionMethod)) {
   stream_->set_idle_callback(std::move(on_stream_end));
   encode_header(header, message_);
@@ -51,7 +55,9 @@ Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
   const TimePoint deadline = opens_session(request.kind) && request.journal.empty()
                                  ? now + context_.options.routing_timeout
                                  : kNoDeadline;
+  const absl::Cleanup end_confirmation = [this] { confirmation_.reset(); };
   if (!std::exchange(is_next_request_sent_, false)) {
+    start_confirmation(request);
     if (const Result<void> sent = send_request(request, channel, deadline); !sent) {
       return {.completion = classify_failure(sent.error(), Completion::kNotOwner)};
     }
@@ -107,12 +113,33 @@ bool RemoteBackend::pipeline_request(const Request& request) {
   return true;
 }
 
-Result<void> RemoteBackend::send_request(const Request& request, ReplyChannel& channel,
+void RemoteBackend::start_confirmation(const Request& request) {
+  if (ticket_ != nullptr && ticket_->owner == route_->server &&
+      request.kind != RequestKind::kResume && request.kind != RequestKind::kCheckOwnership &&
+      predict_confirmation_need(request, summary_) == ConfirmationNeed::kLikely) {
+    confirmation_.emplace(context_.confirmer, ticket_, route_->peer_address);
+  }
+}
+
+bool RemoteBackend::is_reply_confirmed() {
+  if (!reply_.needs_confirmation) {
+    return true;
+  }
+  context_.counters.increment(&ServerStatistics::parallel_confirmation_count);
+  return confirmation_ &&
+         wait_for_owner(context_.runtime.now() + context_.options.routing_timeout,
+                        [&](TimePoint until) { return confirmation_->wait_for_proof(until); });
+}
+
+Result<void> RemoteBackend::send_request(Request request, ReplyChannel& channel,
                                          TimePoint deadline) {
   const bool continues_query = request.kind == RequestKind::kQuery && !remaining_text_.empty() &&
                                request.text.data() == remaining_text_.data();
   remaining_text_ = {};
-  encode_request({request, channel.get_writer().get_sequence_id(), continues_query}, message_);
+  request.ticket_id = confirmation_ ? confirmation_->get_ticket_id() : txn::TicketId{};
+  encode_request({request, channel.get_writer().get_sequence_id(), continues_query,
+                  ticket_ != nullptr ? ticket_->id : txn::TicketId{}},
+                 message_);
   Result<void> sent = send_split_message(message_, [&](std::string_view part) {
     return wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(part, until); });
   });
@@ -203,6 +230,17 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
     reply_ = std::move(*reply);
     path_change_time_ = kNoDeadline;
     ping_stream_.reset();
+    if (!is_reply_confirmed()) [[unlikely]] {
+      return {.completion = client_.is_closed() ? Completion::kClosed : Completion::kOutcomeUnknown,
+              .has_sent_rows = has_sent_rows,
+              .is_withdrawn =
+                  reply_.response && reply_.response->completion != Completion::kOutcomeUnknown,
+              .trace = partial_trace_};
+    }
+    if (reply_.ticket) [[unlikely]] {
+      ticket_ = context_.confirmer.import_ticket(*reply_.ticket);
+      account_.set_ticket(ticket_);
+    }
     channel.get_writer().append_packets(reply_.packets, reply_.next_sequence_id);
     channel.set_requested_timeout(reply_.write_timeout);
     if (reply_.response) {
@@ -216,6 +254,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
       if (reply_.statement && request.statement != nullptr) {
         *request.statement = std::move(*reply_.statement);
       }
+      summary_ = response.session.value_or(summary_);
       reply_time_ = context_.runtime.now();
       return response;
     }

@@ -49,7 +49,11 @@ class RemoteBackend final : public Backend {
   Result<std::string> poll_owner(const Request& request, TimePoint deadline);
   bool is_owner_lost();
   bool has_ping_failed(TimePoint now);
-  Result<void> send_request(const Request& request, ReplyChannel& channel, TimePoint deadline);
+  // Starts `confirmation_` if the request will probably need it.
+  void start_confirmation(const Request& request);
+  Result<void> send_request(Request request, ReplyChannel& channel, TimePoint deadline);
+  // Whether the last message of the owner may be used.
+  bool is_reply_confirmed();
   Response receive_response(const Request& request, ReplyChannel& channel, TimePoint deadline);
   Completion classify_failure(const Error& error, Completion otherwise) const;
 
@@ -65,6 +69,9 @@ class RemoteBackend final : public Backend {
   TimePoint reply_time_ = kNoDeadline;
   TimePoint path_change_time_ = kNoDeadline;  // When the current wait first saw another address.
   std::string partial_trace_;
+  SessionSummary summary_;  // Of the last response that had one.
+  std::shared_ptr<const cluster::ConfirmationTicket> ticket_;
+  std::optional<cluster::ParallelConfirmer::Confirmation> confirmation_;  // Of the request.
   std::string_view remaining_text_;             // Of the last request, which the owner has kept.
   const Request* pipelined_request_ = nullptr;  // Not sent yet.
   bool is_next_request_sent_ = false;

@@ -101,7 +101,8 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
     const bool may_continue = request_machine_.record_failed_attempt(
         {.is_outcome_unknown = response.completion != Completion::kNotOwner,
          .has_ended_transaction = had_transaction && !has_transaction,
-         .has_sent_untraced_rows = response.has_sent_rows && response.trace.empty()});
+         .has_sent_untraced_rows = response.has_sent_rows && response.trace.empty(),
+         .is_reply_withdrawn = response.is_withdrawn});
     if (response.has_sent_rows) {
       request.trace = trace = response.trace;
     }
@@ -114,7 +115,7 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
 
 Response RoutedSession::attempt_request(Request& request, ReplyChannel& channel) {
   if (backend_ == nullptr) {
-    const bool may_pipeline = request_machine_.get_state() != RequestState::kOutcomeUnknown;
+    const bool may_pipeline = !request_machine_.is_session_outdated();
     request.is_outcome_only = request_machine_.is_outcome_only();
     const Epoch previous_epoch = summary_.takeover_epoch;
     const PacketWriter::Mark reply_start = channel.get_writer().get_mark();
@@ -272,7 +273,8 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
         abandoned_backends_.clear();
         route_version = route_->version;
       }
-      if (is_final(response) || response.completion == Completion::kOutcomeUnknown ||
+      if (is_final(response) ||
+          (response.completion == Completion::kOutcomeUnknown && !response.is_withdrawn) ||
           (is_pipelined && response.completion == Completion::kOwnerLost)) {
         return response;
       }
@@ -322,15 +324,15 @@ void RoutedSession::abandon_backend() {
 Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline,
                                        const Request* next_request) {
   const std::string journal = journal_.encode();
-  return attach_backend(
-      {.kind = RequestKind::kResume,
-       .text = state_.settings,
-       .data = state_.progress,
-       .statement_number = activity_.get_statement_number(),
-       .known_sequence = summary_.known_sequence,
-       .is_outcome_unknown = request_machine_.get_state() == RequestState::kOutcomeUnknown,
-       .journal = journal},
-      channel, deadline, next_request);
+  return attach_backend({.kind = RequestKind::kResume,
+                         .text = state_.settings,
+                         .data = state_.progress,
+                         .statement_number = activity_.get_statement_number(),
+                         .known_sequence = summary_.known_sequence,
+                         .is_outcome_unknown = request_machine_.is_session_outdated(),
+                         .has_no_commit = request_machine_.get_state() == RequestState::kNoEffect,
+                         .journal = journal},
+                        channel, deadline, next_request);
 }
 
 Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& channel) {

@@ -75,8 +75,8 @@ class ForwardedSession final : private ReplyChannel {
       begin_request(forwarded);
       if (exceeds_session_limit(forwarded.request.kind)) {
         context_.counters.increment(&ServerStatistics::refused_connection_count);
-        return send_final_reply(forwarded.request, reply_with_error(*this, kTooManyConnections,
-                                                                    "Too many connections"));
+        return send_final_reply(
+            forwarded, reply_with_error(*this, kTooManyConnections, "Too many connections"));
       }
       is_executing_ = forwarded.request.kind != RequestKind::kResume;
       if (stream_.is_closed()) {
@@ -86,7 +86,7 @@ class ForwardedSession final : private ReplyChannel {
                                     ? session_.execute(forwarded.request, *this)
                                     : resume_transaction(forwarded.request);
       is_executing_ = false;
-      TDB_TRY(send_final_reply(forwarded.request, response));
+      TDB_TRY(send_final_reply(forwarded, response));
       keep_remaining_text(forwarded, response);
     }
   }
@@ -120,6 +120,7 @@ class ForwardedSession final : private ReplyChannel {
 
   void begin_request(ForwardedRequest& forwarded) {
     get_writer().set_sequence_id(forwarded.sequence_id);
+    set_needs_gateway_confirmation(false);
     if (forwarded.continues_query) {
       forwarded.request.text = remaining_text_;
     }
@@ -150,7 +151,7 @@ class ForwardedSession final : private ReplyChannel {
 
   // Every reply carries the session's state, so that the gateway can resume it elsewhere without
   // this server's help.
-  Result<void> send_final_reply(const Request& request, const Response& response) {
+  Result<void> send_final_reply(const ForwardedRequest& forwarded, const Response& response) {
     ForwardedReply reply{get_writer().get_bytes(), get_writer().get_sequence_id(), response.trace,
                          response};
     std::string settings;
@@ -161,7 +162,10 @@ class ForwardedSession final : private ReplyChannel {
       }
       reply.progress = state_.progress;
     }
-    if (request.kind == RequestKind::kPrepare) {
+    if (forwarded.known_ticket_id && has_reply(response.completion)) {
+      reply.ticket = session_.export_changed_ticket(*forwarded.known_ticket_id);
+    }
+    if (forwarded.request.kind == RequestKind::kPrepare) {
       reply.statement = std::exchange(statement_, {});
     }
     const absl::Cleanup clear_writer = [this] { get_writer().clear(); };
@@ -171,6 +175,7 @@ class ForwardedSession final : private ReplyChannel {
   Result<void> send_message(ForwardedReply reply) {
     TDB_TRY(send_result_);
     reply.write_timeout = get_requested_timeout();
+    reply.needs_confirmation = needs_gateway_confirmation();
     encode_reply(reply, message_);
     send_result_ = send_split_message(message_, [this](std::string_view part) {
       return stream_.send(part, context_.runtime.now() +

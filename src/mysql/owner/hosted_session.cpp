@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "cluster/router.h"
+#include "mysql/owner/confirmed_reply.h"
 #include "mysql/owner/reply_trace.h"
 #include "mysql/owner/resume_token.h"
 #include "mysql/owner/session_recovery.h"
@@ -53,15 +54,28 @@ Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
       known_sequence_ = std::max({known_sequence_, transactions_->get_visible_sequence(),
                                   session_->get_last_commit_sequence()});
     }
-    response.session = {session_->get_status(),
-                        session_->get_wait_timeout(),
-                        known_sequence_,
-                        session_->get_transaction_id(),
-                        takeover_epoch_,
-                        session_->get_authentication().revocation_count,
-                        owner_epoch_};
+    response.session = make_summary();
   }
   return response;
+}
+
+SessionSummary HostedSession::make_summary() const {
+  return {session_->get_status(),
+          session_->get_wait_timeout(),
+          known_sequence_,
+          session_->get_transaction_id(),
+          takeover_epoch_,
+          session_->get_authentication().revocation_count,
+          owner_epoch_};
+}
+
+std::optional<std::string> HostedSession::export_changed_ticket(txn::TicketId known_id) const {
+  txn::OwnershipConfirmer* const confirmer =
+      transactions_ != nullptr ? transactions_->get_confirmer() : nullptr;
+  if (confirmer == nullptr || confirmer->get_ticket_id() == known_id) [[likely]] {
+    return std::nullopt;
+  }
+  return confirmer->export_ticket();
 }
 
 std::optional<std::string> HostedSession::update_state(SessionState& state) {
@@ -141,9 +155,6 @@ Response HostedSession::dispatch_request(const Request& request, ReplyChannel& c
     case RequestKind::kReset:
       // A move may have carried the locks. The resumption on the new owner then frees them.
       session_->reset();
-      if (!transactions_->confirm_serving()) {
-        return {.completion = Completion::kNotOwner};
-      }
       [[fallthrough]];
     default:
       return run_traced_request(request, channel);
@@ -154,10 +165,15 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
   handle_.start_request(request.statement_number);
   const PacketWriter::Mark reply_start = channel.get_writer().get_mark();
   channel.set_requested_timeout({});
-  TracedReply reply(request, *session_, channel, traces_);
-  Response response = request.kind == RequestKind::kQuery || request.kind == RequestKind::kExecute
-                          ? run_statement(request, reply)
-                          : runner_->run_request(request, reply);
+  const bool is_statement =
+      request.kind == RequestKind::kQuery || request.kind == RequestKind::kExecute;
+  ConfirmedReply confirmed_reply(*transactions_, channel);
+  TracedReply reply(request, *session_, confirmed_reply, traces_);
+  Response response{.completion = Completion::kNotOwner};
+  if (confirmed_reply.begin_request(request, session_.get(), make_summary())) [[likely]] {
+    response = confirmed_reply.finish_request(is_statement ? run_statement(request, reply)
+                                                           : runner_->run_request(request, reply));
+  }
   channel.raise_requested_timeout(session_->get_write_timeout());
   if (response.error_code != 0 && !handle_.wait_for_kill_commit(request.statement_number))
       [[unlikely]] {
@@ -168,6 +184,8 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
                                          : reply_start);
     runner_.reset();
     response = {.completion = Completion::kOutcomeUnknown, .has_sent_rows = response.has_sent_rows};
+  } else if (confirmed_reply.has_failed()) [[unlikely]] {
+    runner_.reset();
   }
   // A statement that may run again can still be killed. Any reply to a remote gateway can be lost.
   handle_.get_activity().set_statement(
@@ -200,7 +218,13 @@ Response HostedSession::open_session(const Request& request, ReplyChannel& chann
 Result<Response> HostedSession::log_in(const Request& request, ReplyChannel& channel) {
   TDB_ASSIGN(transactions_, find_transactions());
   known_sequence_ = transactions_->get_visible_sequence();
-  TDB_TRY(transactions_->check_ownership());  // A replaced owner has old passwords.
+  ConfirmedReply reply(*transactions_, channel);  // A replaced owner has old passwords.
+  TDB_TRY(reply.begin_request(request, nullptr, {}));
+  const Result<Response> result = admit_login(request, reply);
+  return reply.finish_request(result ? *result : report_account_error(result.error(), reply));
+}
+
+Result<Response> HostedSession::admit_login(const Request& request, ReplyChannel& channel) {
   TDB_ASSIGN(const LoginVerdict verdict,
              authenticate_login(*transactions_, context_.runtime, header_, request.data));
   if (const auto* refusal = std::get_if<LoginRefusal>(&verdict)) {
@@ -245,7 +269,7 @@ Result<Response> HostedSession::resume_session(const Request& request, ReplyChan
   // On a replaced owner the session must not resume, so that the gateway's routing timeout applies.
   // The first attempt at a new owner saves that round trip: its statement confirms by itself.
   if (request.pipelining_epoch == Epoch{} || lacks_commits) {
-    TDB_TRY(transactions_->check_ownership());
+    TDB_TRY(transactions_->confirm_ownership());
   }
   TDB_ASSIGN(std::string token, compute_required_token());
   const bool has_valid_token = starts_with_token(request.text, token);

@@ -41,6 +41,8 @@ class HostedSession final : public Backend {
 
   // See resume_token.h. Empty unless it is required and the session has been created.
   const std::string& get_resume_token() const { return resume_token_; }
+  // Returns the owner's ticket, which may be empty, unless it is `known_id`.
+  std::optional<std::string> export_changed_ticket(txn::TicketId known_id) const;
   // During a flush of the reply channel; see TracedReply.
   const std::vector<std::string>& get_traces() const { return traces_; }
   void cancel_statement(std::uint64_t statement_number) override {
@@ -57,9 +59,11 @@ class HostedSession final : public Backend {
 
  private:
   Response dispatch_request(const Request& request, ReplyChannel& channel);
+  SessionSummary make_summary() const;
   Response run_traced_request(const Request& request, ReplyChannel& channel);
   Response open_session(const Request& request, ReplyChannel& channel);
   Result<Response> log_in(const Request& request, ReplyChannel& channel);
+  Result<Response> admit_login(const Request& request, ReplyChannel& channel);
   Result<Response> resume_session(const Request& request, ReplyChannel& channel);
   // Calls admit_session(), and cancels a killed statement.
   Result<Admission> apply_admission(std::uint64_t revocation_count);

@@ -11,6 +11,7 @@ constexpr Duration kDirectoryTimeout = 10s;
 }  // namespace
 
 Result<void> OwnerServices::claim_login_name(std::string_view name) {
+  TDB_TRY(transactions_->confirm_serving());  // Withdrawing the reply would not undo the claim.
   return context_.node->claim_login(header_.account_id, std::string(name),
                                     context_.runtime.now() + kDirectoryTimeout);
 }

@@ -118,7 +118,7 @@ Result<void> SessionKiller::cancel_and_commit(const sql::KillRequest& request,
   TDB_ASSIGN(const txn::Gate::Entry entry,
              transactions_.get_cutover_guard().get_outer_gate().enter());
   if (target.statement_number == 0U) {  // The session is idle.
-    return transactions_.check_ownership();
+    return transactions_.confirm_ownership();
   }
   const auto commit = std::make_shared<KillCommit>();
   registry_.begin_kill(account_, target, commit);

@@ -29,7 +29,7 @@ Result<void> SessionRecovery::import_session() {
 }
 
 Result<void> SessionRecovery::recover_session() {
-  if (request_.is_outcome_unknown) {
+  if (request_.is_outcome_unknown && !request_.has_no_commit) {
     TDB_TRY(recover_outcome());
   }
   if (!session_.needs_replay()) {
@@ -55,7 +55,7 @@ Result<void> SessionRecovery::import_state(std::string_view settings, std::strin
 Result<void> SessionRecovery::recover_outcome() {
   auto history = transactions_.find_session_history(session_id_, {}, request_.known_sequence);
   if (!history) {
-    TDB_TRY(transactions_.check_ownership());
+    TDB_TRY(transactions_.confirm_ownership());
     return Error{ErrorCode::kOutcomeUnknown, history.error().message};
   }
   if (history->last_outcome) {

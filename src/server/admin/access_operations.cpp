@@ -21,7 +21,7 @@ Result<OwnedAccount> open_account(const ServerParts& server, const Request& requ
   TDB_ASSIGN(const LocalCopy copy,
              get_owned_copy(server, get_text(request.get_parameters(), "account")));
   TDB_ASSIGN(auto transactions, copy.account->get_transactions());
-  TDB_TRY(transactions->check_ownership());
+  TDB_TRY(transactions->confirm_ownership());
   return OwnedAccount{copy.status.record.id, std::move(transactions)};
 }
 

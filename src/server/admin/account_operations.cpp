@@ -107,7 +107,7 @@ OperationResult update_account_limits(const ServerParts& server, Request& reques
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
   if (parameters.size() == 1) {
     TDB_ASSIGN(sql::AccountLimits limits, sql::get_account_limits(*transactions));
-    TDB_TRY(transactions->check_ownership());
+    TDB_TRY(transactions->confirm_ownership());
     return update_limits(parameters, limits);
   }
   json::object result;

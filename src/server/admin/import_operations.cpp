@@ -19,7 +19,7 @@ OperationResult exchange_import_record(const ServerParts& server, Request& reque
   const std::string name = get_text(parameters, "account");
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
-  TDB_TRY(transactions->check_ownership());
+  TDB_TRY(transactions->confirm_ownership());
   TDB_ASSIGN(const engine::Snapshot snapshot, copy.account->get_snapshot());
   TDB_ASSIGN(const std::string stored_text, sql::read_import_record(snapshot));
   TDB_ASSIGN(json::object stored, parse_record(stored_text));

@@ -35,7 +35,7 @@ Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& a
                       copy.status.detail);
   }
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
-  TDB_TRY(transactions->check_ownership());
+  TDB_TRY(transactions->confirm_ownership());
   return copy;
 }
 

@@ -312,7 +312,7 @@ void release_unused_login_names(SessionContext& context, std::span<const std::st
     transactions.commit();
   } catch (const SqlError& error) {
     // The next owner completes the statement.
-    get_or_throw(transactions.renew_confirmation());
+    get_or_throw(transactions.get_manager().confirm_serving());
     transactions.discard_transaction();
     context.add_note(error.number(),
                      "A login name stays reserved until DROP USER IF EXISTS: " + error.message());

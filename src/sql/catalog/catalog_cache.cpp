@@ -79,16 +79,13 @@ const void* CatalogCache::find_untyped_entry(std::string_view scope, std::string
     if (found != entries_.end()) return found->second.entry.get();
   }
 
-  // The statement that uses an entry confirms the ownership, as it must for a cached one.
+  // The user of an entry confirms the ownership, as it must for a cached one.
   const auto transaction =
       transactions_.begin({.is_single_statement = true, .confirms_reads = false});
   get_or_throw(transaction->begin_statement({}));
   Entry entry = load(*transaction);
   get_or_throw(transaction->rollback());
-  if (!entry) {
-    get_or_throw(transactions_.check_ownership());
-    return nullptr;
-  }
+  if (!entry) return nullptr;
 
   auto key_bytes = std::make_unique<const std::string>(std::string(scope).append(name));
   const std::string_view bytes = *key_bytes;

@@ -119,7 +119,6 @@ class Maintenance {
                               resolver);
     }
     if (table == nullptr) {
-      context_.confirm_ownership();
       return {};
     }
     open_snapshot(*table, table->get_row_space(), transaction, resolver);

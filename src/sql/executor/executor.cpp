@@ -212,7 +212,6 @@ const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& prep
       return true;
     };
     run_body(execution, defer_row, result_);
-    if (execution.has_locking_reads()) get_or_throw(context.host.get_transaction().confirm_reads());
     deferred_rows_ = std::move(deferred);
     return result_;
   }

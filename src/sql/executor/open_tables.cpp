@@ -109,7 +109,6 @@ bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
     has_base_table |= is_base_table;
     locks_rows |= row_lock != txn::LockMode::kNone;
   }
-  if (transaction_ != nullptr && !has_base_table) context_.host.confirm_ownership();
   if (!resolver_.is_current()) return false;
   if (locks_rows) {
     serialize_statement(plan, tables, *transaction_);

@@ -47,8 +47,6 @@ class StatementHost {
   // only by statements that use a base table, the second only for temporary tables.
   virtual txn::Transaction& get_transaction() = 0;
   virtual txn::Transaction& get_temporary_transaction() = 0;
-  // Proves that the catalog is current, for a statement that has no transaction to prove it.
-  virtual void confirm_ownership() = 0;
   // For the rest of the statement. Call it before get_transaction().
   virtual void set_lock_timeout(std::uint64_t seconds) = 0;
 

@@ -37,8 +37,7 @@ bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
                          NormalizedStatement& output) {
   Lexer lexer(text, dialect);
   Token token = lexer.read_token();
-  output.is_write = starts_write(token);
-  if (!output.is_write && !starts_query(token)) {
+  if (!starts_write(token) && !starts_query(token)) {
     return false;
   }
   output.key.clear();

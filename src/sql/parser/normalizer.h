@@ -25,7 +25,6 @@ struct NormalizedStatement {
   std::string key;
   std::vector<LiteralToken> literals;
   std::size_t parameter_count = 0;
-  bool is_write = false;  // INSERT, REPLACE, UPDATE or DELETE.
   // The name in `FROM name.table` and the like, if the key has a marker for each of its
   // occurrences. Statements that differ only in it share a plan.
   std::string_view database;

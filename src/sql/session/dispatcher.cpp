@@ -28,25 +28,6 @@ const ast::LocalFile* find_local_file(const ast::Statement& statement) {
   return insert != nullptr ? insert->file : nullptr;
 }
 
-// A statement first proves that this server owns the account, except for these. BEGIN and ROLLBACK
-// reveal nothing. A commit with changes is its own proof, and any other end gets one then.
-bool defers_confirmation(const SessionContext& context, const ast::Statement& statement) {
-  switch (statement.kind) {
-    case Kind::kBegin:
-    case Kind::kEndTransaction:
-      return true;
-    case Kind::kKill:  // Its target could end during the wait, so SessionKiller confirms last.
-      return statement.as<ast::Kill>().is_query_only;
-    case Kind::kInsert:
-    case Kind::kUpdate:
-    case Kind::kDelete:
-      return !context.get_transactions().is_multi_statement() &&
-             find_local_file(statement) == nullptr;
-    default:
-      return false;
-  }
-}
-
 // These would let prepared statements run each other, and only a query can request a file.
 bool is_preparable(const ast::Statement& statement) {
   if (const auto* set = statement.try_as<ast::SetStatement>()) {
@@ -122,9 +103,6 @@ const ExecutionResult& Dispatcher::run_text(std::string_view text,
     if (remaining_text != nullptr) {
       *remaining_text = normalized_.remaining_text;
     }
-    if (!normalized_.is_write || context_.get_transactions().is_multi_statement()) {
-      context_.confirm_ownership();
-    }
     return context_.get_executor().execute(normalized_, parameters,
                                            context_.make_statement_context(), sink);
   }
@@ -151,7 +129,6 @@ const ExecutionResult& Dispatcher::run_prepared(const PreparedStatement& stateme
 }
 
 PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSink* sink) {
-  context_.confirm_ownership();
   const ast::Statement& statement =
       parse_statement(text, context_.get_dialect(), context_.get_arena());
   if (!is_preparable(statement)) {
@@ -187,9 +164,6 @@ PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSin
 const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement,
                                                  std::span<const Value> parameters,
                                                  ResultSink& sink) {
-  if (!defers_confirmation(context_, statement)) {
-    context_.confirm_ownership();
-  }
   if (const ast::LocalFile* file = find_local_file(statement);
       file && !context_.get_frame().local_file) {
     // Reports a missing table or privilege before the client sends the file.

@@ -61,7 +61,6 @@ class LocalSession final : public Session {
 
   const Reply& use_database(std::string_view name) override {
     return runner_.run_statement(nullptr, std::nullopt, [&]() -> const ExecutionResult* {
-      context_.confirm_ownership();
       sql::use_database(context_,
                         convert_code_page_to_utf8(name, context_.get_variables().client_charset,
                                                   context_.get_arena()));
@@ -97,7 +96,8 @@ class LocalSession final : public Session {
             variables.is_autocommit,
             variables.sql_mode.has(SqlMode::kNoBackslashEscapes),
             variables.sql_mode.has(SqlMode::kAnsiQuotes),
-            transactions.has_session_transaction()};
+            transactions.has_session_transaction(),
+            transactions.has_writes()};
   }
 
   std::string_view get_database() const override { return context_.get_settings().database; }

@@ -119,7 +119,7 @@ std::optional<std::uint64_t> LocalSessionAccess::find_named_lock_holder(std::str
   const auto holder =
       context_.get_transactions().get_session_transaction().get_named_lock_holder(name);
   // On a former owner, the locks of the sessions that have left are free.
-  get_or_throw(context_.get_transactions().renew_confirmation());
+  get_or_throw(context_.get_transactions().get_manager().confirm_serving());
   return holder;
 }
 

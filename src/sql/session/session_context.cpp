@@ -76,8 +76,7 @@ void SessionContext::start_statement() {
   frame_->has_used_table = false;
   initial_counts_ = progress_.counts;
   commit_description_ = {};
-  // The statement that follows a replay confirms the ownership for all of it.
-  transactions_.start_statement(inputs_.get_transaction_inputs(), /*is_confirmed=*/is_replaying_);
+  transactions_.start_statement(inputs_.get_transaction_inputs());
   if (const auto interrupted = progress_.recovery.take_interrupted_statement()) [[unlikely]] {
     timer_.restart_statement(*interrupted);
     inputs_.restart_statement(interrupted->inputs);
@@ -235,10 +234,6 @@ TypedValue SessionContext::evaluate_with_collation(const ast::Expression& expres
                                                    const Collation& collation) {
   const ScopedValue scoped_collation(frame_->connection_collation_override, &collation);
   return evaluate(expression);
-}
-
-void SessionContext::confirm_ownership() {
-  get_or_throw(transactions_.check_ownership());
 }
 
 std::string_view SessionContext::resolve_database(std::string_view name) const {

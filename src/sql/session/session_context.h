@@ -82,8 +82,6 @@ class SessionContext final {
   void abandon_statement();
   // Publishes the statement's conditions and releases its memory.
   void end_statement();
-  // See TransactionControl::check_ownership().
-  void confirm_ownership();
 
   // Services for the running statement.
 

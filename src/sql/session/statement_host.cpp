@@ -31,10 +31,6 @@ txn::Transaction& SessionStatementHost::get_temporary_transaction() {
   return context_.get_transactions().get_temporary_transaction();
 }
 
-void SessionStatementHost::confirm_ownership() {
-  context_.confirm_ownership();
-}
-
 void SessionStatementHost::set_lock_timeout(std::uint64_t seconds) {
   context_.get_timer().set_lock_timeout(seconds);
 }

@@ -19,7 +19,6 @@ class SessionStatementHost final : public StatementHost {
 
   txn::Transaction& get_transaction() override;
   txn::Transaction& get_temporary_transaction() override;
-  void confirm_ownership() override;
   void set_lock_timeout(std::uint64_t seconds) override;
   double record_estimate(double estimate) override;
   const Table* find_session_table(std::string_view database, std::string_view name) override;

@@ -99,7 +99,6 @@ bool StatementRunner::try_answer_from_recovery(std::string_view text) {
   StatementClass statement = StatementClass::kOther;
   if (recovery.has_loss() && recovery.get_state().commit != RecoveredCommit::kStatement)
       [[unlikely]] {
-    context_.confirm_ownership();  // The newest owner may still have what this one lacks.
     statement = classify_statement(text);
   }
   switch (recovery.select_action(statement)) {
@@ -274,11 +273,8 @@ void StatementRunner::handle_failure(SqlError error, std::optional<ErrorCode> ca
   TransactionControl& transactions = context_.get_transactions();
   reply_ = {};
   if (cause != ErrorCode::kNotOwner && cause != ErrorCode::kOutcomeUnknown) {
-    Result<void> aborted = transactions.check_ownership();
-    if (aborted) {
-      aborted = transactions.abort_statement(cause == ErrorCode::kDeadlock ||
-                                             cause == ErrorCode::kAborted);
-    }
+    const Result<void> aborted =
+        transactions.abort_statement(cause == ErrorCode::kDeadlock || cause == ErrorCode::kAborted);
     if (!aborted) {
       cause = aborted.error().code;
       error = StorageError(aborted.error());

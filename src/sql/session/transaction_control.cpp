@@ -36,7 +36,6 @@ txn::Transaction& TransactionControl::enter_statement(Slot& slot, txn::Statement
   if (!slot.is_in_statement) {
     txn::StatementOptions options = options_;
     options.inputs = inputs;
-    options.is_confirmed = &statement_.is_confirmed;
     get_or_throw(slot.transaction->begin_statement(options));
     slot.is_in_statement = true;
   }
@@ -106,7 +105,6 @@ void TransactionControl::unlock_dropped_tables(std::span<const txn::Space> space
 }
 
 txn::Transaction& TransactionControl::get_session_transaction() {
-  get_or_throw(check_ownership());
   note_external_effect();
   if (session_.transaction == nullptr) {
     session_.transaction = manager_->begin({.isolation = txn::Isolation::kReadCommitted,
@@ -238,12 +236,6 @@ void TransactionControl::discard_transaction() {
   overrides_ = {};
 }
 
-Result<void> TransactionControl::renew_confirmation() {
-  TDB_TRY(manager_->confirm_serving());
-  statement_.is_confirmed = true;
-  return {};
-}
-
 void TransactionControl::begin(std::optional<bool> is_read_only) {
   is_open_ = true;
   overrides_ = {get_isolation(), is_read_only.value_or(this->is_read_only())};
@@ -281,13 +273,10 @@ Result<void> TransactionControl::commit_main() {
   if (main_.transaction == nullptr && !is_open_) {
     return {};
   }
-  const bool has_writes = main_.transaction != nullptr && main_.transaction->has_writes();
-  if (!has_writes || has_temporary_savepoint_) {
-    TDB_TRY(check_ownership());
-  }
   if (main_.transaction == nullptr) {
     return close_transaction(true);
   }
+  const bool has_writes = main_.transaction->has_writes();
   if (has_writes && statement_.inputs->is_repeated) [[unlikely]] {
     return Error{ErrorCode::kAborted, "a statement that is only repeated must not commit"};
   }
@@ -302,11 +291,7 @@ Result<void> TransactionControl::commit_main() {
   }
   if (const Sequence sequence = main_.transaction->get_commit_sequence(); sequence != Sequence{}) {
     last_commit_sequence_ = sequence;
-    statement_.is_confirmed = true;
     (is_open_ ? statement_.has_committed_transaction : statement_.has_committed_statement) = true;
-  }
-  if (!result) {
-    TDB_TRY(check_ownership());
   }
   TDB_TRY(close_transaction(result.ok()));
   return result;

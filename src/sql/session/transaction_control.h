@@ -47,6 +47,7 @@ class TransactionControl {
 
   txn::TransactionManager& get_manager() const { return *manager_; }
   bool is_in_transaction() const { return is_open_; }
+  bool has_writes() const { return main_.transaction && main_.transaction->has_writes(); }
   // Whether the current statement is part of a longer transaction, or will start one.
   bool is_multi_statement() const {
     return is_open_ || (!variables_.is_autocommit && !statement_.commits_at_end);
@@ -62,12 +63,13 @@ class TransactionControl {
   // Statements.
 
   void set_outcome_encoder(OutcomeEncoder encoder) { encode_outcome_ = std::move(encoder); }
-  void start_statement(txn::StatementInputs& inputs, bool is_confirmed) {
-    statement_ = {.inputs = &inputs,
-                  .initial_named_lock_count = named_lock_count_,
-                  .is_confirmed = is_confirmed};
+  void start_statement(txn::StatementInputs& inputs) {
+    statement_ = {.inputs = &inputs, .initial_named_lock_count = named_lock_count_};
   }
-  void set_statement_options(const txn::StatementOptions& options) { options_ = options; }
+  void set_statement_options(const txn::StatementOptions& options) {
+    options_ = options;
+    options_.is_confirmed_by_caller = true;
+  }
   const txn::CommitLimits& get_commit_limits() const { return commit_limits_; }
   void set_commit_limits(const txn::CommitLimits& limits) { commit_limits_ = limits; }
   // Whether the statement has committed the writes of the open transaction, or writes of its own.
@@ -96,13 +98,6 @@ class TransactionControl {
   bool is_statement_abandoned() const { return statement_.is_abandoned; }
   // Drops the main transaction without waiting for anything.
   void discard_transaction();
-  // Proves that no newer owner existed when the statement began, or fails with kNotOwner. It cannot
-  // fail after its first success or a commit with changes, so call it before any other effect.
-  Result<void> check_ownership() {
-    return statement_.is_confirmed ? Result<void>() : renew_confirmation();
-  }
-  // As check_ownership(), for the time of the call.
-  Result<void> renew_confirmation();
 
   txn::Transaction& get_main_transaction() {
     return main_.is_in_statement ? *main_.transaction : enter_main_transaction();
@@ -172,7 +167,6 @@ class TransactionControl {
   struct StatementState {
     txn::StatementInputs* inputs = nullptr;
     std::int64_t initial_named_lock_count = 0;
-    bool is_confirmed = false;
     bool commits_at_end = false;
     bool has_committed_transaction = false;
     bool has_committed_statement = false;

@@ -198,7 +198,6 @@ void visit_current_tables(SessionContext& context, std::string_view database_nam
 void scan_information_table(SessionContext& context, const Table& table,
                             std::span<const VirtualTableFilter> filters, RowConsumer consume) {
   const InformationTable& source = kInformationTables[get_table_index(table.definition->name)];
-  get_or_throw(context.get_transactions().check_ownership());
   const RowOutput output{context, consume};
   if (source.add_rows != nullptr) {
     const std::optional<std::string_view> database = find_filter(table, filters, "SCHEMA_NAME");

@@ -411,8 +411,6 @@ ExecutionResult run_show(SessionContext& context, const ast::Show& statement,
       statement.type == Form::kWarnings || statement.type == Form::kErrors;
   if (!shows_conditions) {
     context.note_table_use();
-    // The catalog cache can answer without a transaction, and so without a check of ownership.
-    get_or_throw(context.get_transactions().check_ownership());
   }
   const std::uint64_t select_limit = context.get_variables().select_limit;
   const std::string row_count_text = std::to_string(select_limit);

@@ -86,7 +86,7 @@ Result<void> Sequencer::begin_term(std::shared_ptr<const Term> term) {
   return {};
 }
 
-Result<void> Sequencer::check_ownership() {
+Result<void> Sequencer::wait_until_connected() {
   return check_term(!confirmer_ || !term_->is_active ||
                     confirmer_->wait_until_connected(context_.options.confirmation_timeout));
 }
@@ -94,6 +94,10 @@ Result<void> Sequencer::check_ownership() {
 Result<void> Sequencer::confirm_ownership() {
   return check_term(!confirmer_ || !term_->is_active ||
                     confirmer_->confirm_ownership(context_.options.confirmation_timeout));
+}
+
+bool Sequencer::confirm_term() {
+  return !confirmer_ || confirmer_->confirm_term(context_.options.confirmation_timeout);
 }
 
 Result<void> Sequencer::check_term(bool is_confirmed) const {
@@ -289,7 +293,7 @@ Result<void> Sequencer::begin_commits(bool needs_applied_state) {
         log_.wait_for_progress(&Progress::applied, end_.head.sequence, kNoDeadline, term_.get()));
   }
   if (!term_->is_active) {
-    return check_ownership();
+    return wait_until_connected();
   }
   end_.time = context_.runtime.get_wall_time();
   epoch_ = policy_.get_epoch();

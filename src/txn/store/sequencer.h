@@ -42,8 +42,10 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
 
   TransactionManager& get_transactions() { return *transactions_; }
 
-  Result<void> check_ownership() override;
+  Result<void> wait_until_connected() override;
   Result<void> confirm_ownership() override;
+  bool confirm_term() override;
+  OwnershipConfirmer* get_confirmer() override { return confirmer_.get(); }
   Result<void> admit_commit(std::uint64_t byte_count,
                             std::uint64_t max_commits_per_second) override;
   Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest& request,

@@ -105,7 +105,7 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
   initial_key_count_ = locks_.keys.size();
   optional_insert_ = {};
   is_statement_confirmed_ = false;
-  TDB_TRY(shared_.pipeline.check_ownership());
+  TDB_TRY(shared_.pipeline.wait_until_connected());
   TDB_TRY(shared_.gate.pass());
   shared_.locks.note_progress(options_.session_id);
   return shared_.replacement_record.ensure_loaded();
@@ -113,11 +113,11 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
 
 Result<void> LocalTransaction::confirm_reads() {
   if (has_unconfirmed_reads_ && options_.confirms_reads) {
-    if (!get_confirmation_flag()) {
+    if (!is_confirmed()) {
       TDB_TRY(shared_.pipeline.confirm_ownership());
     }
     has_unconfirmed_reads_ = false;
-    get_confirmation_flag() = true;
+    is_statement_confirmed_ = true;
   }
   return {};
 }

@@ -78,7 +78,6 @@ class LocalTransaction final : public Transaction {
   Result<void> end_optional_insert(bool is_inserted) override;
   Result<void> begin_statement(const StatementOptions& options) override;
   Result<void> end_statement() override;
-  Result<void> confirm_reads() override;
   Result<void> rollback_statement() override;
   Result<void> commit(const CommitLimits& limits, OptionalValue outcome) override;
   Result<void> rollback() override;
@@ -192,10 +191,10 @@ class LocalTransaction final : public Transaction {
   void set_view_in_use(bool is_in_use);
   void set_idle(bool is_idle);
   // Notes that the current statement depends on state that a newer owner could have changed.
-  void require_confirmation() { has_unconfirmed_reads_ = !get_confirmation_flag(); }
-  bool& get_confirmation_flag() {
-    return statement_.is_confirmed != nullptr ? *statement_.is_confirmed : is_statement_confirmed_;
-  }
+  void require_confirmation() { has_unconfirmed_reads_ = !is_confirmed(); }
+  // Proves that no newer owner existed when those reads began.
+  Result<void> confirm_reads();
+  bool is_confirmed() const { return statement_.is_confirmed_by_caller || is_statement_confirmed_; }
   Result<void> finish_statement(bool keeps_writes = false);
   // Makes the statement's acquisitions and releases final. Requires: inside the Gate.
   void complete_named_lock_calls();

@@ -207,6 +207,7 @@ Program draw_program(Random& random, const std::string& tag) {
                                                 : draw_small_statement(random, tag));
     }
     program.think_time = random.draw_duration(1us, is_read_only ? 500ms : 30ms);
+    program.is_read_only = is_read_only;
     program.rolls_back = random.draw_chance(0.05);
   }
   program.options.is_single_statement = program.statements.size() == 1 && !program.rolls_back;

@@ -30,6 +30,7 @@ struct Program {
   std::vector<Statement> statements;
   Duration think_time{};  // After each statement.
   bool rolls_back = false;
+  bool is_read_only = false;
 };
 
 // `tag` is unique, and becomes part of every value that the program writes.

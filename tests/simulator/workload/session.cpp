@@ -2,12 +2,20 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "txn/cutover_guard.h"
 
 namespace tenantdb::simulator {
 namespace {
 
 constexpr Duration kRoutingTimeout = 3s;
 constexpr Duration kLockTimeout = 3s;
+
+struct ReadReply {
+  Reads reads;
+  std::string process;
+  bool needs_confirmation = false;
+  std::string ticket;
+};
 
 class Session : public std::enable_shared_from_this<Session> {
  public:
@@ -31,7 +39,7 @@ class Session : public std::enable_shared_from_this<Session> {
  private:
   // `gateway` is the server that `router` belongs to, if any.
   Result<void> run_through_gateway(cluster::Router& router, Server* gateway) {
-    const Process& process = gateway != nullptr ? gateway->process : world_.root;
+    Process& process = gateway != nullptr ? gateway->process : world_.root;
     const auto get_deadline = [&] { return process.now() + kRoutingTimeout; };
     TDB_ASSIGN(const auto routes,
                router.resolve_login(account_.name, cluster::LoginLookup::kCached, get_deadline()));
@@ -39,9 +47,16 @@ class Session : public std::enable_shared_from_this<Session> {
     for (TimePoint deadline = get_deadline();;) {
       const std::size_t statement_index = next_statement_;
       watermark_ = routes->get_watermark();
-      const Result<void> status = route->local_account
-                                      ? run_on_owner(*gateway, *route->local_account)
-                                      : forward_to_owner(route->server);
+      Result<void> status;
+      if (route->local_account) {
+        status = run_on_owner(*gateway, *route->local_account);
+      } else if (program_.is_read_only && program_.options.is_single_statement) {
+        status = forward_read(process,
+                              gateway != nullptr ? *gateway->confirmer : world_.gateway->confirmer,
+                              *routes, *route);
+      } else {
+        status = forward_to_owner(route->server, std::bind_front(&Session::run_on_owner, this));
+      }
       routes->raise_watermark(watermark_);
       if (!status.has_error(ErrorCode::kNotOwner)) {
         return status;
@@ -53,17 +68,67 @@ class Session : public std::enable_shared_from_this<Session> {
     }
   }
 
-  Result<void> forward_to_owner(const std::string& name) {
+  // As mysql::RemoteBackend and mysql::ConfirmedReply: the gateway confirms in parallel.
+  Result<void> forward_read(Process& process, cluster::ParallelConfirmer& confirmer,
+                            cluster::AccountRoute& routes, const cluster::Route& route) {
+    const Tick start = history_.advance_clock();
+    std::optional<cluster::ParallelConfirmer::Confirmation> confirmation;
+    if (auto ticket = routes.get_ticket(); ticket && ticket->owner == route.server) {
+      confirmation.emplace(confirmer, std::move(ticket), route.peer_address);
+    }
+    // The request may arrive before the queries, or long after their answers.
+    process.sleep_for(world_.random.draw_duration(1us, 20ms));
+    const auto reply = std::make_shared<ReadReply>();
+    const txn::TicketId ticket_id = confirmation ? confirmation->get_ticket_id() : txn::TicketId{};
+    TDB_TRY(forward_to_owner(route.server, [=, this](Server& owner, txn::Account& account) {
+      return run_read(owner, account, ticket_id, *reply);
+    }));
+    if (reply->needs_confirmation) {
+      if (!confirmation->wait_for_proof(process.now() + kRoutingTimeout).ok()) {
+        TDB_PROBE("workload.reply_withdrawn");
+        return Error{ErrorCode::kNotOwner, "the reply is not confirmed"};
+      }
+      TDB_PROBE("workload.read_confirmed_by_gateway");
+    }
+    routes.set_ticket(confirmer.import_ticket(reply->ticket));
+    history_.observations.push_back(
+        {reply->reads, reply->process, start, history_.advance_clock()});
+    return {};
+  }
+
+  Result<void> run_read(Server& server, txn::Account& account, txn::TicketId ticket_id,
+                        ReadReply& reply) {
+    TDB_ASSIGN(const auto manager, account.get_transactions());
+    TDB_TRY(manager->get_cutover_guard().get_outer_gate().pass());
+    txn::OwnershipConfirmer& confirmer = *manager->get_confirmer();
+    reply.needs_confirmation =
+        ticket_id != txn::TicketId{} && ticket_id == confirmer.get_ticket_id();
+    const auto transaction = manager->begin(program_.options);
+    TDB_TRY(transaction->begin_statement({.is_confirmed_by_caller = true}));
+    StatementContext context{*transaction, {}};
+    TDB_TRY(program_.statements.front()(context));
+    TDB_TRY(transaction->commit());
+    if (!reply.needs_confirmation && !manager->confirm_term()) {
+      return Error{ErrorCode::kNotOwner, "the reply is withdrawn"};
+    }
+    reply.reads = std::move(context.snapshot_reads);
+    reply.process = server.process.get_name();
+    reply.ticket = confirmer.export_ticket();
+    return {};
+  }
+
+  Result<void> forward_to_owner(const std::string& name,
+                                std::function<Result<void>(Server&, txn::Account&)> run) {
     Machine& machine = world_.pick_machine(name);  // A router may have either address of a name.
     if (!machine.is_ready()) {
       return Error{ErrorCode::kNotOwner, "owner is down"};
     }
     Result<void> status = Error{ErrorCode::kUnavailable, "connection to the owner was lost"};
     // The owner's task goes on if the gateway dies.
-    machine.call("session", [&, self = shared_from_this()](Server& owner) {
+    machine.call("session", [&, run, self = shared_from_this()](Server& owner) {
       const auto account = owner.node->get_router().get_local_account(
           account_.id, owner.process.now() + kRoutingTimeout);
-      status = account.ok() ? run_on_owner(owner, **account) : account.error();
+      status = account.ok() ? run(owner, **account) : account.error();
     });
     return status;
   }

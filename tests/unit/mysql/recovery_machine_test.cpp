@@ -38,6 +38,19 @@ TEST(RequestMachineTest, FollowsItsTable) {
   }
 }
 
+TEST(RequestMachineTest, WithdrawnReplyOutdatesOnlyTheSessionState) {
+  RequestMachine machine;
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_TRUE(
+        machine.record_failed_attempt({.is_outcome_unknown = true, .is_reply_withdrawn = true}));
+    EXPECT_TRUE(machine.is_session_outdated());
+    machine.record_resumption(/*is_takeover=*/true);
+    EXPECT_FALSE(machine.is_session_outdated());
+  }
+  EXPECT_EQ(machine.get_state(), RequestMachine::State::kNoEffect);
+  EXPECT_FALSE(machine.is_outcome_only());
+}
+
 enum Event {
   kLoseTransaction,
   kLoseSessionState,

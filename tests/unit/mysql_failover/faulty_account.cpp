@@ -28,12 +28,15 @@ class FaultyAccount::Owner final : public txn::CommitPipeline {
  public:
   explicit Owner(txn::EnginePipeline& pipeline) : pipeline_(pipeline) {}
 
-  Result<void> check_ownership() override {
+  Result<void> wait_until_connected() override {
     pass_step();
     return is_replaced ? txn::make_not_owner_error() : Result<void>();
   }
-  Result<void> confirm_ownership() override { return check_ownership(); }
-  Result<void> admit_commit(std::uint64_t, std::uint64_t) override { return check_ownership(); }
+  Result<void> confirm_ownership() override { return wait_until_connected(); }
+  bool confirm_term() override { return wait_until_connected() || has_handed_over; }
+  Result<void> admit_commit(std::uint64_t, std::uint64_t) override {
+    return wait_until_connected();
+  }
   void throttle_writer(std::uint64_t) override {}
   Result<std::unique_ptr<txn::StagedChanges>> stage_changes(const txn::CommitRequest&,
                                                             txn::Gate&) override {
@@ -49,7 +52,7 @@ class FaultyAccount::Owner final : public txn::CommitPipeline {
     return pipeline_.sequence_commit(request);
   }
   Result<void> wait_until_applied(Sequence sequence) override {
-    if (!check_ownership() && !has_handed_over) {
+    if (!wait_until_connected() && !has_handed_over) {
       return Error{ErrorCode::kOutcomeUnknown, "the owner was replaced"};
     }
     return pipeline_.wait_until_applied(sequence);

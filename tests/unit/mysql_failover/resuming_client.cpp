@@ -1,5 +1,6 @@
 #include "unit/mysql_failover/resuming_client.h"
 
+#include "mysql/owner/confirmed_reply.h"
 #include "mysql/owner/reply_trace.h"
 #include "mysql/owner/session_recovery.h"
 #include "mysql/protocol/constants.h"
@@ -92,8 +93,15 @@ Result<void> ResumingClient::resume_session(bool is_outcome_unknown) {
 
 Response ResumingClient::run_attempt(const Request& request) {
   pass_step();
-  TracedReply reply(request, *session_, *this, traces_);
-  Response response = runner_->run_request(request, reply);
+  ConfirmedReply confirmed_reply(*owner_, *this);
+  if (!confirmed_reply.begin_request(
+          request, session_.get(),
+          {.status = session_->get_status(), .transaction_id = session_->get_transaction_id()})) {
+    return {.completion = Completion::kNotOwner};
+  }
+  TracedReply reply(request, *session_, confirmed_reply, traces_);
+  Response response = confirmed_reply.finish_request(runner_->run_request(request, reply));
+  is_reply_lost_ |= confirmed_reply.has_failed();
   pass_step();
   if (has_reply(response.completion) && session_->is_statement_replayable()) {
     reply.update_trace();

@@ -225,7 +225,7 @@ TEST_F(CommitTest, NoKindOfReadSucceedsWithoutConfirmation) {
     return transaction;
   };
   std::string buffer;
-  EXPECT_TRUE(manager->check_ownership().has_error(ErrorCode::kNotOwner));
+  EXPECT_TRUE(manager->confirm_ownership().has_error(ErrorCode::kNotOwner));
   EXPECT_TRUE(begin_statement()->get(kShop, "key", buffer).has_error(ErrorCode::kNotOwner));
   EXPECT_TRUE(begin_statement()->acquire_named_lock("name", 1, 0s).has_error(ErrorCode::kNotOwner));
   const auto read_with_lock = [&] {

@@ -31,7 +31,7 @@ class EnginePipeline final : public CommitPipeline {
  public:
   explicit EnginePipeline(engine::Engine& engine) : engine_(engine) {}
 
-  Result<void> check_ownership() override { return {}; }
+  Result<void> wait_until_connected() override { return {}; }
   Result<void> confirm_ownership() override { return {}; }
   Result<void> admit_commit(std::uint64_t, std::uint64_t) override { return {}; }
   void throttle_writer(std::uint64_t) override {}
