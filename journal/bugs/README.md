@@ -7,32 +7,20 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 - [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
 - [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
-- [Some alterations evaluate other checks and STORED columns than MariaDB](alteration_evaluates_other_expressions.md)
-- [A time from `DOUBLE` seconds can be a microsecond later than MariaDB's](double_seconds_differ_by_a_microsecond.md)
-- [`BETWEEN` and `IN` round a `FLOAT(M,D)`](fixed_float_is_rounded_in_between.md)
-- [MariaDB skips further ids after some explicit ones](generated_ids_have_other_gaps.md)
-- [Three generated queries differ from MariaDB](generated_queries_differ_in_rare_cases.md)
-- [Quotients under `ROLLUP` differ with a join or `DISTINCT`](grouped_quotient_is_rounded.md)
 - [With one copy, an identical clone of a server that is cut off from etcd with its peers is taken for its reboot](identical_clone_is_taken_for_a_reboot.md)
-- [A `SELECT` with an impossible `WHERE` can take the transaction's snapshot](impossible_where_takes_snapshot.md)
+- [A `SELECT` that needs no row can start the snapshot at another statement than in MariaDB](impossible_where_takes_snapshot.md)
 - [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
 - [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)
-- [Very long literals and date arithmetic on strings have other digits inside further expressions](nested_extreme_scales_differ.md)
 - [An account that is created on a new disk and an emptied etcd makes valid logins fail](new_disk_on_emptied_etcd_starts_new_cluster.md)
-- [A binary date or time parameter with a field out of range gets error 1210](out_of_range_temporal_parameter_is_refused.md)
-- [After rare alterations, a table's indexes are checked in another order than InnoDB's](own_parent_depends_on_index_history.md)
 - [Some partial rollbacks keep locks that MariaDB releases](partial_rollback_keeps_locks.md)
 - [Preparing `SET STATEMENT`, `SET`, `DO` or `FLUSH` does not resolve its tables](preparation_skips_nested_queries.md)
-- [Ten rare conversions differ from MariaDB](rare_conversions_differ_from_mariadb.md)
 - [The replay of an undone row that references itself locks the released key](replay_locks_key_of_skipped_self_reference.md)
 - [An old copy of etcd's files is trusted until a server that has seen a later state reaches it](restored_etcd_frees_name_of_absent_account.md)
 - [Two simulator seeds stall a transaction for over 2 s without a fault](simulated_transaction_exceeds_stall_bound.md)
 - [A backslash converted to `sjis` has another code than in MariaDB](sjis_backslash_has_other_code.md)
 - [Hundreds of statements of just under 1 MiB exceed a small `limits.server_memory`](small_statements_exceed_server_memory.md)
-- [`DAYNAME` in a default has the table's collation](stored_day_name_ignores_session_collation.md)
-- [Strict mode accepts two kinds of statements that MariaDB refuses](strict_mode_accepts_rare_statements.md)
 - [Unread `log show` commands on large rows exceed a small `limits.server_memory`](unread_log_shows_exceed_server_memory.md)
-- [Rows that f901cce stored can violate checks and generated columns whose functions were corrected](upgrade_changes_results_of_stored_expressions.md)
+- [Rows of an earlier release can violate checks and generated columns whose functions were corrected](upgrade_changes_results_of_stored_expressions.md)
 
 ## Fixed: lost data
 
@@ -134,6 +122,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`CHECKSUM TABLE` ignored the transaction and table locks](checksum_table_ignores_transaction.md)
 - [A waiting child insert deadlocked with the holder of its parent's lock](child_insert_deadlocks_with_parents_lock_holder.md)
 - [`ADDTIME` had other digits and limits than in MariaDB](clamped_time_text_lacks_fraction.md)
+- [Result columns reported the scale 39, and a fourfold `TEXT` length](column_metadata_differs.md)
 - [`COMMIT AND CHAIN` kept table locks](commit_and_chain_keeps_table_locks.md)
 - [A committed write got error 1053](committed_write_gets_error_1053.md)
 - [A grouped sum of `DOUBLE(M,D)` lost its trailing zeros in a `TEXT` column](computed_double_loses_scale_in_text_column.md)
@@ -147,10 +136,12 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`CREATE TABLE … SELECT` made a `DECIMAL` of 81 digits](create_table_select_exceeds_decimal_precision.md)
 - [`CREATE TABLE … SELECT` stored the nil UUID for NULL](create_table_select_stores_nil_uuid.md)
 - [`CREATE TABLE … SELECT` stored values in the wrong columns](create_table_select_swaps_columns_behind_alter.md)
+- [Defaults were printed with other function names than in MariaDB](current_date_default_has_other_text.md)
 - [Time functions misread the date that `DATE_ADD` returns](date_add_result_is_read_as_time.md)
 - [`DATE_FORMAT` with a NULL locale was NULL](date_format_with_null_locale_is_null.md)
 - [`DATE_FORMAT` wrapped a duration at 24 hours](date_format_wraps_duration.md)
 - [A date's year was read as minutes and seconds](date_text_is_read_as_minutes.md)
+- [`ALTER TABLE` truncated a fraction to an `ENUM` or `SET`](decimal_altered_to_enum_picks_other_member.md)
 - [`CREATE DATABASE … CHARACTER SET DEFAULT` took the server's collation](default_character_set_keeps_server_collation.md)
 - [A default could not read a later column whose default is a constant expression](default_reading_later_constant_default_is_refused.md)
 - [A `DELETE` removed rows that its own cascade had made no longer match](delete_filters_rows_from_before_its_cascade.md)
@@ -159,6 +150,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A derived table's RANDOM_BYTES() changed at each use](derived_random_bytes_changes_at_each_use.md)
 - [`IS NULL` missed the zero dates of a derived table in an outer join](derived_zero_date_is_not_null.md)
 - [DESCRIBE listed the columns of a broken view](describe_succeeds_on_broken_view.md)
+- [A time from `DOUBLE` seconds could be a microsecond later than MariaDB's](double_seconds_differ_by_a_microsecond.md)
 - [Dropped temporary tables filled the transaction size limit](dropped_temporary_tables_are_never_freed.md)
 - [Valid logins got error 1045 on an emptied etcd](emptied_etcd_denies_valid_logins.md)
 - [`LIKE … ESCAPE ''` kept the backslash on a `latin1` connection](empty_escape_keeps_backslash.md)
@@ -168,9 +160,11 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A committed transaction got error 1213, so its retry wrote twice](error_1213_for_committed_transaction.md)
 - [Escalated locks hid a table's other rows from `SKIP LOCKED`](escalation_hides_rows_from_skip_locked.md)
 - [`EXECUTE … USING` lost the type `UUID` and the digits of a time](execute_parameter_loses_type.md)
+- [`EXTRACT(DAY_SECOND FROM '101')` was 101](extract_reads_digits_as_interval.md)
 - [Error 1213 left a transaction open if the receipt of an abort failed](failed_abort_receipt_keeps_writes.md)
 - [A cursor returned a wrong value after a failed write to its file](failed_cursor_write_back_returns_wrong_value.md)
 - [A lone `SELECT` could get error 1213 beside `RENAME TABLE`](first_statement_deadlocks_with_schema_change.md)
+- [`BETWEEN` and `IN` rounded a `FLOAT(M,D)`](fixed_float_is_rounded_in_between.md)
 - [A `FLOAT` copied to `VARCHAR` lost digits](float_copied_to_varchar_loses_digits.md)
 - [`log show --follow` omits new commits after `account recover`](follower_skips_commits_after_recovery.md)
 - [`FOR UPDATE` also locked the rows of derived tables](for_update_locks_derived_table.md)
@@ -179,6 +173,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A generated column read the AUTO_INCREMENT id as 0](generated_column_reads_auto_increment_as_zero.md)
 - [A generated column could read one that was computed later](generated_column_reads_later_generated_column.md)
 - [A table's expressions followed the writer's session](generated_column_uses_writers_character_set.md)
+- [After a larger increment, the next id differed from MariaDB](generated_ids_have_other_gaps.md)
 - [`GROUP BY TRUE` made one group](group_by_true_is_constant.md)
 - [A `GROUP_CONCAT` separator became '?' for a `latin1` client](group_concat_separator_follows_reader_charset.md)
 - [An upsert with `IGNORE` reported success and changed no row](ignored_upsert_loses_update_after_key_release.md)
@@ -232,12 +227,14 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [Duplicates consumed the ids of MyISAM and Aria tables](myisam_duplicates_exhaust_auto_increment.md)
 - [Concurrent `INSERT … SELECT MAX() + 1` on `MyISAM` gave deadlocks and duplicates](myisam_statements_are_not_serialized.md)
 - [A negative `TIME` cast to `UNSIGNED` wrapped around](negative_time_wraps_in_unsigned_cast.md)
+- [Very long literals and date arithmetic on strings had other digits inside further expressions](nested_extreme_scales_differ.md)
 - [Consecutive `SET STATEMENT` clauses all applied](nested_set_statement_applies_outer_clause.md)
 - [An account that was created on an emptied etcd made valid logins fail](new_account_on_emptied_etcd_denies_logins.md)
 - [`CREATE INDEX` or `RENAME TABLE` made older snapshots fail with error 1412](new_index_fails_older_snapshots.md)
 - [`NOT IN` between a `UUID` and text missed rows](not_in_with_malformed_uuid_finds_nothing.md)
 - [A column altered to `NOT NULL` got zeros instead of its old default](not_null_alteration_ignores_old_default.md)
 - [`SET @v = NULL` made a numeric variable text](null_assignment_makes_variable_text.md)
+- [A column of NULL literals had another type in views and nested unions](null_column_has_other_type.md)
 - [A computed `NULL` kept a variable numeric](null_expression_keeps_variable_numeric.md)
 - [A server of f901cce stored wrong values in a table that an upgraded server had defined](old_owner_misreads_new_expressions.md)
 - [In a rolling upgrade, a failover gave a transaction a newer snapshot](old_standby_replays_with_newer_snapshot.md)
@@ -245,12 +242,15 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [ORDER BY of an alias reordered variable assignments](order_by_alias_reorders_variable_assignments.md)
 - [An integer parameter in ORDER BY or GROUP BY was ignored](order_by_parameter_is_ignored.md)
 - [`GROUP_CONCAT` of a `BIT` column with `ORDER BY` gave bytes](ordered_group_concat_of_bit_gives_bytes.md)
+- [A binary date or time parameter with a field out of range got error 1210](out_of_range_temporal_parameter_is_refused.md)
+- [After rare alterations, a table's indexes were checked in another order than InnoDB's](own_parent_depends_on_index_history.md)
 - [A full-text prefix with an apostrophe missed rows](prefix_search_with_apostrophe_misses_rows.md)
 - [Preparing `CHECK TABLE` or `SHOW` reports no columns, and preparing DDL keeps old warnings](preparation_omits_columns_and_keeps_warnings.md)
 - [A prepared statement ignored the current sql_mode](prepared_statement_ignores_current_sql_mode.md)
 - [A prepared statement's literals changed with SET NAMES](prepared_statement_text_changes_character_set.md)
 - [A quotient was rounded where MariaDB keeps its digits](quotient_is_rounded_too_early.md)
 - [A quotient missed its own value in `IN` and `ALL` subqueries](quotient_misses_all_or_in_subquery.md)
+- [Rare conversions differed from MariaDB](rare_conversions_differ_from_mariadb.md)
 - [A cascade under `READ COMMITTED` left an orphan](read_committed_cascade_leaves_orphan.md)
 - [A table scan under `READ COMMITTED` ran a subquery before its row's lock](read_committed_scan_runs_subquery_before_row_lock.md)
 - [A `READ COMMITTED` scan missed a row that was committed while it waited](read_committed_scan_skips_committed_row.md)
@@ -300,6 +300,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [An account had no default time zone or SQL mode](session_default_cannot_be_configured.md)
 - [`SET STATEMENT` refused or undid a `SET`](set_statement_refuses_or_discards_set.md)
 - [`SET @v = (SELECT …)` read the snapshot, so writing `@v` lost an update](set_with_subquery_reads_old_snapshot.md)
+- [`SHOW CREATE` ignored `sql_quote_show_create` and parts of `sql_mode`](show_create_ignores_session_options.md)
 - [`SHOW TABLES` ignored `sql_select_limit`](show_ignores_select_limit.md)
 - [SHOW WARNINGS reset FOUND_ROWS()](show_warnings_resets_found_rows.md)
 - [A `SKIP LOCKED` scan admitted phantom rows](skip_locked_scan_locks_no_gaps.md)
@@ -312,6 +313,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [`status` never listed a damaged owner](status_never_lists_damaged_owner.md)
 - [Literals in a table's expressions ignored the table's collation](stored_literals_ignore_table_collation.md)
 - [`STR_TO_DATE` made a datetime of a duration with days](str_to_date_drops_days_of_duration.md)
+- [Strict mode accepted two kinds of statements that MariaDB refuses](strict_mode_accepts_rare_statements.md)
 - [`DELETE … WHERE NOT EXISTS` deleted a parent that had just got a child](subquery_runs_before_row_lock.md)
 - [`SUBSTRING_INDEX` matched overlapping delimiters from the left](substring_index_counts_overlaps_from_left.md)
 - [`log show --json` printed invalid UTF-8](surrogate_in_row_breaks_log_show_json.md)
@@ -335,6 +337,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [An upsert that changed nothing skipped WITH CHECK OPTION](unchanged_upsert_skips_view_check_option.md)
 - [An upsert changed another row after a unique column became NOT NULL](unique_keys_change_order.md)
 - [`SET @@tx_isolation` changed the whole session](unscoped_transaction_variable_changes_session.md)
+- [A strict `UPDATE … WHERE indexed_datetime = ''` got error 1292](update_by_empty_indexed_datetime_is_refused.md)
 - [An update cascaded through other tables back into its own](update_cascades_around_cycle.md)
 - [An UPDATE with a subquery on an ordered view did not swap two columns](update_swap_beside_merged_view_loses_value.md)
 - [An UPDATE with a subquery ignored its earlier assignments](update_with_subquery_ignores_earlier_assignments.md)
@@ -619,7 +622,11 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## No bug
 
+- [Some alterations recompute `STORED` columns that MariaDB leaves stale](alteration_evaluates_other_expressions.md)
 - [A `BIGINT` column between text bounds is compared exactly](bigint_between_fractional_text_is_exact.md)
 - [`FIND_IN_SET` respects a `SET` column's binary collation](find_in_set_misses_member_in_other_case.md)
+- [Two generated queries differ from MariaDB](generated_queries_differ_in_rare_cases.md)
+- [Quotients under `ROLLUP` differ with a join or `DISTINCT`](grouped_quotient_is_rounded.md)
 - [`GROUP_CONCAT` of a view's `BIT` column keeps its bytes in a grouped join](joined_bit_column_stays_bytes.md)
+- [`DAYNAME` in a default has the table's collation](stored_day_name_ignores_session_collation.md)
 - [Sorts without an index under `big5` and `latin7` differ from MariaDB](unindexed_big5_and_latin7_sorts_differ.md)
