@@ -13,6 +13,10 @@ add_library(tenantdb-slow-sync MODULE slow_sync.cpp)
 set_target_properties(tenantdb-slow-sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 add_dependencies(tenantdb-load tenantdb-slow-sync)
 
+add_library(tenantdb-sync-counter MODULE sync_counter.cpp)
+set_target_properties(tenantdb-sync-counter PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+add_dependencies(tenantdb-load tenantdb-sync-counter)
+
 add_executable(tenantdb-delay-relay delay_relay.cpp)
 target_link_libraries(tenantdb-delay-relay PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_base)
 add_dependencies(tenantdb-load tenantdb-delay-relay)

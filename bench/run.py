@@ -18,6 +18,7 @@ from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
 )
 from driver.cpus import ALL_CPUS, CpuPlan, use_cpus
+from driver.density import measure_density
 from driver.failover import measure_failover
 from driver.failures import measure_idle_cost, measure_restart
 from driver.heavy_account import CASES, measure_heavy_account
@@ -47,7 +48,11 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "abusive-tenant": measure_abusive_tenant,
 }
 REAL_ROUND_TRIP_MS = 0.25
-HEAVY_ACCOUNT = "heavy-account"
+# These run each system themselves.
+SYSTEM_BENCHMARKS: dict[str, Callable[[Options], Results]] = {
+    "heavy-account": measure_heavy_account,
+    "density": measure_density,
+}
 REMOTE_BENCHMARKS = {"move": measure_remote_moves, "drain": measure_remote_drain}
 
 
@@ -56,7 +61,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("benchmarks", nargs="+", choices=[*PREPARATIONS, *CLUSTER_BENCHMARKS, HEAVY_ACCOUNT])
+    add("benchmarks", nargs="+", choices=[*PREPARATIONS, *CLUSTER_BENCHMARKS, *SYSTEM_BENCHMARKS])
     add("--systems", nargs="+", choices=["tenantdb", "mariadb", "mariadb-thread-pool"],
         default=["tenantdb", "mariadb"], help="the systems to compare")
     add("--mysqld", default="", metavar="PATH", help="also compare with this MySQL server")
@@ -83,6 +88,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--scale", type=float, default=1, help="factor for account counts, sizes and rates")
     add("--connections", type=int, default=0, help="0 selects the benchmark's own count")
     add("--moves", type=int, default=200, help="moves per run")
+    add("--waves", type=int, default=10, help="cron waves per run of `density`")
+    add("--wave-seconds", type=float, default=60, help="the time between those waves")
     add("--faults", type=int, default=5, help="failures per run")
     add("--think-seconds", type=float, default=0, help="pause in the mover's transactions")
     add("--mover-megabytes", type=int, default=300, help="size of the moving account")
@@ -107,6 +114,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--round-trip-ms delays only tenantdb: benchmarks={arguments.benchmarks}")
     if arguments.cluster and arguments.benchmarks not in [[name] for name in REMOTE_BENCHMARKS]:
         parser.error(f"--cluster takes `move` or `drain`: benchmarks={arguments.benchmarks}")
+    if "density" in arguments.benchmarks and arguments.copies != 2:
+        parser.error(f"`density` requires --copies 2: copies={arguments.copies}")
     if arguments.mysqld:
         arguments.systems.append("mysql")
     return arguments
@@ -115,8 +124,8 @@ def parse_arguments() -> argparse.Namespace:
 def run_benchmark(name: str, options: Options, cluster_directory: Path | None) -> Results:
     if cluster_directory:
         return {"tenantdb": [REMOTE_BENCHMARKS[name](options, cluster_directory)]}
-    if name == HEAVY_ACCOUNT:
-        return measure_heavy_account(options)
+    if name in SYSTEM_BENCHMARKS:
+        return SYSTEM_BENCHMARKS[name](options)
     if name in PREPARATIONS:
         return compare_systems(PREPARATIONS[name], options)
     return {"tenantdb": [CLUSTER_BENCHMARKS[name](options) for _ in range(options.repeat_count)]}
@@ -172,6 +181,7 @@ def run_benchmarks(arguments: argparse.Namespace, network: EmulatedNetwork | Non
                 report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
                 heavy_loads=arguments.heavy_loads, heavy_scale=arguments.heavy_scale,
                 sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,
+                wave_count=arguments.waves, wave_seconds=arguments.wave_seconds,
             ), arguments.cluster)
         if arguments.json:
             print(json.dumps({"benchmark": benchmark, "results": results}))

@@ -26,6 +26,20 @@ def preload_sync_delay(trigger_path: Path, delay_ms: float) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def preload_sync_counter(directory: Path) -> Iterator[None]:
+    """Processes started inside the block count their syncs for read_sync_count()."""
+    library_path = get_build_directory() / "libtenantdb-sync-counter.so"
+    with patch.dict(os.environ, LD_PRELOAD=str(library_path.resolve(strict=True)),
+                    SYNC_COUNT_DIRECTORY=str(directory)):
+        yield
+
+
+def read_sync_count(directory: Path, pid: int) -> int:
+    """Requires: the process has synced at least once."""
+    return int.from_bytes((directory / f"{pid}.syncs").read_bytes(), "little")
+
+
 def list_table_files(directory: Path) -> list[str]:
     return [
         os.path.join(parent, name) for parent, _, names in os.walk(directory) for name in names

@@ -44,6 +44,8 @@ class Options:
     rates: list[int]
     sync_delay_ms: float
     mysqld_path: str
+    wave_count: int
+    wave_seconds: float
 
     def scale_count(self, count: int) -> int:
         return max(1, round(count * self.scale))

@@ -6,6 +6,7 @@ namespace tenantdb::load {
 namespace {
 
 constexpr Duration kRetryDelay = 10ms;
+constexpr Duration kWaveDuration = 1s;
 constexpr std::size_t kPointReadsPerPage = 10;
 constexpr std::size_t kRowsPerRangeRead = 20;
 
@@ -22,7 +23,7 @@ Client::Client(SystemRuntime& runtime, const Group& group, Ledger& ledger,
 
 void Client::connect_early() {
   try {
-    if (group_.workload != Workload::kPage) {
+    if (!group_.connects_per_operation()) {
       connection_.emplace(runtime_, group_, choice_.first_index / group_.active_database_count,
                           client_index_);
     }
@@ -45,22 +46,43 @@ ClientLog Client::run_until(const std::atomic<TimePoint>& end, double rate) {
     while (runtime_.now() < std::min(scheduled, end.load())) {
       runtime_.sleep_until(std::min(scheduled, runtime_.now() + 1s));
     }
-    const TimePoint start = runtime_.now();
-    if (start >= end.load()) {
+    if (runtime_.now() >= end.load()) {
       break;
     }
-    const std::size_t database_index = choice_.first_index + distribution(random_, choice_.weights);
-    think_time_ = 0s;
-    while (!try_operation(database_index) && runtime_.now() < end.load()) {
-      runtime_.sleep_for(kRetryDelay);
-    }
-    const TimePoint finish = runtime_.now();
-    log_.samples.push_back({start, static_cast<float>(to_milliseconds(start - scheduled)),
-                            static_cast<float>(to_milliseconds(finish - start - think_time_))});
+    const TimePoint finish =
+        run_operation(choice_.first_index + distribution(random_, choice_.weights), scheduled, end);
     scheduled = rate > 0 ? scheduled + think_time_ + draw_interval(0.5) : finish;
   }
   connection_.reset();
   return std::move(log_);
+}
+
+ClientLog Client::run_waves(TimePoint start, Duration duration) {
+  const std::atomic<TimePoint> end = start + duration;
+  const std::size_t database_count = ledger_.get_databases().size();
+  for (TimePoint wave_start = start; wave_start < end.load(); wave_start += group_.wave_interval) {
+    for (std::size_t index = client_index_; index < database_count;
+         index += group_.connection_count) {
+      const TimePoint scheduled =
+          wave_start + Duration(kWaveDuration.count() * index / database_count);
+      runtime_.sleep_until(scheduled);
+      run_operation(index, scheduled, end);
+    }
+  }
+  return std::move(log_);
+}
+
+TimePoint Client::run_operation(std::size_t database_index, TimePoint scheduled,
+                                const std::atomic<TimePoint>& end) {
+  const TimePoint start = runtime_.now();
+  think_time_ = 0s;
+  while (!try_operation(database_index) && runtime_.now() < end.load()) {
+    runtime_.sleep_for(kRetryDelay);
+  }
+  const TimePoint finish = runtime_.now();
+  log_.samples.push_back({start, static_cast<float>(to_milliseconds(start - scheduled)),
+                          static_cast<float>(to_milliseconds(finish - start - think_time_))});
+  return finish;
 }
 
 bool Client::try_operation(std::size_t database_index) {
@@ -78,6 +100,8 @@ bool Client::try_operation(std::size_t database_index) {
       run_contended_transaction(database);
     } else if (group_.workload == Workload::kPage) {
       run_page(database);
+    } else if (group_.workload == Workload::kCron) {
+      run_cron_job(database);
     } else if (group_.workload == Workload::kPointRead) {
       read_archive_row(database);
     } else {
@@ -166,6 +190,13 @@ void Client::run_page(DatabaseLedger& database) {
   if (choose_below(20) == 0) {
     run_autocommit(database);
   }
+  connection_.reset();
+}
+
+void Client::run_cron_job(DatabaseLedger& database) {
+  read_rows(database, 1);
+  is_committing_ = true;
+  update_row(database, choose_below(kTableCount * group_.row_count));
   connection_.reset();
 }
 

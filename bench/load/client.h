@@ -43,8 +43,13 @@ class Client {
   void connect_early();
   // A `rate` of 0 runs operations back to back.
   ClientLog run_until(const std::atomic<TimePoint>& end, double rate);
+  // Runs this client's share of the accounts in each wave that begins within `duration`.
+  ClientLog run_waves(TimePoint start, Duration duration);
 
  private:
+  // Repeats the operation until it succeeds or `end` has passed, and logs it. Returns its end.
+  TimePoint run_operation(std::size_t database_index, TimePoint scheduled,
+                          const std::atomic<TimePoint>& end);
   bool try_operation(std::size_t database_index);
   void run_autocommit(DatabaseLedger& database);
   void run_transaction(DatabaseLedger& database);
@@ -52,6 +57,7 @@ class Client {
   void finish_transaction(DatabaseLedger& database);
   std::size_t choose_transaction_row();
   void run_page(DatabaseLedger& database);
+  void run_cron_job(DatabaseLedger& database);
   void read_archive_row(const DatabaseLedger& database);
   void read_rows(const DatabaseLedger& database, std::size_t row_count);
   // `row_index` counts the preloaded rows of all tables.

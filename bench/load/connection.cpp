@@ -35,7 +35,7 @@ Connection::Connection(SystemRuntime& runtime, const Group& group, std::size_t a
       })) {
     throw_last_error();
   }
-  if (group.workload == Workload::kPage) {
+  if (group.connects_per_operation()) {
     // Sockets in TIME_WAIT would use up the ephemeral ports, and so limit the rate of pages.
     const linger no_time_wait{.l_onoff = 1, .l_linger = 0};
     setsockopt(mysql_get_socket(handle_.get()), SOL_SOCKET, SO_LINGER, &no_time_wait,

@@ -44,6 +44,7 @@ Workload parse_workload(const std::string& name) {
                                                      {"contended", Workload::kContended},
                                                      {"hot_row", Workload::kHotRow},
                                                      {"page", Workload::kPage},
+                                                     {"cron", Workload::kCron},
                                                      {"point_read", Workload::kPointRead}};
   if (!workloads.contains(name)) {
     throw std::invalid_argument(fmt::format("unknown workload: {}", name));
@@ -69,6 +70,7 @@ Group parse_group(const json::value& value) {
   reader.read_field("connection_count", group.connection_count);
   reader.read_field("rate", group.rate);
   reader.read_field("think_time", group.think_time);
+  reader.read_field("wave_interval", group.wave_interval);
   reader.reject_unread_keys();
   group.workload = parse_workload(workload);
   if (group.active_database_count == 0) {
@@ -83,6 +85,10 @@ Group parse_group(const json::value& value) {
     throw std::invalid_argument(
         fmt::format("group {} cannot reach rate={} with its think_time and connection_count={}",
                     group.name, group.rate, group.connection_count));
+  }
+  if (group.wave_interval < 1s) {
+    throw std::invalid_argument(fmt::format("group {} has wave_interval={} < 1", group.name,
+                                            to_seconds(group.wave_interval)));
   }
   if (group.workload == Workload::kPointRead && group.get_archive_row_count() == 0) {
     throw std::invalid_argument(fmt::format("group {} has no row to read: archive_bytes={}",

@@ -17,6 +17,7 @@ enum class Workload : std::uint8_t {
   kContended,    // A transaction that writes back what it has read from one of a few rows.
   kHotRow,       // Autocommit UPDATE of one row.
   kPage,         // Connect, ten point reads, one range read, a write on 5% of pages, disconnect.
+  kCron,         // Connect, read one row, update one row, disconnect.
   kPointRead,    // Read one of the rows within `archive_bytes`, beside any other group's writes.
 };
 
@@ -35,7 +36,12 @@ struct Group {
   std::size_t connection_count = 1;
   double rate = 0;           // Operations per second in an open loop; 0 selects a closed loop.
   Duration think_time = 0s;  // Before each COMMIT.
+  // For kCron: at this interval, each account runs one operation, all within a second.
+  Duration wave_interval = std::chrono::minutes(1);
 
+  bool connects_per_operation() const {
+    return workload == Workload::kPage || workload == Workload::kCron;
+  }
   // Per database.
   std::size_t get_archive_row_count() const {
     return archive_bytes / database_count / kArchiveRowBytes;

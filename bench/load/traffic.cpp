@@ -36,7 +36,7 @@ std::vector<double> get_zipf_weights(const Group& group) {
 // traffic. Clients that connect per page choose among all accounts instead.
 std::vector<ClientPlan> plan_clients(const Group& group, std::deque<DatabaseChoice>& choices) {
   const std::vector<double> weights = get_zipf_weights(group);
-  const std::size_t pool_count = group.workload == Workload::kPage ? 1 : group.account_count;
+  const std::size_t pool_count = group.connects_per_operation() ? 1 : group.account_count;
   if (group.connection_count < pool_count) {
     throw std::invalid_argument(fmt::format("group {} has connection_count={} < account_count={}",
                                             group.name, group.connection_count, pool_count));
@@ -84,8 +84,7 @@ EventLog run_event(Runtime& runtime, const std::string& command) {
 
 // Runs on the main thread while the clients are active.
 void run_events(Runtime& runtime, const Scenario& scenario, TrafficLog& log) {
-  runtime.sleep_for(scenario.warmup);
-  log.measured.start = runtime.now();
+  runtime.sleep_until(log.measured.start);
   for (std::size_t index = 0; index < scenario.event_count; ++index) {
     if (index == 0) {
       runtime.sleep_for(scenario.event_interval);
@@ -139,14 +138,17 @@ TrafficLog run_traffic(SystemRuntime& runtime, const Scenario& scenario) {
             client.connect_early();
             connect_slots.release();
             all_connected.wait();
-            client_log = client.run_until(end, plan.rate);
+            client_log = group.workload == Workload::kCron
+                             ? client.run_waves(log.measured.start, scenario.duration)
+                             : client.run_until(end, plan.rate);
           },
-          group.workload == Workload::kPage ? Placement::kOwnThread : Placement::kAnyLoop);
+          group.connects_per_operation() ? Placement::kOwnThread : Placement::kAnyLoop);
     }
   }
   for (std::size_t slot = 0; slot < kConcurrentConnects; ++slot) {
     connect_slots.acquire();
   }
+  log.measured.start = runtime.now() + scenario.warmup;
   all_connected.set();
   run_events(runtime, scenario, log);
   end = log.measured.end;
