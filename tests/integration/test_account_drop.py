@@ -14,7 +14,7 @@ def list_dropped(cluster):
 
 
 def count_copies(cluster):
-    return sum(len(list(server.data_directory.rglob("CURRENT"))) for server in cluster.servers)
+    return sum(len(list(server.data_directory.glob("accounts/*"))) for server in cluster.servers)
 
 
 def test_dropped_account_survives_failover_drain_and_rebuild(make_cluster):
@@ -96,7 +96,10 @@ def test_server_that_missed_the_drops_keeps_each_account(make_cluster):
 
 
 def test_only_dropped_accounts_expire(make_cluster):
-    cluster = make_cluster(server_count=2, settings={"replication.drop_grace_period": "4s"})
+    cluster = make_cluster(server_count=2, settings={
+        "replication.drop_grace_period": "4s",
+        "storage.account_min_flush_size": "0B",  # Gives each standby a directory.
+    })
     kept, expired, purged = [Ledger(cluster) for _ in range(3)]
     cluster.run("account", "drop", kept.name)
     cluster.run("account", "undrop", kept.name)
