@@ -10,7 +10,6 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Replay | Django's tests got one unexplained error 1213 under failovers, and TCP resets under load gave some too. |
 | Upgrade | A session with a new temporary table can get error 1053 in a move to an old server. |
 | Servers | Clients stalled for 6.3 s with gateways cut from two of three servers, 5 s after a host lost one of its addresses, and 3.5 s behind a paused relay. Some `move` commands timed out around faults. |
-| | The first login to an unreadable idle account gets error 1053 before the takeover. |
 | Backups | `restore --no-replay` failed once during moves. `restore --to-sequence` fails if it is the first to meet damaged logins, and succeeds when repeated. |
 | SQL | Under `foreign_key_checks=0`, or if one statement makes both columns nullable, error 1833 for a self-referencing cascade differed from MariaDB. Dropping a clustered key that a self-reference needs gives error 1553, where MariaDB gives 1025 or succeeds. |
 | | MariaDB substitutes an equality's constant into other conditions, so `rate = 0.1 AND rate IN (0.1, 5)` matches a `FLOAT(7,3)` only there. |

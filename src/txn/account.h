@@ -195,7 +195,8 @@ class Account {
 
   // The entry point for sessions, and for a fence. Opens the account and waits until inherited
   // commits are applied; otherwise it costs a spin lock. The account stays open while the result or
-  // one of its transactions is held, so call it for each transaction. kNotOwner on a replica.
+  // one of its transactions is held, so call it for each transaction. kNotOwner on a replica,
+  // and on an owner that has a standby and cannot read its own files.
   virtual Result<std::shared_ptr<TransactionManager>> get_transactions() = 0;
 
   virtual bool is_owner() const = 0;

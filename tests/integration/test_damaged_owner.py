@@ -1,9 +1,10 @@
-"""An owner with a damaged table file, whose other copy is away for longer than `rebuild_delay`."""
+"""An owner with damaged files, whose standby has to replace it."""
 
 import os
 import time
 
 import pymysql
+import pytest
 
 from harness import query_rows, wait_until
 from harness.directory_loss import wait_until_healthy
@@ -42,3 +43,32 @@ def test_returned_standby_replaces_a_damaged_owner(make_cluster):
             return len(query_rows(connection, "SELECT CRC32(body) FROM d.t")) == ROW_COUNT
 
     wait_until(are_all_rows_readable, "the intact copy serves", ignored=(pymysql.Error,))
+
+
+@pytest.mark.parametrize("fault", ["damaged", "unreadable", "missing_shared_file"])
+def test_first_login_to_a_closed_damaged_account_reaches_the_standby(make_cluster, tmp_path, fault):
+    cluster = make_cluster(server_count=2, settings={
+        "storage.open_accounts_memory": "0B", "storage.checkpoint_interval": "100ms"})
+    account, owner = cluster.create_account(server="s0"), cluster.servers[0]
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
+    wait_until_healthy(cluster)
+    cluster.run("snapshot", "create", account.name, "--output", tmp_path / "snapshot")
+    account.execute("INSERT d.t VALUES (1)")
+
+    def is_closed_and_checkpointed():
+        metrics = owner.read_metrics()
+        return metrics["tenantdb_copies_open"] == metrics["tenantdb_wal_recovery_bytes"] == 0
+
+    wait_until(is_closed_and_checkpointed)
+    (current_path,) = owner.data_directory.glob("accounts/*/engine/CURRENT")
+    if fault == "damaged":
+        current_path.write_text("garbage")
+    elif fault == "unreadable":
+        current_path.unlink()
+        current_path.mkdir()
+    else:
+        for path in owner.data_directory.glob("shared/*"):
+            path.unlink(missing_ok=True)
+    with account.connect(server="s0") as connection:
+        assert query_rows(connection, "SELECT id FROM d.t") == [(1,)]
+    assert account.get_owner() == "s1"

@@ -166,7 +166,14 @@ Result<std::shared_ptr<TransactionManager>> AccountCopy::get_transactions() {
   std::shared_ptr<Sequencer> sequencer = sequencer_;
   lock.unlock();
   if (sequencer == nullptr) {
-    TDB_ASSIGN(sequencer, open_sequencer());
+    const bool has_standby = log_.is_owner_with_standby() || was_quarantined_with_standby_;
+    Result<std::shared_ptr<Sequencer>> opened = open_sequencer();
+    // The standby takes over, so the caller should look for the new owner.
+    if (has_standby &&
+        (opened.has_error(ErrorCode::kCorruption) || opened.has_error(ErrorCode::kIoError))) {
+      return Error{ErrorCode::kNotOwner, opened.error().message};
+    }
+    TDB_ASSIGN(sequencer, std::move(opened));
   }
   TransactionManager* transactions = &sequencer->get_transactions();
   return std::shared_ptr<TransactionManager>(std::move(sequencer), transactions);
@@ -470,6 +477,9 @@ Result<void> AccountCopy::sync_snapshot_directories() {
 
 void AccountCopy::quarantine(Error reason) {
   const Error error{ErrorCode::kCorruption, "the account is quarantined: " + reason.message};
+  if (log_.is_owner_with_standby()) {
+    was_quarantined_with_standby_ = true;
+  }
   if (!log_.fail(error)) {
     return;
   }

@@ -144,6 +144,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   OwnerPolicy policy_;
   std::atomic<TimePoint> ownership_start_time_;
   std::atomic<Epoch> first_owner_epoch_{};
+  std::atomic<bool> was_quarantined_with_standby_ = false;
   Mutex order_mutex_;      // Held by whoever changes the end of `log_`.
   Mutex sequencer_mutex_;  // Held while a sequencer is prepared, or opened or closed within a term.
 
