@@ -18,6 +18,7 @@ from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
 )
 from driver.cpus import ALL_CPUS, CpuPlan, use_cpus
+from driver.dense_failover import measure_dense_failover
 from driver.density import measure_density
 from driver.failover import measure_failover
 from driver.failures import measure_idle_cost, measure_restart
@@ -40,6 +41,9 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "failover-kill": partial(measure_failover, kind="kill"),
     "failover-pause": partial(measure_failover, kind="pause"),
     "failover-partition": partial(measure_failover, kind="partition"),
+    "dense-kill": partial(measure_dense_failover, kind="kill"),
+    "dense-pause": partial(measure_dense_failover, kind="pause"),
+    "dense-kill-contended": partial(measure_dense_failover, kind="kill", has_contention=True),
     "saturation": partial(measure_stability, drops_packets=False),
     "packet-loss": partial(measure_stability, drops_packets=True),
     "replay-kill": partial(measure_replays, is_paused=False),
@@ -91,6 +95,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--waves", type=int, default=10, help="cron waves per run of `density`")
     add("--wave-seconds", type=float, default=60, help="the time between those waves")
     add("--faults", type=int, default=5, help="failures per run")
+    add("--idle-accounts", type=int, default=2250, help="of the failing server in `dense-*`")
     add("--think-seconds", type=float, default=0, help="pause in the mover's transactions")
     add("--mover-megabytes", type=int, default=300, help="size of the moving account")
     add("--mover-workload", choices=["transaction", "autocommit"], default="transaction",
@@ -171,7 +176,7 @@ def run_benchmarks(arguments: argparse.Namespace, network: EmulatedNetwork | Non
                 use_gateway=arguments.gateway or arguments.real_network,
                 repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
                 connection_count=arguments.connections, move_count=arguments.moves,
-                fault_count=arguments.faults,
+                fault_count=arguments.faults, idle_account_count=arguments.idle_accounts,
                 think_seconds=arguments.think_seconds, mover_megabytes=arguments.mover_megabytes,
                 mover_workload=arguments.mover_workload, mover_rate=arguments.mover_rate,
                 history_ratio=arguments.history_ratio, is_cold=arguments.cold,

@@ -4,6 +4,7 @@ import itertools
 import shlex
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import cache, partial
@@ -62,6 +63,7 @@ class ServerFault:
         self.kind = kind
         self.server = system.cluster.servers[0]
         self.firewall = install_firewall(system) if kind == "partition" else None
+        self.return_seconds = 0.0  # The duration of the last end_fault().
 
     def inject_fault(self) -> None:
         if self.firewall:
@@ -74,6 +76,7 @@ class ServerFault:
             self.server.kill()
 
     def end_fault(self) -> None:
+        start_time = time.monotonic()
         if self.firewall:
             self.firewall.heal_partitions()
         elif self.kind == "pause":
@@ -81,6 +84,7 @@ class ServerFault:
         else:
             with use_cpus(self.system.cpu_plan.get_server_cpus(0)):
                 self.server.start()
+        self.return_seconds = time.monotonic() - start_time
 
 
 def move_continuously(cluster: Cluster, names: list[str], stop_event: threading.Event) -> None:
@@ -99,14 +103,11 @@ def return_accounts(cluster: Cluster, names: list[str]) -> None:
     wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])
 
 
-def run_round(options: Options, group: Group, fault: ServerFault) -> Any:
-    """Returns the load generator's report of one fault."""
-    cluster = fault.system.cluster
-    names = list_account_names(group)
-    event_path = cluster.directory / "event"
+def run_fault(options: Options, group: Group, fault: ServerFault) -> Any:
+    """Returns the load generator's report of one fault, which lasts for 2 s."""
+    event_path = fault.system.cluster.directory / "event"
     event_path.unlink(missing_ok=True)
-    mover = partial(move_continuously, cluster, names[-MOVING_ACCOUNT_COUNT:])
-    with run_in_background(mover), ThreadPoolExecutor(1) as executor:
+    with ThreadPoolExecutor(1) as executor:
         load = executor.submit(
             options.run_load, group, warmup=options.seconds, duration=0, expect_errors=True,
             event_commands=[f"touch {shlex.quote(str(event_path))} && sleep 2"], event_count=1,
@@ -118,8 +119,17 @@ def run_round(options: Options, group: Group, fault: ServerFault) -> Any:
             report = load.result()
         finally:
             fault.end_fault()
-    return_accounts(cluster, names)
     return report["groups"][group["name"]]
+
+
+def run_round(options: Options, group: Group, fault: ServerFault) -> Any:
+    """As run_fault(), while accounts move. Afterwards s0 owns all of them again."""
+    cluster = fault.system.cluster
+    names = list_account_names(group)
+    with run_in_background(partial(move_continuously, cluster, names[-MOVING_ACCOUNT_COUNT:])):
+        report = run_fault(options, group, fault)
+    return_accounts(cluster, names)
+    return report
 
 
 def measure_failover(options: Options, kind: str) -> Figures:

@@ -28,6 +28,7 @@ class Options:
     connection_count: int
     move_count: int
     fault_count: int
+    idle_account_count: int
     think_seconds: float
     mover_workload: str
     mover_megabytes: int

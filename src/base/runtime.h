@@ -20,6 +20,7 @@ enum class Placement : std::uint8_t {
   kAnyLoop,      // A fiber on the event loop with the fewest fibers.
   kCurrentLoop,  // A fiber on the caller's event loop, so that hand-offs need no wake-up.
   kControlLoop,  // A fiber on the loop reserved for short, latency-critical work such as leases.
+  kRoleLoop,     // A fiber on the loop for role changes, which therefore cannot delay heartbeats.
   kBulkLoop,     // A fiber on a loop that serves no clients, at a low priority. So is its blocking
                  // work.
   kOwnThread,    // A thread, which may block in system calls.
@@ -43,7 +44,7 @@ class Runtime {
 
   // Starts a fiber on loop `loop_index`, which is below get_loop_count().
   virtual void spawn_on_loop(std::size_t loop_index, const char* name, TaskFunction function) = 0;
-  // The index of the caller's loop; 0 on the control and bulk loops and on plain threads.
+  // The index of the caller's loop; 0 on the control, role and bulk loops and on plain threads.
   virtual std::size_t get_current_loop_index() const = 0;
 
   // Runs `function` where it may block in system calls or compute for long, suspends the caller

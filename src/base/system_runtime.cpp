@@ -27,7 +27,8 @@ constexpr std::size_t kLoopsPerBulkLoop = 2;
 SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops)
     : blocking_pool_(std::make_unique<BlockingPool>(ThreadKind::kBackground)),
       bulk_pool_(std::make_unique<BlockingPool>(ThreadKind::kBulk)),
-      control_loop_(std::make_unique<EventLoop>(0, "control", ThreadKind::kInteractive)) {
+      control_loop_(std::make_unique<EventLoop>(0, "control", ThreadKind::kInteractive)),
+      role_loop_(std::make_unique<EventLoop>(0, "roles", ThreadKind::kInteractive)) {
   const std::vector<int> cpus = list_usable_cpus();
   if (loop_count == 0) {
     loop_count = cpus.size();
@@ -101,6 +102,9 @@ void SystemRuntime::spawn_on_loop(std::size_t loop_index, const char* /*name*/,
 EventLoop& SystemRuntime::select_loop(Placement placement) {
   if (placement == Placement::kControlLoop) {
     return *control_loop_;
+  }
+  if (placement == Placement::kRoleLoop) {
+    return *role_loop_;
   }
   if (placement == Placement::kCurrentLoop && EventLoop::get_current() != nullptr) {
     return *EventLoop::get_current();

@@ -43,6 +43,7 @@ class SystemRuntime final : public Runtime {
   std::unique_ptr<BlockingPool> blocking_pool_;
   std::unique_ptr<BlockingPool> bulk_pool_;
   std::unique_ptr<EventLoop> control_loop_;
+  std::unique_ptr<EventLoop> role_loop_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::vector<std::unique_ptr<EventLoop>> bulk_loops_;
   std::atomic<std::size_t> next_loop_index_ = 0;

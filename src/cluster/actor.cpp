@@ -1,18 +1,14 @@
 #include "cluster/actor.h"
 
-#include <mutex>
-#include <utility>
-
 namespace tenantdb::cluster {
+namespace {
 
-void Actor::wake_if_due(TimePoint now) {
-  std::unique_lock lock(lock_);
-  const bool is_due = due_time_ <= now;
-  lock.unlock();
-  if (is_due) {
-    wake();
-  }
-}
+constexpr Duration kUseResolution = 100ms;
+constexpr Duration kInUseDuration = 2s;
+// A router that has followed an account for this long without a session asks its servers again.
+constexpr Duration kRecentUseDuration = 65s;
+
+}  // namespace
 
 std::function<void()> Actor::make_waker() {
   return [actor = weak_from_this()] {
@@ -22,56 +18,43 @@ std::function<void()> Actor::make_waker() {
   };
 }
 
-void Actor::post(TaskFunction message) {
-  std::unique_lock lock(lock_);
-  if (message) {
-    messages_.push_back(std::move(message));
+void Actor::record_use() {
+  const TimePoint now = scheduler_.now();
+  if (now < use_time_.load(std::memory_order_relaxed) + kUseResolution) {
+    return;
   }
-  is_woken_ = true;
-  due_time_ = kNoDeadline;
-  const bool was_running = std::exchange(is_running_, true);
-  lock.unlock();
-  if (was_running) {
-    woken_.notify_one();
-  } else {
-    tasks_.spawn(
-        "cluster actor", [self = shared_from_this()] { self->run_until_idle(); },
-        Placement::kControlLoop);
+  const bool was_in_use = get_urgency(now) == Urgency::kInUse;
+  if (!was_in_use) {
+    demand_time_ = now;
+  }
+  use_time_ = now;
+  if (!was_in_use) {
+    scheduler_.promote_actor(*this);
   }
 }
 
-Result<void> Actor::call(absl::FunctionRef<Result<void>()> message) {
+Urgency Actor::get_urgency(TimePoint now) const {
+  const TimePoint use_time = use_time_;
+  return now < use_time + kInUseDuration       ? Urgency::kInUse
+         : now < use_time + kRecentUseDuration ? Urgency::kRecent
+                                               : Urgency::kIdle;
+}
+
+TimePoint Actor::get_demand_time() const {
+  return get_urgency(scheduler_.now()) == Urgency::kInUse ? demand_time_.load() : kNoDeadline;
+}
+
+Result<void> Actor::call(absl::FunctionRef<Result<void>()> message, Urgency urgency) {
   Result<void> result;
   Event done;
-  post([&] {
-    result = message();
-    done.set();
-  });
+  post(
+      [&] {
+        result = message();
+        done.set();
+      },
+      urgency);
   done.wait();
   return result;
-}
-
-void Actor::run_until_idle() {
-  std::unique_lock lock(lock_);
-  for (;;) {
-    std::vector<TaskFunction> messages = std::exchange(messages_, {});
-    is_woken_ = false;
-    lock.unlock();
-    for (TaskFunction& message : messages) {
-      message();
-    }
-    messages.clear();
-    const TimePoint next_time = step();
-    yield_if_due();
-    const bool is_distant = next_time > runtime_.now() + kTickInterval;
-    lock.lock();
-    if (is_distant && !is_woken_) {
-      is_running_ = false;
-      due_time_ = next_time;
-      return;
-    }
-    woken_.wait_until(lock, next_time, [this]() TDB_REQUIRES(lock_) { return is_woken_; });
-  }
 }
 
 }  // namespace tenantdb::cluster

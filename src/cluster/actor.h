@@ -2,54 +2,53 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
-#include <vector>
 
 #include "base/result.h"
-#include "base/runtime.h"
-#include "base/sync.h"
-#include "base/task_group.h"
+#include "cluster/actor_scheduler.h"
 
 namespace tenantdb::cluster {
 
-// Runs messages and step() one at a time on the control loop, so that a subclass's state needs no
-// lock although they may suspend. An idle actor has no fiber. Its public functions are thread-safe.
+// Runs messages and step() one at a time on the role loop, so that a subclass's state needs no lock
+// although they may suspend. An actor that waits has no fiber. Its public functions are thread-safe
+// and never suspend.
 class Actor : public std::enable_shared_from_this<Actor> {
  public:
-  // Its owner calls wake_if_due() at this interval, which serves the timers that are further away.
-  static constexpr Duration kTickInterval = 1s;
-
-  Actor(Runtime& runtime, TaskGroup& tasks) : runtime_(runtime), tasks_(tasks) {}
+  explicit Actor(ActorScheduler& scheduler) : scheduler_(scheduler) {}
   virtual ~Actor() = default;
 
-  // Makes step() run soon. Never suspends.
+  // Makes step() run soon.
   void wake() { post(nullptr); }
-  void wake_if_due(TimePoint now);
   // Returns a function that calls wake() as long as this actor exists.
   std::function<void()> make_waker();
+  // Runs `message` and then step(), at the actor's own urgency or `urgency`, whichever is higher.
+  void post(TaskFunction message, Urgency urgency = Urgency::kIdle) {
+    scheduler_.post(*this, std::move(message), urgency);
+  }
 
-  // Runs `message` and then step(). Never suspends.
-  void post(TaskFunction message);
+  // A client uses the account or waits for it, which raises the actor's urgency for a while. Safe
+  // under an account's spin lock.
+  void record_use();
+  Urgency get_urgency(TimePoint now) const;
+  // Since when it has been kInUse; kNoDeadline if it is not.
+  TimePoint get_demand_time() const;
 
  protected:
   // As post(), but waits for the result. Requires: not called by this actor.
-  Result<void> call(absl::FunctionRef<Result<void>()> message);
+  Result<void> call(absl::FunctionRef<Result<void>()> message, Urgency urgency = Urgency::kInUse);
 
   // Returns the time at which it must run again if nothing wakes the actor.
   virtual TimePoint step() = 0;
 
  private:
-  void run_until_idle();
+  friend class ActorScheduler;
 
-  Runtime& runtime_;
-  TaskGroup& tasks_;
-  SpinLock lock_;
-  ConditionVariable woken_;
-  std::vector<TaskFunction> messages_ TDB_GUARDED_BY(lock_);
-  bool is_woken_ TDB_GUARDED_BY(lock_) = false;
-  bool is_running_ TDB_GUARDED_BY(lock_) = false;
-  TimePoint due_time_ TDB_GUARDED_BY(lock_) = kNoDeadline;  // Only while it is not running.
+  ActorScheduler& scheduler_;
+  std::atomic<TimePoint> use_time_ = TimePoint::min();
+  std::atomic<TimePoint> demand_time_ = kNoDeadline;
+  ActorScheduler::Entry entry_;
 };
 
 }  // namespace tenantdb::cluster

@@ -18,6 +18,7 @@
 namespace tenantdb::cluster {
 namespace {
 
+constexpr Duration kTickInterval = 1s;
 constexpr Duration kHintTimeout = 1s;
 constexpr Duration kHandOverGracePeriod = 200ms;
 // A new account is returned without its standby after this long.
@@ -150,8 +151,17 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       detector(replication, {.on_peer_lost = [this] { wake_controllers(); },
                              .on_isolation = [this] { route_publisher.report_isolation(); }}),
       links(replication, detector),
-      context{replication, registration, lease,  pauses,          detector,
-              links,       peers,        routes, route_publisher, moves},
+      context{replication,
+              registration,
+              lease,
+              pauses,
+              detector,
+              links,
+              peers,
+              routes,
+              route_publisher,
+              moves,
+              membership.get_local_records()},
       controllers(context),
       history_fetcher(replication),
       copy_check_service(replication),
@@ -165,6 +175,11 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
           controller->check_watermark(watermark);
         }
       });
+  routes.set_demand_handler([this](const RouteEntry& entry) {
+    if (const auto controller = controllers.find_controller(entry.get_account_id())) {
+      controller->record_use();
+    }
+  });
   rpc.register_stream_handler(
       kRecordHintMethod,
       std::bind_front(&Implementation::handle_hint, this, &AccountController::observe_record));
@@ -186,20 +201,36 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   detector.start();
   replica_service.start();
   history_fetcher.start();
-  tasks.spawn("cluster housekeeping", [this] { run_housekeeping(); });
+  tasks.spawn(
+      "cluster housekeeping", [this] { run_housekeeping(); }, Placement::kRoleLoop);
+  tasks.spawn(
+      "loop watchdog", [this] { replication.watchdog.run(context.stopped); },
+      Placement::kControlLoop);
   tasks.spawn("disk monitor", [this] {
-    while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
+    while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
       disks.take_sample();
     }
   });
-  tasks.spawn("drop expiry", [this] {
-    DropExpiry expiry(runtime);
-    while (!context.stopped.wait_until(runtime.now() + DropExpiry::get_check_interval(options))) {
-      expiry.advance_grace_periods(controllers.list_controllers());
-    }
-  });
-  tasks.spawn("cluster membership", [this] { run_membership(); });
-  for (const auto& controller : controllers.list_controllers()) {
+  tasks.spawn(
+      "drop expiry",
+      [this] {
+        DropExpiry expiry(runtime);
+        while (
+            !context.stopped.wait_until(runtime.now() + DropExpiry::get_check_interval(options))) {
+          expiry.advance_grace_periods(controllers.list_controllers());
+        }
+      },
+      Placement::kBulkLoop);
+  tasks.spawn(
+      "cluster membership", [this] { run_membership(); }, Placement::kRoleLoop);
+  // On a dense server, an account confirms its record in the background, or as soon as a client
+  // waits for it.
+  auto awaited_controllers = controllers.list_controllers();
+  if (awaited_controllers.size() > options.idle_request_count &&
+      !registration.get_record().disk.is_rolled_back) {
+    awaited_controllers.clear();
+  }
+  for (const auto& controller : awaited_controllers) {
     const State state =
         controller->wait_for_state([](const State& state) { return state.is_confirmed; }, deadline);
     if (context.stopped.is_set() || !(state.is_confirmed || state.is_finished)) {
@@ -289,7 +320,7 @@ Result<void> Node::Implementation::delete_diverged_copies(const std::string& nam
 
 void Node::Implementation::run_membership() {
   TimePoint peer_check_time = runtime.now();
-  while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
+  while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
     membership.run_maintenance();
     if (writer.is_replaced()) {
       TDB_PROBE("cluster.process_replaced");
@@ -335,20 +366,16 @@ void Node::Implementation::wake_controllers() {
 }
 
 void Node::Implementation::run_housekeeping() {
-  while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
-    ServerLoad load;
-    Revision placement_revision = kAbsent;
-    for (const auto& controller : controllers.list_controllers()) {
-      controller->handle_timer(runtime.now());
-      const CopyStatus status = controller->get_state().status;
-      load.owner_count += status.role == CopyRole::kOwner ? 1 : 0;
-      load.standby_count += status.role == CopyRole::kStandby ? 1 : 0;
-      load.commits_per_second += status.commits_per_second;
-      placement_revision = std::max(placement_revision, status.record.revision);
-      yield_if_due();
+  TimePoint sample_time = runtime.now();
+  while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
+    const TimePoint previous_time = std::exchange(sample_time, runtime.now());
+    const ServerLoad load = context.load.take_sample(sample_time - previous_time);
+    if (context.has_finished_controller.exchange(false)) {
+      std::ignore = controllers.list_controllers();  // It forgets them.
     }
     moves.remove_expired_moves();
-    if (const Result<void> result = registration.report_load(load, placement_revision);
+    if (const Result<void> result =
+            registration.report_load(load, context.load.get_placement_revision());
         !result.ok() && !is_retryable(result.error().code)) {
       log_error("could not update the registration: {}", result.error().message);
     }
@@ -424,10 +451,11 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
   // With the draft's label, a rebuild of the directory would take the copy for a failed creation.
   membership.get_local_records().observe_record(*record);
   const Result<void> label_result = membership.get_local_records().save_label(*account);
+  const auto controller = controllers.open_controller(*record, {account});
+  controller->record_use();
   const State state =
-      controllers.open_controller(*record, {account})
-          ->wait_for_state([](const State& state) { return state.is_placement_settled; },
-                           std::min(deadline, runtime.now() + kStandbyWaitTimeout));
+      controller->wait_for_state([](const State& state) { return state.is_placement_settled; },
+                                 std::min(deadline, runtime.now() + kStandbyWaitTimeout));
   TDB_TRY(label_result);
   return state.status.record;
 }
@@ -729,6 +757,7 @@ std::vector<CopyStatus> Node::list_copies() const {
     if (copy.lacks_history && copy.detail.empty()) {
       copy.detail = "fetching its change logs";
     }
+    yield_if_due();
   }
   return copies;
 }

@@ -54,7 +54,8 @@ class Node {
   void set_replacement_handler(std::function<void()> handler);
   // Registers the server and confirms the records that name it. Retries while the directory is
   // unavailable or outdated, until `deadline` or stop(). An account with a standby starts serving
-  // slightly later, once the two logs have been compared.
+  // slightly later, once the two logs have been compared. A server with hundreds of copies returns
+  // before it has confirmed them.
   Result<void> start(TimePoint deadline);
   // Stops serving and joins all tasks. Idempotent.
   void stop();

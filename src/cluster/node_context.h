@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "cluster/directory/local_records.h"
 #include "cluster/directory/pause_monitor.h"
 #include "cluster/directory/registration.h"
 #include "cluster/directory/server_lease.h"
@@ -10,6 +11,7 @@
 #include "cluster/peer_selector.h"
 #include "cluster/replication/context.h"
 #include "cluster/replication/outgoing_links.h"
+#include "cluster/roles/load_sampler.h"
 #include "cluster/routing/route_publisher.h"
 #include "cluster/routing/route_table.h"
 
@@ -27,8 +29,11 @@ struct NodeContext {
   RouteTable& routes;
   RoutePublisher& route_publisher;
   MoveTable& moves;
+  LocalRecords& local_records;
 
   Event stopped;
+  LoadSampler load;
+  std::atomic<bool> has_finished_controller = false;  // Since the last housekeeping.
   std::atomic<std::uint64_t> failover_count = 0;
   std::atomic<std::uint64_t> standby_removal_count = 0;
 

@@ -27,7 +27,8 @@ struct ClusterOptions {
   // reads; turn it on where servers are never suspended. See journal/read-confirmation.md.
   Duration read_lease{};
   // A disk counts as hung while one WAL write, of at most 4 MiB, has lasted this long. Far above
-  // any sync of a disk that is merely overloaded, where a failover would only move the load.
+  // any sync of a disk that is merely overloaded, where a failover would only move the load. An
+  // event loop counts as stopped after the same time.
   Duration disk_timeout = 5s;
   Duration slow_sync_time = 80ms;                 // See DiskClassifier.
   WallTime certificate_expiry = WallTime::max();  // Of this server; see DiskMonitor.
@@ -41,6 +42,9 @@ struct ClusterOptions {
   Duration placement_interval = 2s;
   // A replica without a feed reads its record at intervals that double up to this one.
   Duration max_poll_interval = 10s;
+  // Idle accounts change roles only while fewer requests than this are running: about what the two
+  // concurrent directory transactions hold.
+  std::size_t idle_request_count = 256;
 
   // How long a destination takes at most for each step of a probe.
   Duration probe_timeout = 1s;

@@ -114,6 +114,8 @@ Scenario Scenario::draw(Random& random, const Variation& variation) {
   scenario.cluster.drop_grace_period = 3s;
   scenario.cluster.rebuild_delay = random.draw_duration(200ms, 3s);
   scenario.cluster.max_transfer_count = random.draw_between(1, 4);
+  // With 1, a server starts without waiting for its records, as a dense one does.
+  scenario.cluster.idle_request_count = scenario.cluster.max_transfer_count == 2 ? 1 : 256;
   scenario.duration =
       scenario.server_count == 1 ? random.draw_duration(1s, 4s) : random.draw_duration(4s, 15s);
   scenario.transaction_interval = scenario.duration / random.draw_scale(300, 3000);

@@ -160,16 +160,16 @@ Result<std::optional<AccountRecord>> DirectoryWriter::accept_record(
 }
 
 Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(
-    const AccountRecord& before, const AccountRecord* after,
-    const DirectoryTransaction* name_claim) {
+    const AccountRecord& before, const AccountRecord* after, const DirectoryTransaction* name_claim,
+    bool is_in_use) {
   if (after != nullptr && observer_ != nullptr) {
     TDB_TRY(observer_->prepare_write(before, *after));
   }
   const Revision key_revision = key_revision_;
   AccountWrite write{
       .before = before, .after = after, .key_writes = make_account_writes(&before, after)};
-  auto& writes =
-      choose_priority(before, after) == Priority::kUrgent ? urgent_writes_ : normal_writes_;
+  auto& writes = is_in_use && choose_priority(before, after) == Priority::kUrgent ? urgent_writes_
+                                                                                  : normal_writes_;
   const bool deposes_owner = after != nullptr && before.owner.server != server_ &&
                              is_recovered_between(before.epoch, after->epoch);
   const Result<void> result = name_claim != nullptr ? write_in_transaction(write, *name_claim)

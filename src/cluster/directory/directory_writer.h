@@ -72,8 +72,10 @@ class DirectoryWriter {
   Result<std::optional<AccountRecord>> read_account(const std::string& name, AccountId id);
   // Replaces `before` if it is still at its revision. `after` == nullptr deletes it. The write
   // includes `name_claim`, and fails with kAborted if only a condition of that does not hold.
+  // Unless `is_in_use`, no client waits for it.
   Result<AccountOutcome> write_account(const AccountRecord& before, const AccountRecord* after,
-                                       const DirectoryTransaction* name_claim = nullptr);
+                                       const DirectoryTransaction* name_claim = nullptr,
+                                       bool is_in_use = true);
 
  private:
   struct AccountWrite {

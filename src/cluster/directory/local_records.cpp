@@ -54,8 +54,12 @@ void LocalRecords::observe_record(const AccountRecord& record) {
     entry = std::make_shared<Entry>();
   }
   if (is_newer(record, entry->record)) {
+    if (record.revision != entry->record.revision) {
+      entry->saved_copies.clear();
+    }
     entry->record = record;
   }
+  observed_ids_.insert(record.id);
   if (record.revision > newest_record_.revision) {
     newest_record_ = record;
   }
@@ -104,33 +108,37 @@ void LocalRecords::observe_drop(AccountId id, Generation generation) {
 
 Result<void> LocalRecords::save_records() {
   std::unique_lock lock(mutex_);
-  std::set<AccountId> unused_ids;
-  for (const auto& [id, entry] : entries_) {
-    unused_ids.insert(unused_ids.end(), id);
-  }
+  const std::set<AccountId> ids = std::exchange(observed_ids_, {});
   lock.unlock();
-  const std::vector<std::shared_ptr<txn::Account>> copies = store_.list_copies();
-  std::vector<txn::Account*> outdated_copies;
+  std::set<AccountId> unused_ids = ids;
+  std::vector<std::shared_ptr<txn::Account>> outdated_copies;
+  for (const auto& copy : ids.empty() ? decltype(outdated_copies)() : store_.list_copies()) {
+    if (const txn::CopyKey key = copy->get_key(); ids.contains(key.account)) {
+      unused_ids.erase(key.account);
+      const std::lock_guard guard(mutex_);
+      if (std::ranges::count(entries_.at(key.account)->saved_copies, key.copy) == 0) {
+        outdated_copies.push_back(copy);
+      }
+    }
+    yield_if_due();
+  }
   lock.lock();
-  const auto previous_revisions = std::exchange(saved_revisions_, {});
-  for (const auto& copy : copies) {
-    const txn::CopyKey key = copy->get_key();
-    unused_ids.erase(key.account);
-    const auto saved = previous_revisions.find(key);
-    const Revision revision = saved == previous_revisions.end() ? kAbsent : saved->second;
-    saved_revisions_.emplace_hint(saved_revisions_.end(), key, revision);
-    if (const auto entry = entries_.find(key.account);
-        entry != entries_.end() && entry->second->record.revision > revision) {
-      outdated_copies.push_back(copy.get());
+  for (const AccountId id : unused_ids) {
+    if (!observed_ids_.contains(id)) {
+      entries_.erase(id);
     }
   }
-  for (const AccountId id : unused_ids) {
-    entries_.erase(id);
-  }
   lock.unlock();
-  // A label that cannot be written, as that of a copy that is being deleted, stays outdated.
-  run_in_parallel(runtime_, outdated_copies.size(), kMaxParallelWrites,
-                  [&](std::size_t index) { std::ignore = save_label(*outdated_copies[index]); });
+  run_in_parallel(
+      runtime_, outdated_copies.size(), kMaxParallelWrites,
+      [&](std::size_t index) {
+        // A copy that is being deleted fails only until it is gone.
+        if (!save_label(*outdated_copies[index]).ok()) {
+          const std::lock_guard guard(mutex_);
+          observed_ids_.insert(outdated_copies[index]->get_key().account);
+        }
+      },
+      Placement::kBulkLoop);
   return save_dropped_accounts();
 }
 
@@ -155,7 +163,10 @@ Result<void> LocalRecords::write_label(txn::Account& copy, const AccountRecord* 
   }
   TDB_TRY(copy.set_metadata(encode_label(label)));
   lock.lock();
-  saved_revisions_[copy.get_key()] = label.record->revision;
+  if (label.record->revision >= entry->record.revision &&
+      std::ranges::count(entry->saved_copies, copy.get_key().copy) == 0) {
+    entry->saved_copies.push_back(copy.get_key().copy);
+  }
   return {};
 }
 

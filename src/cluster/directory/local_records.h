@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "base/runtime.h"
@@ -25,6 +28,7 @@ class LocalRecords final : public RecordObserver {
   // Call it first. Fails with kCorruption for an unknown format.
   Result<void> load_records();
 
+  // Call it again when the account gains or loses a copy.
   void observe_record(const AccountRecord& record) override;
   Result<void> prepare_write(const AccountRecord& before, const AccountRecord& after) override;
   void observe_drop(AccountId id, Generation generation) override;
@@ -42,7 +46,9 @@ class LocalRecords final : public RecordObserver {
  private:
   struct Entry {
     AccountRecord record;  // Guarded by `mutex_`.
-    Mutex label_mutex;     // Held while a label of the account is rewritten.
+    // The copies whose labels are known to have the revision of `record`. Guarded by `mutex_`.
+    absl::InlinedVector<CopyId, 1> saved_copies;
+    Mutex label_mutex;  // Held while a label of the account is rewritten.
   };
 
   // `standby` is about to be published in place of the record `before`. It may be nullptr.
@@ -58,8 +64,9 @@ class LocalRecords final : public RecordObserver {
   std::size_t saved_drop_count_ TDB_GUARDED_BY(dropped_file_mutex_) = 0;
   mutable ThreadMutex mutex_;
   std::map<AccountId, std::shared_ptr<Entry>> entries_ TDB_GUARDED_BY(mutex_);
+  // The accounts whose labels save_records() has yet to compare.
+  std::set<AccountId> observed_ids_ TDB_GUARDED_BY(mutex_);
   AccountRecord newest_record_ TDB_GUARDED_BY(mutex_);
-  std::map<txn::CopyKey, Revision> saved_revisions_ TDB_GUARDED_BY(mutex_);
   DroppedAccounts dropped_accounts_ TDB_GUARDED_BY(mutex_);
   // The changes of `dropped_accounts_` by this process.
   std::size_t drop_count_ TDB_GUARDED_BY(mutex_) = 0;

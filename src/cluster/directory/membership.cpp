@@ -90,7 +90,6 @@ void Membership::run_maintenance() {
              std::exchange(logged_join_error_, result.error().message) != result.error().message) {
     log_error("could not renew the registration: {}", result.error().message);
   }
-  observe_confirmed_records();
   // The next call repeats these.
   std::ignore = local_records_.save_records();
   std::ignore = verify_newest_record();

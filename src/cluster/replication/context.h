@@ -7,15 +7,18 @@
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "base/task_group.h"
+#include "cluster/actor_scheduler.h"
 #include "cluster/directory/address_book.h"
 #include "cluster/directory/directory_writer.h"
 #include "cluster/directory/records.h"
 #include "cluster/directory/registration.h"
+#include "cluster/loop_watchdog.h"
 #include "cluster/options.h"
 #include "cluster/replication/disk_monitor.h"
 #include "cluster/replication/feed_ids.h"
 #include "cluster/replication/term_table.h"
 #include "cluster/replication/transfer_scheduler.h"
+#include "cluster/task_pool.h"
 #include "net/rpc.h"
 #include "txn/store.h"
 
@@ -41,12 +44,27 @@ struct ReplicationContext {
   std::atomic<std::uint64_t> sent_bytes = 0;
   TermTable terms;
   Mutex verification_mutex;  // Held while a CopyCheck reads a whole copy.
+  ActorScheduler actors{runtime, tasks, options.idle_request_count};
+  LoopWatchdog watchdog{runtime};
+  // A catch-up may wait long for a transfer, so those that clients may wait for have their own
+  // pool.
+  TaskPool urgent_catch_ups{tasks, "catch-up", Placement::kCurrentLoop, 1024};
+  TaskPool other_catch_ups{tasks, "catch-up", Placement::kCurrentLoop, 512};
+  TaskPool copy_checks{tasks, "copy check", Placement::kBulkLoop, 256};
 
-  // Fails while this server's disk hangs. The server then exchanges no heartbeats, removes no
-  // standby and takes over no account, so the other copies proceed as if it were cut off.
-  Result<void> check_disk() const {
+  // Whether idle accounts wait for their turn, so that a missing feed proves nothing about them.
+  bool has_backlog() const { return actors.has_backlog() || urgent_catch_ups.is_full(); }
+
+  // Fails while this server's disk or one of its event loops hangs. The server then exchanges no
+  // heartbeats, removes no standby and takes over no account, so the other copies proceed as if it
+  // were cut off.
+  Result<void> check_progress() const {
     if (const Duration delay = store.get_disk_delay(); delay > options.disk_timeout) {
       return make_error(ErrorCode::kUnavailable, "the disk hangs: server={} delay_ms={:.0f}",
+                        identity.name, to_milliseconds(delay));
+    }
+    if (const Duration delay = watchdog.get_stall_duration(); delay > options.disk_timeout) {
+      return make_error(ErrorCode::kUnavailable, "an event loop hangs: server={} delay_ms={:.0f}",
                         identity.name, to_milliseconds(delay));
     }
     return {};

@@ -138,14 +138,14 @@ Result<void> CopyCheckService::serve_check(net::RpcStream& stream) {
 }
 
 CopyCheck::CopyCheck(ReplicationContext& context, Request request, std::function<void()> notify) {
-  context.tasks.spawn(
-      "copy check",
+  context.copy_checks.submit(
       [&context, state = state_, request = std::move(request), notify = std::move(notify)] {
-        state->result = run_check(context, request, state->is_cancelled);
-        state->has_ended = true;
-        notify();
-      },
-      Placement::kBulkLoop);
+        if (!state->is_cancelled) {
+          state->result = run_check(context, request, state->is_cancelled);
+          state->has_ended = true;
+          notify();
+        }
+      });
 }
 
 }  // namespace tenantdb::cluster

@@ -33,7 +33,7 @@ FailureDetector::FailureDetector(ReplicationContext& context, Listener listener)
           return make_error(ErrorCode::kUnavailable, "the server is not running: server={}",
                             server);
         }
-        TDB_TRY(context_.check_disk());
+        TDB_TRY(context_.check_progress());
         return std::string();
       });
 }
@@ -50,12 +50,15 @@ FailureDetector::Peer& FailureDetector::get_peer(const std::string& server) {
   return peers_.try_emplace(server, Peer{now, now}).first->second;
 }
 
-void FailureDetector::record_contact(const std::string& server) {
+void FailureDetector::record_contact(const std::string& server, bool has_backlog) {
   const TimePoint now = context_.runtime.now();
   const std::lock_guard guard(lock_);
   Peer& peer = get_peer(server);
   if (now - std::exchange(peer.contact_time, now) >= context_.options.standby_timeout) {
     peer.first_contact_time = now;
+  }
+  if (has_backlog) {
+    peer.backlog_time = now;
   }
   peer.verdict = Verdict::kUnknown;
 }
@@ -101,7 +104,7 @@ bool FailureDetector::is_peer_lost(const std::string& server, CopyRole role) {
 }
 
 bool FailureDetector::has_peer_failed(const std::string& server, CopyRole role,
-                                      TimePoint disconnection_time) {
+                                      TimePoint disconnection_time, TimePoint demand_time) {
   if (is_peer_lost(server, role)) {
     return true;
   }
@@ -110,7 +113,9 @@ bool FailureDetector::has_peer_failed(const std::string& server, CopyRole role,
                            (role == CopyRole::kOwner ? options.lease_duration : Duration::zero());
   const std::lock_guard guard(lock_);
   const Peer& peer = get_peer(server);
-  return peer.contact_time - std::max(peer.first_contact_time, disconnection_time) >= timeout;
+  return peer.contact_time - std::max({peer.first_contact_time, disconnection_time,
+                                       std::min(peer.backlog_time, demand_time)}) >=
+         timeout;
 }
 
 void FailureDetector::run_probes(const std::string& server, Peer& peer) {
@@ -244,11 +249,11 @@ HeartbeatMonitor::HeartbeatMonitor(ReplicationContext& context, FailureDetector&
       role_(role),
       check_time_(context.runtime.now()) {}
 
-void HeartbeatMonitor::record_heartbeat() {
+void HeartbeatMonitor::record_heartbeat(bool has_peer_backlog) {
   check_time_ = context_.runtime.now();
   silence_ = {};
   has_heartbeat_ = true;
-  detector_.record_contact(server_);
+  detector_.record_contact(server_, has_peer_backlog || context_.has_backlog());
 }
 
 Result<TimePoint> HeartbeatMonitor::check_silence() {

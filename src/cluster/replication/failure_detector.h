@@ -32,7 +32,8 @@ class FailureDetector {
   void start() { is_running_ = true; }
   void stop();
 
-  void record_contact(const std::string& server);
+  // `has_backlog` is that of either server.
+  void record_contact(const std::string& server, bool has_backlog = false);
   bool has_contact_since(const std::string& server, TimePoint time);
   // The servers with a contact after `time`.
   std::vector<std::string> list_peers_since(TimePoint time);
@@ -45,8 +46,10 @@ class FailureDetector {
 
   bool is_peer_lost(const std::string& server, CopyRole role);
   // For a copy that has had no working feed with the peer since `disconnection_time`. Also true if
-  // the peer has been reachable for so long that a feed should have been established.
-  bool has_peer_failed(const std::string& server, CopyRole role, TimePoint disconnection_time);
+  // the peer has been reachable for so long that a feed should have been established. A backlog
+  // excuses that until `demand_time`, from which on the account has been served first.
+  bool has_peer_failed(const std::string& server, CopyRole role, TimePoint disconnection_time,
+                       TimePoint demand_time);
 
  private:
   enum class Verdict : std::uint8_t { kUnknown, kAnswered, kRefused, kSilent };
@@ -55,6 +58,7 @@ class FailureDetector {
     TimePoint contact_time;
     TimePoint first_contact_time;  // Since then, no gap between contacts has reached a timeout.
     TimePoint query_time;
+    TimePoint backlog_time;
     bool is_probing = false;
     bool is_probe_requested = false;
     Verdict verdict = Verdict::kUnknown;  // Unless the peer is lost.
@@ -84,7 +88,7 @@ class HeartbeatMonitor {
   HeartbeatMonitor(ReplicationContext& context, FailureDetector& detector, std::string server,
                    CopyRole role);
 
-  void record_heartbeat();
+  void record_heartbeat(bool has_peer_backlog);
   // Returns when to call it again, or fails with kTimeout if the link must end.
   Result<TimePoint> check_silence();
 

@@ -13,6 +13,7 @@ constexpr std::uint64_t kReportIntervalCommits = 256;
 constexpr Duration kSyncTimeout = 30s;
 // An owner's reads count as uses of its standby this often, which keeps both copies from eviction.
 constexpr Duration kKeepOpenInterval = 5s;
+constexpr Duration kReadReportInterval = 500ms;
 
 std::uint64_t get_unapplied_bytes(const txn::Progress& progress) {
   return progress.sequenced_bytes - progress.applied_bytes;
@@ -88,6 +89,13 @@ std::optional<Sequence> IncomingFeed::get_current_sequence() const {
 
 void IncomingFeed::record_read() {
   const TimePoint now = context_.runtime.now();
+  if (now >= next_read_report_time_.load(std::memory_order_relaxed)) {
+    next_read_report_time_ = now + kReadReportInterval;
+    link_->get_link().record_use(*this);
+    if (const auto host = host_.lock()) {
+      host->handle_read();
+    }
+  }
   TimePoint open_time = next_open_time_;
   if (now < open_time ||
       !next_open_time_.compare_exchange_strong(open_time, now + kKeepOpenInterval)) {
@@ -150,7 +158,7 @@ void IncomingFeed::apply_message(wire::FeedMessage& message) {
          transactions = std::move(*message.mutable_transactions_ahead())] {
           self->answer_probe(self->run_probe(sequence, transactions));
         },
-        Placement::kControlLoop);
+        Placement::kRoleLoop);
   }
   if (const auto host = message.has_handover() ? host_.lock() : nullptr) {
     host->handle_handover(shared_from_this(), std::move(*message.mutable_handover()));

@@ -27,6 +27,7 @@ class IncomingFeed final : public Link::Endpoint,
     virtual void handle_handover(std::shared_ptr<IncomingFeed> feed, wire::Handover handover) = 0;
     virtual void handle_cutover_end(Duration delay) = 0;
     virtual void handle_feed_end() = 0;
+    virtual void handle_read() = 0;
 
    protected:
     ~Host() = default;
@@ -46,7 +47,7 @@ class IncomingFeed final : public Link::Endpoint,
   // Only an accepted feed confirms the owner's reads.
   bool is_accepted() const { return is_accepted_; }
   // A feed stays open after an error of its own, until the owner ends it.
-  bool is_closed() const { return is_closed_; }
+  bool is_closed() const { return is_closed_ || link_->get_link().has_failed(); }
   // Set once the owner has begun to send on the link: a log that reaches this sequence holds every
   // committed record, and commits wait for it from then on if it is the standby's.
   std::optional<Sequence> get_current_sequence() const;
@@ -87,6 +88,7 @@ class IncomingFeed final : public Link::Endpoint,
   std::atomic<bool> is_accepted_ = false;
   std::atomic<bool> is_closed_ = false;
   std::atomic<TimePoint> next_open_time_ = TimePoint::min();
+  std::atomic<TimePoint> next_read_report_time_ = TimePoint::min();
   Sequence reported_applied_{};  // Guarded by the account's lock.
 
   Mutex account_mutex_;

@@ -19,7 +19,7 @@ namespace tenantdb::cluster {
 
 // One end of the stream that carries all feeds from one server to another. Whatever the feeds have
 // to send while a batch is on its way goes into the next batch. A link fails once and for good.
-// Thread-safe; only serve_stream() and the functions with a deadline suspend.
+// Thread-safe; only serve_stream(), fail() and the functions with a deadline suspend.
 class Link {
  public:
   // One feed's end. Calls may still arrive shortly after it has been removed.
@@ -39,6 +39,7 @@ class Link {
     friend class Link;
     const FeedId id_;
     std::atomic<bool> is_fill_requested_ = false;
+    std::atomic<std::uint64_t> use_number_ = 0;
   };
 
   Link(Runtime& runtime, LinkId id) : runtime_(runtime), id_(id) {}
@@ -48,12 +49,17 @@ class Link {
   Result<void> add_endpoint(std::shared_ptr<Endpoint> endpoint);
   void remove_endpoint(FeedId id);
   std::shared_ptr<Endpoint> find_endpoint(FeedId id) const;
-  std::vector<std::shared_ptr<Endpoint>> list_endpoints() const;
+  std::vector<FeedId> list_feeds() const;
+  bool has_feeds() const;
 
   // Queues `message` ahead of whatever is filled later.
   void send_message(FeedId id, wire::FeedMessage message);
   // Safe under an account's spin lock.
   void request_fill(Endpoint& endpoint);
+  // If the link fails, it first tells the endpoints that have sent or called this most recently.
+  void record_use(Endpoint& endpoint) {
+    endpoint.use_number_.store(++use_count_, std::memory_order_relaxed);
+  }
   // Succeeds once the other end has answered a batch that was sent after this call.
   Result<void> check_round_trip(TimePoint deadline);
 
@@ -74,6 +80,7 @@ class Link {
   Runtime& runtime_;
   const LinkId id_;
   Event failed_;
+  std::atomic<std::uint64_t> use_count_ = 0;
 
   mutable SpinLock lock_;  // Taken under account locks, never around one.
   ConditionVariable has_work_;

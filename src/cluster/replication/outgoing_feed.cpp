@@ -38,7 +38,9 @@ void OutgoingFeed::start() {
   *attach.mutable_base() = to_wire(parameters_.base);
   attach.set_durable(to_number(account_.get_progress().durable));
   attach.set_follows_handover(parameters_.follows_handover);
+  attach.set_is_in_use(parameters_.is_in_use);
   link_->send_message(get_id(), std::move(message));
+  request_heartbeat();
   if (parameters_.follows_handover) {
     if (const Result<void> result = continue_handover(); !result.ok()) {
       fail(result.error());
@@ -97,6 +99,7 @@ void OutgoingFeed::watch_durable(Sequence sequence) {
 
 void OutgoingFeed::set_eager(bool is_eager) {
   if (is_eager_.exchange(is_eager) != is_eager && is_following_) {
+    request_heartbeat();
     link_->request_fill(*this);
   }
 }
@@ -139,6 +142,7 @@ void OutgoingFeed::on_progress(const txn::Progress& progress) {
       progress.sequenced_bytes != observed_progress_.sequenced_bytes ||
       (is_eager_ && progress.committed != observed_progress_.committed);
   observed_progress_ = progress;
+  request_heartbeat();
   if (has_unsent_progress && is_following_) {
     link_->request_fill(*this);
   }
@@ -188,14 +192,7 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
     parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
   }
   if (message.has_attach_reply() && !parameters_.follows_handover) {
-    context_.tasks.spawn(
-        "catch-up",
-        [self = shared_from_this(), attach_reply = message.attach_reply()] {
-          if (const Result<void> result = self->catch_up_replica(attach_reply); !result.ok()) {
-            self->fail(result.error());
-          }
-        },
-        Placement::kCurrentLoop);
+    start_catch_up(message.attach_reply());
   }
   if (message.has_durable()) {
     report_replica(Sequence{message.durable()}, Sequence{message.applied()},
@@ -217,7 +214,29 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
   }
 }
 
+void OutgoingFeed::start_catch_up(const wire::AttachReply& attach_reply) {
+  const std::string& server = parameters_.replica.server;
+  const bool is_urgent = get_role(parameters_.record, server) == CopyRole::kStandby ||
+                         is_destination(parameters_.record, server);
+  TaskPool& pool = is_urgent ? context_.urgent_catch_ups : context_.other_catch_ups;
+  if (!is_urgent && pool.is_full()) {
+    report_phase(FeedPhase::kQueued, "waiting for the copies of other accounts");
+  }
+  pool.submit([self = shared_from_this(), attach_reply] {
+    if (const Result<void> result = self->catch_up_replica(attach_reply); !result.ok()) {
+      self->fail(result.error());
+    }
+  });
+}
+
+void OutgoingFeed::request_heartbeat() {
+  if (!is_heartbeat_requested_ && !is_heartbeat_requested_.exchange(true)) {
+    link_->request_heartbeat(get_id());
+  }
+}
+
 void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
+  is_heartbeat_requested_ = false;
   const txn::Progress progress = account_.get_progress();
   std::unique_lock lock(lock_);
   if (status_.phase == FeedPhase::kFailed) {
@@ -236,7 +255,13 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
   status_.has_replay_backlog = has_backlog;
   const bool is_stalled = is_following_ && check_stall(progress.durable, context_.runtime.now());
   const bool has_unsent_watermark = is_following_ && progress.committed > sent_committed_;
+  const bool is_idle = is_following_ ? !is_eager_ && !has_backlog && !has_unsent_watermark &&
+                                           status_.durable >= progress.sequenced.sequence
+                                     : status_.phase == FeedPhase::kQueued;
   lock.unlock();
+  if (!is_idle) {
+    request_heartbeat();
+  }
   if (is_stalled) {
     TDB_PROBE("cluster.replica_too_slow");
     fail(make_error(ErrorCode::kTimeout, "no acknowledgement: server={} timeout_ms={:.0f}",
@@ -269,6 +294,7 @@ void OutgoingFeed::report_phase(FeedPhase phase, std::string detail) {
     }
     is_following_ = phase == FeedPhase::kFollowing;
   }
+  request_heartbeat();
   parameters_.notify_owner();
 }
 

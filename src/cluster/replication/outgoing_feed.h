@@ -45,6 +45,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
     changelog::Head base;           // The end of the log when this server became the owner.
     bool follows_handover = false;  // The replica is known to hold exactly `base`, durably.
     bool is_owner_current = false;
+    bool is_in_use = false;  // See Urgency.
     std::shared_ptr<txn::Account> account;
     std::shared_ptr<Quorum> quorum;
     std::shared_ptr<CopyProgress> progress;
@@ -80,6 +81,9 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void report_phase(FeedPhase phase, std::string detail) override;
   void report_replica(Sequence durable, Sequence applied, std::uint64_t unapplied_bytes) override;
 
+  // An idle feed gets no heartbeats.
+  void request_heartbeat();
+  void start_catch_up(const wire::AttachReply& attach_reply);
   Result<void> catch_up_replica(const wire::AttachReply& attach_reply);
   Result<void> continue_handover();
   void start_following(std::unique_ptr<txn::CommitStream> records);
@@ -94,6 +98,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   FeedStreams streams_;
   std::atomic<bool> is_following_ = false;
   std::atomic<bool> is_eager_ = false;
+  std::atomic<bool> is_heartbeat_requested_ = false;
   txn::Progress observed_progress_;  // Guarded by the account's lock.
 
   // Set before `is_following_`, and then used only by the link's sending task.

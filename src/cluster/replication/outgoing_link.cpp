@@ -56,6 +56,16 @@ std::shared_ptr<ConfirmationChannel> OutgoingLink::make_channel(net::Lane lane) 
       context_.runtime, context_.rpc, context_.tasks, lane, context_.identity.name, get_id()});
 }
 
+void OutgoingLink::request_heartbeat(FeedId id) {
+  const std::lock_guard guard(heartbeat_lock_);
+  heartbeat_requests_.push_back(id);
+}
+
+std::vector<FeedId> OutgoingLink::take_heartbeat_requests() {
+  const std::lock_guard guard(heartbeat_lock_);
+  return std::exchange(heartbeat_requests_, {});
+}
+
 void OutgoingLink::close_confirmation_streams() {
   for (const auto& channel : channels_) {
     channel->close();

@@ -40,6 +40,9 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
   std::string get_address() const { return context_.addresses.find_address(server_).value(); }
   // Fails all confirmations. Requires: the link has failed.
   void close_confirmation_streams();
+  // Asks for one call of OutgoingEndpoint::handle_heartbeat(). Safe under an account's spin lock.
+  void request_heartbeat(FeedId id);
+  std::vector<FeedId> take_heartbeat_requests();
 
   // Of the process at the other end, from its first heartbeat on.
   std::atomic<Incarnation> peer_incarnation{};
@@ -51,6 +54,8 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
   const std::string server_;
   std::vector<std::shared_ptr<ConfirmationChannel>> channels_;  // By loop index.
   const std::shared_ptr<ConfirmationChannel> fallback_channel_;
+  SpinLock heartbeat_lock_;
+  std::vector<FeedId> heartbeat_requests_ TDB_GUARDED_BY(heartbeat_lock_);
   std::atomic<TimePoint> fallback_deadline_ = TimePoint::min();
 };
 

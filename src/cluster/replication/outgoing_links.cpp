@@ -21,6 +21,19 @@ Error make_stop_error() {
   return {ErrorCode::kUnavailable, "the server is stopping"};
 }
 
+void update_feeds(OutgoingLink& link, const Heartbeat& heartbeat, const Heartbeat& previous) {
+  std::vector<FeedId> ids = link.take_heartbeat_requests();
+  if (heartbeat.is_peer_draining != previous.is_peer_draining ||
+      heartbeat.is_peer_disk_confirmed != previous.is_peer_disk_confirmed) {
+    ids = link.list_feeds();
+  }
+  for (const FeedId id : ids) {
+    if (const std::shared_ptr<Link::Endpoint> endpoint = link.find_endpoint(id)) {
+      static_cast<OutgoingEndpoint&>(*endpoint).handle_heartbeat(heartbeat);
+    }
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<OutgoingLink> OutgoingLinks::open_link(const std::string& server) {
@@ -39,9 +52,9 @@ std::shared_ptr<OutgoingLink> OutgoingLinks::open_link(const std::string& server
   context_.tasks.spawn("outgoing link", [this, server, link] {
     const Result<void> result = run_link(server, *link);
     if (!result.ok()) {
+      detector_.record_disconnection(server);
       link->fail(result.error());
     }
-    detector_.record_disconnection(server);
     link->close_confirmation_streams();
     context_.runtime.sleep_for(kReconnectDelay);
     std::unique_lock lock(mutex_);
@@ -93,6 +106,7 @@ Result<void> OutgoingLinks::run_link(const std::string& server, OutgoingLink& li
         if (error.code == ErrorCode::kTimeout && answered.is_set()) {
           context_.rpc.reset_connections(address);
         }
+        detector_.record_disconnection(server);  // Telling thousands of feeds takes a while.
         link.fail(error);
         answered.set();
       },
@@ -126,11 +140,13 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
   const TimePoint start_time = runtime.now();
   TimePoint send_time = start_time;
   TimePoint update_time = send_time;
+  Heartbeat last_heartbeat;
   while (!link.has_failed()) {
     // Heartbeats do not wait for answers, so TCP notices a lost one by the next, before its timer.
     if (const TimePoint now = runtime.now(); now >= send_time) {
-      TDB_TRY(context_.check_disk());
+      TDB_TRY(context_.check_progress());
       request.set_send_time_ns(now.time_since_epoch().count());
+      request.set_has_backlog(context_.has_backlog());
       *request.mutable_disk() = context_.disks.make_report();
       TDB_TRY(send_message(*stream, request));
       send_time = now + options.heartbeat_interval;
@@ -154,18 +170,15 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
     }
     TDB_TRY(context_.addresses.admit_process(server, address, Incarnation{reply.incarnation()}));
     link.peer_incarnation = Incarnation{reply.incarnation()};
-    monitor.record_heartbeat();
+    monitor.record_heartbeat(reply.has_backlog());
     context_.disks.record_report(server, reply.disk());
     answered.set();
     if (now >= update_time) {
       update_time = now + kFeedUpdateInterval - options.heartbeat_interval / 2;
-      const auto endpoints = link.list_endpoints();
       const Heartbeat heartbeat{now - TimePoint(Duration(reply.send_time_ns())), reply.draining(),
                                 !reply.has_unconfirmed_disk()};
-      for (const auto& endpoint : endpoints) {
-        static_cast<OutgoingEndpoint&>(*endpoint).handle_heartbeat(heartbeat);
-      }
-      if (check_idle(server, !endpoints.empty())) {
+      update_feeds(link, heartbeat, std::exchange(last_heartbeat, heartbeat));
+      if (check_idle(server, link.has_feeds())) {
         break;
       }
     }

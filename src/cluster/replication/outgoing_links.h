@@ -15,7 +15,8 @@
 
 namespace tenantdb::cluster {
 
-// What the answered heartbeats tell the feeds of their link, about ten times a second.
+// What the answered heartbeats tell the feeds of their link. A feed gets it at its request, up to
+// ten times a second, and whenever one of the flags changes.
 struct Heartbeat {
   Duration round_trip;
   bool is_peer_draining = false;

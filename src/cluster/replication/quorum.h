@@ -16,9 +16,11 @@ namespace tenantdb::cluster {
 // standby. Thread-safe.
 class Quorum {
  public:
+  // See ReadConfirmer for `on_wait`.
   Quorum(ReplicationContext& context, const ServerLease& lease,
-         std::shared_ptr<txn::Account> account)
-      : account_(std::move(account)), confirmer_(std::make_shared<ReadConfirmer>(context, lease)) {}
+         std::shared_ptr<txn::Account> account, std::function<void()> on_wait)
+      : account_(std::move(account)),
+        confirmer_(std::make_shared<ReadConfirmer>(context, lease, std::move(on_wait))) {}
 
   const std::shared_ptr<ReadConfirmer>& get_confirmer() const { return confirmer_; }
 

@@ -62,6 +62,7 @@ void ReadConfirmer::end_handover(Epoch accepted_epoch) {
 
 bool ReadConfirmer::wait_until_connected(Duration timeout) {
   if (!is_connected_) {
+    on_wait_();
     std::unique_lock lock(lock_);
     changed_.wait_until(lock, runtime_.now() + timeout,
                         [this]() TDB_REQUIRES(lock_) { return is_connected_ || is_stopped_; });
@@ -107,6 +108,7 @@ bool ReadConfirmer::confirm_ownership(Duration timeout) {
       return true;
     }
     TDB_PROBE("cluster.read_not_confirmed");
+    on_wait_();
     const TimePoint now = runtime_.now();
     if (now >= deadline) {
       break;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "base/sync.h"
@@ -25,9 +26,14 @@ class ReadConfirmer final : public txn::OwnershipConfirmer,
   };
   using Replicas = absl::InlinedVector<Replica, 2>;
 
-  // Of `context`, only the runtime is used after stop().
-  ReadConfirmer(ReplicationContext& context, const ServerLease& server_lease)
-      : context_(context), runtime_(context.runtime), server_lease_(server_lease) {}
+  // Of `context`, only the runtime is used after stop(). `on_wait` is called when a statement has
+  // to wait for a replica, and must not suspend.
+  ReadConfirmer(ReplicationContext& context, const ServerLease& server_lease,
+                std::function<void()> on_wait)
+      : context_(context),
+        runtime_(context.runtime),
+        server_lease_(server_lease),
+        on_wait_(std::move(on_wait)) {}
 
   void set_replicas(Replicas replicas);
   // Ends all current and later waits, except those for the result of a hand-over.
@@ -48,6 +54,7 @@ class ReadConfirmer final : public txn::OwnershipConfirmer,
   ReplicationContext& context_;
   Runtime& runtime_;
   const ServerLease& server_lease_;
+  const std::function<void()> on_wait_;
   const TermId term_id_{runtime_.generate_random()};
   SpinLock lock_;  // The atomic ones may be read without it.
   ConditionVariable changed_;

@@ -12,15 +12,15 @@ AccountController::AccountController(NodeContext& context, const AccountRecord& 
                                      std::vector<std::shared_ptr<txn::Account>> copies,
                                      std::optional<CopyHealth> restart_health,
                                      std::function<void(const AccountRecord&)> handle_rename)
-    : Actor(context.replication.runtime, context.replication.tasks),
+    : Actor(context.replication.actors),
       context_(context),
       name_(record.name),
       handle_rename_(std::move(handle_rename)),
       copies_(context.replication, std::move(copies)),
       machine_(context.get_options(), context.get_server(), record, restart_health, context.now()),
       executor_(context, *this, machine_, copies_),
-      state_{.status = {.record = record, .role = machine_.get_role()}},
-      tick_time_(context.now()) {
+      state_{.status = {.record = record, .role = machine_.get_role()}} {
+  context.load.record_placement(CopyRole::kRetired, machine_.get_role(), record.revision);
   copies_.select_copy(find_copy_id(record, context.get_server()));
 }
 
@@ -44,24 +44,27 @@ AccountController::State AccountController::wait_for_state(
   return state_;
 }
 
-void AccountController::handle_timer(TimePoint now) {
+void AccountController::on_progress(const txn::Progress& progress) {
+  if (observed_bytes_.load(std::memory_order_relaxed) != progress.sequenced_bytes) {
+    observed_bytes_.store(progress.sequenced_bytes, std::memory_order_relaxed);
+    record_use();
+    if (LoadSampler::is_unlisted(*this)) {
+      context_.load.add_source(std::static_pointer_cast<AccountController>(shared_from_this()));
+    }
+  }
+}
+
+std::uint64_t AccountController::update_commit_rate(Duration elapsed) {
   std::unique_lock lock(state_lock_);
   const std::shared_ptr<txn::Account> account = published_account_;
   lock.unlock();
   const std::uint64_t commit_count = account ? account->get_statistics().commit_count : 0;
   lock.lock();
-  if (now > tick_time_) {
-    const std::uint64_t new_count = commit_count - std::min(commit_count, tick_commit_count_);
-    // A new account's first tick may follow within microseconds, which would inflate its rate.
-    const Duration elapsed = std::max<Duration>(now - tick_time_, Actor::kTickInterval);
-    const double rate = static_cast<double>(new_count) / to_seconds(elapsed);
-    std::uint64_t& average = state_.status.commits_per_second;
-    average = static_cast<std::uint64_t>((static_cast<double>(average) + rate) / 2);
-    tick_commit_count_ = commit_count;
-    tick_time_ = now;
-  }
-  lock.unlock();
-  wake_if_due(now);
+  const std::uint64_t new_count = commit_count - std::min(commit_count, tick_commit_count_);
+  tick_commit_count_ = commit_count;
+  std::uint64_t& average = state_.status.commits_per_second;
+  const double rate = static_cast<double>(new_count) / to_seconds(elapsed);
+  return average = static_cast<std::uint64_t>((static_cast<double>(average) + rate) / 2);
 }
 
 void AccountController::observe_record(AccountRecord record) {
@@ -105,11 +108,16 @@ void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link,
   if (!link->get_link().add_endpoint(feed).ok()) {
     feed->close();
   }
-  post([this, feed = std::move(feed), record = std::move(record), attach = std::move(attach)] {
-    if (const Result<void> result = executor_.attach_feed(feed, record, attach); !result.ok()) {
-      feed->reject(result.error());
-    }
-  });
+  if (attach.is_in_use()) {
+    record_use();
+  }
+  post(
+      [this, feed = std::move(feed), record = std::move(record), attach = std::move(attach)] {
+        if (const Result<void> result = executor_.attach_feed(feed, record, attach); !result.ok()) {
+          feed->reject(result.error());
+        }
+      },
+      Urgency::kRecent);
 }
 
 void AccountController::handle_handover(std::shared_ptr<IncomingFeed> feed,
@@ -147,23 +155,27 @@ void AccountController::handle_damage() {
 Result<std::shared_ptr<txn::Account>> AccountController::create_copy(
     const IncomingFeed& feed, std::optional<changelog::Head> snapshot_head) {
   std::shared_ptr<txn::Account> account;
-  TDB_TRY(call([&]() -> Result<void> {
-    // A replaced owner may name a copy that this server has deleted, whose key must not return. The
-    // machine closes the feed if the record names another copy by now.
-    TDB_TRY(executor_.refresh_record());
-    if (executor_.get_feed() != &feed || copies_.get_named_copy() ||
-        machine_.get_role() != CopyRole::kCandidate) {
-      return make_error(ErrorCode::kAborted, "the copy is no longer expected: account={}", name_);
-    }
-    TDB_TRY(copies_.create_copy(machine_.get_record(), snapshot_head));
-    account = copies_.get_named_copy();
-    return {};
-  }));
+  TDB_TRY(call(
+      [&]() -> Result<void> {
+        // A replaced owner may name a copy that this server has deleted, whose key must not return.
+        // The machine closes the feed if the record names another copy by now.
+        TDB_TRY(executor_.refresh_record());
+        if (executor_.get_feed() != &feed || copies_.get_named_copy() ||
+            machine_.get_role() != CopyRole::kCandidate) {
+          return make_error(ErrorCode::kAborted, "the copy is no longer expected: account={}",
+                            name_);
+        }
+        TDB_TRY(copies_.create_copy(machine_.get_record(), snapshot_head));
+        account = copies_.get_named_copy();
+        return {};
+      },
+      Urgency::kRecent));
   return account;
 }
 
 Result<void> AccountController::run_command(Command command) {
   const std::lock_guard guard(command_mutex_);
+  record_use();
   TDB_TRY(call([&] { return submit_command(std::move(command)); }));
   std::unique_lock lock(state_lock_);
   state_changed_.wait(lock,
@@ -260,7 +272,24 @@ void AccountController::publish_state() {
   std::shared_ptr<txn::Account> account = copies_.get_named_copy();
   state.status.is_damaged = account && account->get_tolerated_damage();
   std::optional<Result<void>> command_result = executor_.take_command_result();
-  const std::lock_guard guard(state_lock_);
+  // The pause of a cutover must not depend on other accounts.
+  if (state.status.record.move) {
+    record_use();
+  }
+  std::unique_lock lock(state_lock_);
+  const std::shared_ptr<txn::Account> previous_account = published_account_;
+  lock.unlock();
+  if (account != previous_account) {
+    if (previous_account) {
+      previous_account->remove_observer(*this);
+    }
+    if (account) {
+      observed_bytes_ = account->get_progress().sequenced_bytes;
+      account->add_observer(*this);
+    }
+  }
+  report_changes(state, account != previous_account);
+  lock.lock();
   state.status.commits_per_second = state_.status.commits_per_second;
   std::swap(state_, state);
   published_account_.swap(account);
@@ -268,6 +297,24 @@ void AccountController::publish_state() {
     command_result_ = std::move(command_result);
   }
   state_changed_.notify_all();
+}
+
+void AccountController::report_changes(const State& state, bool has_other_copy) {
+  const AccountRecord& record = state.status.record;
+  std::unique_lock lock(state_lock_);
+  const CopyRole previous_role = state_.is_finished ? CopyRole::kRetired : state_.status.role;
+  const bool has_changed = has_other_copy || is_newer(record, state_.status.record) ||
+                           state.is_confirmed != state_.is_confirmed || state.is_finished;
+  lock.unlock();
+  context_.load.record_placement(
+      previous_role, state.is_finished ? CopyRole::kRetired : state.status.role, record.revision);
+  // A stop leaves unconfirmed records behind.
+  if (has_changed && state.is_confirmed && !context_.stopped.is_set()) {
+    context_.local_records.observe_record(record);
+  }
+  if (state.is_finished) {
+    context_.has_finished_controller = true;
+  }
 }
 
 }  // namespace tenantdb::cluster

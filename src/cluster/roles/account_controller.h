@@ -15,7 +15,10 @@ namespace tenantdb::cluster {
 
 // The actor that runs one account's RoleMachine on this server. It finishes once the account has
 // neither a role nor a copy here. Its public functions are thread-safe.
-class AccountController final : public Actor, public IncomingFeed::Host {
+class AccountController final : public Actor,
+                                public IncomingFeed::Host,
+                                public LoadSampler::Source,
+                                private txn::ProgressObserver {
  public:
   struct State {
     CopyStatus status;
@@ -37,8 +40,6 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   // Returns the state once `predicate` holds for it or the controller has finished, or at
   // `deadline`.
   State wait_for_state(absl::FunctionRef<bool(const State&)> predicate, TimePoint deadline) const;
-  // Updates the commit rate, and runs the timers that are due.
-  void handle_timer(TimePoint now);
 
   // These never suspend.
   void observe_record(AccountRecord record) override;
@@ -66,12 +67,17 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   void handle_handover(std::shared_ptr<IncomingFeed> feed, wire::Handover handover) override;
   void handle_cutover_end(Duration delay) override;
   void handle_feed_end() override { wake(); }
+  void handle_read() override { record_use(); }
+  void on_progress(const txn::Progress& progress) override;
+  std::uint64_t update_commit_rate(Duration elapsed) override;
 
   TimePoint step() override;
   // Returns when to call it again.
   TimePoint maintain_copies();
   Result<void> submit_command(Command command);
   void publish_state();
+  // Tells the server's bookkeeping how `state` differs from the published one.
+  void report_changes(const State& state, bool has_other_copy);
 
   NodeContext& context_;
   std::string name_;  // Only the actor uses it.
@@ -81,14 +87,14 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   RoleExecutor executor_;
   bool is_set_aside_ = false;
   std::atomic<bool> is_finished_ = false;
-  Mutex command_mutex_;  // Held while a command runs.
+  std::atomic<std::uint64_t> observed_bytes_ = 0;  // See Progress::sequenced_bytes.
+  Mutex command_mutex_;                            // Held while a command runs.
 
   mutable SpinLock state_lock_;
   mutable ConditionVariable state_changed_;
   State state_ TDB_GUARDED_BY(state_lock_);
   std::optional<Result<void>> command_result_ TDB_GUARDED_BY(state_lock_);
   std::shared_ptr<txn::Account> published_account_ TDB_GUARDED_BY(state_lock_);
-  TimePoint tick_time_ TDB_GUARDED_BY(state_lock_);
   std::uint64_t tick_commit_count_ TDB_GUARDED_BY(state_lock_) = 0;
 };
 

@@ -9,12 +9,17 @@
 namespace tenantdb::cluster {
 
 ReplicaSet::ReplicaSet(NodeContext& context, std::shared_ptr<txn::Account> account,
-                       bool follows_handover, std::function<void()> wake)
+                       bool follows_handover, Actor& actor)
     : context_(context),
       account_(std::move(account)),
-      quorum_(std::make_shared<Quorum>(context.replication, context.lease, account_)),
+      quorum_(std::make_shared<Quorum>(context.replication, context.lease, account_,
+                                       [reference = actor.weak_from_this()] {
+                                         if (const auto owner = reference.lock()) {
+                                           owner->record_use();
+                                         }
+                                       })),
       base_(account_->get_progress().sequenced),
-      wake_(std::move(wake)),
+      actor_(actor),
       follows_handover_(follows_handover) {}
 
 TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_current,
@@ -40,8 +45,8 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
           .follows_handover = std::exchange(follows_handover_, false),
           .account = account_,
           .quorum = quorum_,
-          .notify_owner = wake_};
-      entry = trackers_.try_emplace(location.server, context_, parameters).first;
+          .notify_owner = actor_.make_waker()};
+      entry = trackers_.try_emplace(location.server, context_, actor_, parameters).first;
       if (has_failed_copy) {
         entry->second.inherit_copy_failures(failure_count);
       }

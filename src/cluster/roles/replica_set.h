@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -13,10 +12,10 @@ namespace tenantdb::cluster {
 // One owner's quorum and its feeds to the replicas. Runs on the account's actor.
 class ReplicaSet {
  public:
-  // `wake` is called when a view changes, and must not suspend. With `follows_handover`, the
-  // first standby is known to hold exactly this log.
+  // `actor` is woken when a view changes. With `follows_handover`, the first standby is known to
+  // hold exactly this log.
   ReplicaSet(NodeContext& context, std::shared_ptr<txn::Account> account, bool follows_handover,
-             std::function<void()> wake);
+             Actor& actor);
 
   Quorum& get_quorum() { return *quorum_; }
   // The end of the log when this server became the owner.
@@ -40,7 +39,7 @@ class ReplicaSet {
   const std::shared_ptr<txn::Account> account_;
   const std::shared_ptr<Quorum> quorum_;
   const changelog::Head base_;
-  const std::function<void()> wake_;
+  Actor& actor_;
   bool follows_handover_;
   bool is_owner_current_ = false;
   Sequence quorum_sequence_{};  // Later commits wait for all required copies.

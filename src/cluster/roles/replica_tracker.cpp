@@ -26,8 +26,10 @@ bool invalidates_copy(const Error& error) {
 
 }  // namespace
 
-ReplicaTracker::ReplicaTracker(NodeContext& context, OutgoingFeed::Parameters parameters)
+ReplicaTracker::ReplicaTracker(NodeContext& context, const Actor& actor,
+                               OutgoingFeed::Parameters parameters)
     : context_(context),
+      actor_(actor),
       parameters_(std::move(parameters)),
       retry_time_(context.now()),
       retry_delay_(context.get_options().retry_interval),
@@ -67,6 +69,7 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   poll_feed();
   if (!feed_ && now >= retry_time_) {
     parameters_.is_owner_current = is_owner_current;
+    parameters_.is_in_use = actor_.get_urgency(now) == Urgency::kInUse;
     feed_ = std::make_shared<OutgoingFeed>(context_.replication, context_.links, parameters_);
     feed_->start();
     feed_->watch_durable(parameters_.base.sequence);
@@ -226,8 +229,9 @@ bool ReplicaTracker::has_standby_failed() const {
   }
   const bool is_suspected =
       error_ || context_.now() - following_time_ > context_.get_options().get_suspicion_timeout();
-  return is_suspected && context_.detector.has_peer_failed(get_location().server,
-                                                           CopyRole::kStandby, following_time_);
+  return is_suspected &&
+         context_.detector.has_peer_failed(get_location().server, CopyRole::kStandby,
+                                           following_time_, actor_.get_demand_time());
 }
 
 OutgoingFeed* ReplicaTracker::get_following_feed() const {

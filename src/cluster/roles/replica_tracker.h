@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/actor.h"
 #include "cluster/move/convergence.h"
 #include "cluster/node_context.h"
 #include "cluster/replication/replica_view.h"
@@ -14,7 +15,7 @@ namespace tenantdb::cluster {
 // the account if the replica cannot catch up otherwise.
 class ReplicaTracker {
  public:
-  ReplicaTracker(NodeContext& context, OutgoingFeed::Parameters parameters);
+  ReplicaTracker(NodeContext& context, const Actor& actor, OutgoingFeed::Parameters parameters);
   ReplicaTracker(const ReplicaTracker&) = delete;
   ~ReplicaTracker();
 
@@ -53,6 +54,7 @@ class ReplicaTracker {
   void sample_lag(TimePoint now);
 
   NodeContext& context_;
+  const Actor& actor_;
   OutgoingFeed::Parameters parameters_;
   std::shared_ptr<OutgoingFeed> feed_;
   FeedStatus status_;

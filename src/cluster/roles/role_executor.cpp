@@ -36,13 +36,15 @@ Result<void> check_peer_process(NodeContext& context, const std::string& server,
   return result;
 }
 
-Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRecord& write) {
+Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRecord& write,
+                                    bool is_in_use) {
   std::optional<DirectoryTransaction> name_claim;
   if (write.before.drop && write.after && !write.after->drop) {
     TDB_ASSIGN(name_claim, prepare_name_claim(context.replication.directory, *write.after));
   }
   auto outcome = context.replication.directory.write_account(
-      write.before, write.after ? &*write.after : nullptr, name_claim ? &*name_claim : nullptr);
+      write.before, write.after ? &*write.after : nullptr, name_claim ? &*name_claim : nullptr,
+      is_in_use);
   if (!outcome.ok()) {
     context.route_publisher.report_isolation();
     return outcome.error();
@@ -88,7 +90,7 @@ void RoleExecutor::observe() {
   Observation observation{.now = context_.now(),
                           .incarnation = context_.replication.directory.get_incarnation(),
                           .random_number = context_.replication.runtime.generate_random(),
-                          .is_disk_hung = !context_.replication.check_disk().ok(),
+                          .is_disk_hung = !context_.replication.check_progress().ok(),
                           .has_unconfirmed_disk = context_.registration.has_unconfirmed_disk(),
                           .departure = find_departure()};
   if (feed_) {
@@ -103,8 +105,8 @@ void RoleExecutor::observe() {
   if (machine_.get_state() == RoleState::kFollowing && machine_.get_role() == CopyRole::kStandby &&
       !observation.is_attached) {
     detach_time_ = detach_time_.value_or(observation.now);
-    observation.has_owner_failed =
-        context_.detector.has_peer_failed(record.owner.server, CopyRole::kOwner, *detach_time_);
+    observation.has_owner_failed = context_.detector.has_peer_failed(
+        record.owner.server, CopyRole::kOwner, *detach_time_, actor_.get_demand_time());
     observation.is_owner_lost =
         context_.detector.is_peer_lost(record.owner.server, CopyRole::kOwner);
     const std::optional<TimePoint> time = context_.pauses.get_required_contact_time();
@@ -257,12 +259,10 @@ void RoleExecutor::update_route() {
 }
 
 void RoleExecutor::start_request(std::function<Event()> request) {
-  context_.replication.tasks.spawn(
-      "role request",
+  context_.replication.actors.start_request(
       [this, actor = actor_.shared_from_this(), request = std::move(request)] {
-        actor->post([this, event = request()] { dispatch(event); });
-      },
-      Placement::kCurrentLoop);
+        actor->post([this, event = request()] { dispatch(event); }, Urgency::kRecent);
+      });
 }
 
 void RoleExecutor::perform(const action::ReadRecord& /*action*/) {
@@ -281,10 +281,11 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
     }
   }
   const auto link = published_server.empty() ? nullptr : context_.links.open_link(published_server);
-  start_request([&context = context_, action, published_server, link]() -> Event {
+  const bool is_in_use = actor_.get_urgency(context_.now()) == Urgency::kInUse;
+  start_request([&context = context_, action, published_server, link, is_in_use]() -> Event {
     const Result<void> check =
         link ? check_peer_process(context, published_server, *link) : Result<void>();
-    return [reply = check.ok() ? write_record(context, action) : check.error()](
+    return [reply = check.ok() ? write_record(context, action, is_in_use) : check.error()](
                RoleMachine& machine) { machine.handle_directory_reply(reply); };
   });
 }
@@ -310,7 +311,7 @@ void RoleExecutor::perform(const action::ReviewStandby& action) {
 
 void RoleExecutor::perform(const action::SendRecord& action) {
   ReplicationContext& context = context_.replication;
-  context.tasks.spawn("record hint", [&context, action, hint = to_wire(machine_.get_record())] {
+  context.actors.start_request([&context, action, hint = to_wire(machine_.get_record())] {
     const auto address =
         context.addresses.resolve_address(action.server, context.directory.make_deadline());
     if (address.ok()) {
@@ -337,8 +338,7 @@ void RoleExecutor::perform(const action::BeginOwnership& action) {
     acknowledge_handover();
   }
   TDB_CHECK(!feed_ && !replicas_, "account={}", machine_.get_record().name);
-  replicas_.emplace(context_, copies_.get_named_copy(), action.follows_handover,
-                    actor_.make_waker());
+  replicas_.emplace(context_, copies_.get_named_copy(), action.follows_handover, actor_);
   replicas_->update_feeds(machine_.get_record(), machine_.is_current(), /*is_serving=*/false);
 }
 

@@ -110,6 +110,7 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_next_route(const Route& fai
     return changed_.wait_until(lock, std::min(deadline, context_.runtime.now() + timeout),
                                [&] { return version_ != failed_route.version; });
   };
+  report_demand();
   if (wait_for_change(kNotificationDelay)) {
     return get_route(deadline);
   }
@@ -158,9 +159,10 @@ Result<std::shared_ptr<txn::Account>> RouteEntry::get_local_account(TimePoint de
                         is_settled);
   }
   TDB_TRY(wait_for_local_service(lock, deadline));
-  if (get_owner() != context_.local_server) {
-    return make_error(ErrorCode::kNotOwner, "not the owner: account={} owner={}", name_,
-                      get_owner());
+  if (const std::string owner = get_owner(); owner != context_.local_server) {
+    lock.unlock();
+    report_demand();
+    return make_error(ErrorCode::kNotOwner, "not the owner: account={} owner={}", name_, owner);
   }
   return local_.account;
 }
@@ -192,6 +194,11 @@ Result<void> RouteEntry::wait_for_local_service(Lock& lock, TimePoint deadline) 
   const auto is_decided = [&]() TDB_REQUIRES(lock_) {
     return close_reason_ || get_owner() != context_.local_server || local_.account || local_.error;
   };
+  if (!is_decided()) {
+    lock.unlock();
+    report_demand();
+    lock.lock();
+  }
   // Without a role here, as for an undecided account, only a lookup brings a newer record.
   while (!is_decided() &&
          !changed_.wait_until(lock,
@@ -199,6 +206,7 @@ Result<void> RouteEntry::wait_for_local_service(Lock& lock, TimePoint deadline) 
                               is_decided) &&
          context_.runtime.now() < deadline) {
     lock.unlock();
+    report_demand();
     if (take_lookup_turn(next_read_time_)) {
       context_.lookup.read_directory(shared_from_this());
     }
@@ -298,6 +306,9 @@ void RouteEntry::update_watches(Lock& lock) {
            !(has_new_owner && server == watched_owner_);
   });
   lock.unlock();
+  if (has_new_owner) {
+    report_demand();  // As the query of another router would.
+  }
   for (const std::string& server : servers) {
     context_.watcher.watch_server(server, shared_from_this());
   }

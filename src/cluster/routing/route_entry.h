@@ -36,6 +36,9 @@ struct RoutingContext {
   std::function<void(const AccountRecord&)> publish_record;
   // In a server, receives the name of an owner that some router cannot reach. It must not suspend.
   std::function<void(const std::string&)> report_silence = [](const std::string&) {};
+  // In a server, receives an account that a client waits for or is about to use. It must not
+  // suspend.
+  std::function<void(const RouteEntry&)> report_demand = [](const RouteEntry&) {};
   // In a server, receives the proof that an owner lacks commits. It must not suspend.
   std::function<void(const AccountRecord&, CommitWatermark)> report_missing_commits;
 
@@ -74,6 +77,8 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   // As in Router.
   Result<std::shared_ptr<txn::Account>> get_local_account(TimePoint deadline);
   Result<void> check_watermark(CommitWatermark watermark);
+
+  void report_demand() const { context_.report_demand(*this); }
 
   // Ignores an older record. nullopt, or another account of the same name, means a drop.
   void observe_record(const std::optional<AccountRecord>& record);

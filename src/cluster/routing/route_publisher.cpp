@@ -70,6 +70,7 @@ Result<void> RoutePublisher::answer_query(net::RpcStream& stream) const {
   wire::RouteAnswer answer;
   for (const std::uint64_t account_id : query.account_ids()) {
     if (const std::shared_ptr<RouteEntry> entry = routes_.find_entry(AccountId{account_id})) {
+      entry->report_demand();
       if (const AccountRecord record = entry->get_record(); !record.is_undecided) {
         *answer.add_events() = make_event(record);
       }

@@ -42,6 +42,10 @@ class RouteTable final : public Router {
   void set_silence_handler(std::function<void(const std::string&)> handler) {
     context_.report_silence = std::move(handler);
   }
+  // See RoutingContext::report_demand. Set it before the first lookup.
+  void set_demand_handler(std::function<void(const RouteEntry&)> handler) {
+    context_.report_demand = std::move(handler);
+  }
   // See RoutingContext::report_missing_commits. Set it before the first session.
   void set_missing_commits_handler(
       std::function<void(const AccountRecord&, CommitWatermark)> handler) {
