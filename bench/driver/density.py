@@ -5,6 +5,7 @@ import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from driver.admin_api import AdminApi
@@ -15,7 +16,9 @@ from driver.failures import get_resident_mebibytes
 from driver.options import Figures, Options, Results
 from driver.resources import sample_cpu_seconds
 from driver.systems import System, TenantDb
+from harness.cluster import Server
 from harness.load import PASSWORD, Group, create_dataset, list_account_names, make_group
+from harness.polling import wait_until
 from harness.sql import open_connection, query_rows
 
 ACCOUNT_COUNT = 2500
@@ -49,28 +52,41 @@ def prepare_accounts(system: System, group: Group) -> None:
     create_dataset(group)
 
 
-def restart_server(options: Options, system: TenantDb) -> float:
-    """Starts the first server, and returns the milliseconds until it is ready."""
+def start_server(options: Options, system: TenantDb, index: int) -> float:
+    """Returns the milliseconds until the server is ready."""
     start_time = time.monotonic()
-    with options.environment.use_server_host(0):
-        system.cluster.servers[0].start()
+    with options.environment.use_server_host(index):
+        system.cluster.servers[index].start()
     return 1000 * (time.monotonic() - start_time)
 
 
+def restart_servers(options: Options, system: TenantDb) -> float:
+    """Keeps the owners where they are, and returns the seconds that the orderly stop took."""
+    cluster = system.cluster
+    owner_counts = list_owner_counts(system)
+    cluster.etcd_members[0].kill()  # Prevents takeovers.
+    with ThreadPoolExecutor() as executor:
+        start_time = time.monotonic()
+        list(executor.map(Server.terminate, cluster.servers))
+        stop_seconds = time.monotonic() - start_time
+        cluster.etcd_members[0].start()
+        list(executor.map(partial(start_server, options, system), range(len(cluster.servers))))
+    wait_until(lambda: not cluster.run_json("status")["degraded_accounts"], "all have a standby")
+    assert list_owner_counts(system) == owner_counts, f"owners have moved: expected={owner_counts}"
+    return stop_seconds
+
+
+def list_owner_counts(system: TenantDb) -> list[int]:
+    return [server["owner_count"] for server in system.cluster.run_json("status")["servers"]]
+
+
 def measure_idle_server(options: Options, system: TenantDb) -> Figures:
-    """Restarts the cluster in order, so that the waves begin with empty shared files."""
-    start_time = time.monotonic()
-    system.cluster.stop()
-    stop_seconds = time.monotonic() - start_time
-    system.cluster.start()
-    for index, server in enumerate(system.cluster.servers):
-        with options.environment.use_server_host(index):
-            server.restart()
+    stop_seconds = restart_servers(options, system)
     time.sleep(SETTLE_SECONDS)
     start_cpu_seconds = get_cpu_seconds(system.get_pid())
     time.sleep(IDLE_SECONDS)
     return {
-        "cluster_stop_seconds": stop_seconds,
+        "stop_seconds": stop_seconds,
         "idle_cpu_percent":
             100 * (get_cpu_seconds(system.get_pid()) - start_cpu_seconds) / IDLE_SECONDS,
         "idle_mib": get_resident_mebibytes(system.get_pid()),
@@ -133,7 +149,7 @@ def measure_crash(options: Options, system: TenantDb, group: Group, names: list[
     options.run_load(group | {"workload": "cron", "wave_interval": 2}, duration=2, warmup=0)
     system.cluster.servers[0].kill()
     return {
-        "restart_ms": restart_server(options, system),
+        "restart_ms": start_server(options, system, 0),
         "page_after_restart_p50_ms": measure_first_pages(system, names),
     }
 
@@ -161,7 +177,9 @@ def measure_system(options: Options, name: str) -> Figures:
 
 
 def measure_density(options: Options) -> Results:
-    options = dataclasses.replace(options, use_gateway=False)
+    environment = dataclasses.replace(
+        options.environment, settings={"handover_timeout": "0s"} | options.environment.settings)
+    options = dataclasses.replace(options, environment=environment, use_gateway=False)
     results: Results = {name: [] for name in options.systems}
     for _ in range(options.repeat_count):
         for name, runs in results.items():

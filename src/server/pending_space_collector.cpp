@@ -11,14 +11,21 @@ namespace {
 constexpr Duration kPollInterval = 3s;
 constexpr Duration kCollectionInterval = std::chrono::minutes(10);
 
-Result<void> collect_spaces(txn::Account& account) {
+struct Schedule {
+  TimePoint due_time = TimePoint::min();
+  std::optional<Sequence> clean_sequence;  // The account had no pending space at this commit.
+};
+
+// Returns the commit that it has examined, if that had no pending space.
+Result<std::optional<Sequence>> collect_spaces(txn::Account& account) {
   TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
   TDB_ASSIGN(const auto tables, sql::list_pending_tables(snapshot));
-  Result<void> result;
+  Result<std::optional<Sequence>> result =
+      tables.empty() ? std::optional(snapshot.get_sequence()) : std::nullopt;
   for (const sql::PendingTable& table : tables) {
     TDB_ASSIGN(const auto transactions, account.get_transactions());
     if (Result<void> dropped = sql::drop_pending_spaces(*transactions, table); !dropped) {
-      result = std::move(dropped);
+      result = dropped.error();
     }
   }
   return result;
@@ -33,18 +40,26 @@ PendingSpaceCollector::PendingSpaceCollector(Runtime& runtime, txn::Store& store
 }
 
 void PendingSpaceCollector::run_collections() {
-  std::map<txn::CopyKey, TimePoint> due_times;
+  std::map<txn::CopyKey, Schedule> schedules;
   while (!stopped_.wait_until(runtime_.now() + kPollInterval)) {
-    const auto previous_times = std::exchange(due_times, {});
-    for (const std::shared_ptr<txn::Account>& copy : store_.list_copies()) {
+    auto previous_schedules = std::exchange(schedules, {});
+    for (const std::shared_ptr<txn::Account>& copy : store_.list_open_copies()) {
+      yield_if_due();
       if (stopped_.is_set() || !copy->is_owner() || !copy->get_statistics().is_open) {
         continue;
       }
-      const auto previous = previous_times.find(copy->get_key());
-      TimePoint& due_time = due_times[copy->get_key()] = TimePoint::min();
-      if (previous != previous_times.end()) {
-        const bool is_collected = runtime_.now() >= previous->second && collect_spaces(*copy).ok();
-        due_time = is_collected ? runtime_.now() + kCollectionInterval : previous->second;
+      auto previous = previous_schedules.extract(copy->get_key());
+      if (previous.empty()) {
+        schedules.try_emplace(copy->get_key());
+        continue;
+      }
+      Schedule& schedule = schedules.insert(schedules.end(), std::move(previous))->second;
+      // An examination counts as a use, so an unchanged account gets none.
+      if (runtime_.now() >= schedule.due_time &&
+          schedule.clean_sequence != copy->get_progress().applied) {
+        if (const auto clean_sequence = collect_spaces(*copy); clean_sequence.ok()) {
+          schedule = {runtime_.now() + kCollectionInterval, *clean_sequence};
+        }
       }
     }
   }

@@ -276,7 +276,13 @@ Result<void> Service::open_http_ports() {
 bool Service::serve_monitoring_request(net::HttpExchange& exchange) const {
   const std::string_view target = exchange.get_target();
   if (target == "/metrics") {
-    (void)exchange.send_response(net::kHttpOk, "text/plain; version=0.0.4", format_metrics());
+    // Metrics are sums over all copies, which would delay the clients of this event loop.
+    std::string metrics;
+    TaskGroup task(runtime_);
+    task.spawn(
+        "metrics", [&] { metrics = format_metrics(); }, Placement::kBulkLoop);
+    task.join();
+    (void)exchange.send_response(net::kHttpOk, "text/plain; version=0.0.4", metrics);
   } else if (target == "/healthz" || target == "/readyz") {
     const bool passes = target == "/healthz" || state_ == State::kReady;
     // Commits need no directory, so its outage must not take the process out of a load balancer.
@@ -346,7 +352,7 @@ json::object Service::describe_status() const {
                  {"standby_count", copies.standby_count},
                  {"move_count", node_->list_moves().size()},
                  {"commits_per_second", copies.commits_per_second},
-                 {"usable_disk_bytes", store_->get_statistics().disk_usable_bytes},
+                 {"usable_disk_bytes", store_->get_disk_statistics().disk_usable_bytes},
                  {"degraded_accounts", std::move(degraded_accounts)}});
   return status;
 }

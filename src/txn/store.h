@@ -155,6 +155,8 @@ class Store {
   virtual Duration get_disk_delay() const = 0;
   // Visits every copy.
   virtual StoreStatistics get_statistics() const = 0;
+  // The same in constant time, without the fields that are sums over the copies.
+  virtual StoreStatistics get_disk_statistics() const = 0;
   // The size of the snapshots that have been destroyed, and whose files await their removal.
   virtual std::uint64_t get_released_snapshot_bytes() const = 0;
 
@@ -167,6 +169,8 @@ class Store {
   virtual std::shared_ptr<Account> find_copy(CopyKey key) const = 0;
   // Ascending by key.
   virtual std::vector<std::shared_ptr<Account>> list_copies() const = 0;
+  // The same for those that were open a few seconds ago at most. It visits no others.
+  virtual std::vector<std::shared_ptr<Account>> list_open_copies() const = 0;
   // `handler` runs on a task of its own whenever a copy is quarantined, or gains or loses
   // tolerated damage. Replacing it waits for running calls.
   virtual void set_damage_handler(std::function<void(CopyKey)> handler) = 0;

@@ -416,7 +416,7 @@ Result<void> Registration::save_placement_revision(Revision revision) {
 }
 
 Result<void> Registration::write_record(ServerRecord record) {
-  const txn::StoreStatistics statistics = store_.get_statistics();
+  const txn::StoreStatistics statistics = store_.get_disk_statistics();
   record.load.total_disk_bytes = statistics.disk_total_bytes;
   record.load.available_disk_bytes = statistics.disk_spare_bytes;
   record.disk.wal_watermark = store_.get_durable_lsn();

@@ -33,7 +33,7 @@ DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, txn::Store& 
       classifier_(options.slow_sync_time) {}
 
 void DiskMonitor::take_sample() {
-  const txn::StoreStatistics statistics = store_.get_statistics();
+  const txn::StoreStatistics statistics = store_.get_disk_statistics();
   const bool has_write_error =
       statistics.write_error_count > previous_statistics_.write_error_count;
   DiskSample sample{.sync_time = measure_sync_time(statistics),

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <boost/container/deque.hpp>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -210,7 +210,7 @@ class AccountLog final : private wal::DurabilityListener {
   bool is_closed_ TDB_GUARDED_BY(lock_) = false;
   bool is_deleted_ TDB_GUARDED_BY(lock_) = false;
   Result<void> health_ TDB_GUARDED_BY(lock_);
-  std::deque<Committer*> committers_ TDB_GUARDED_BY(lock_);  // Ascending by sequence.
+  boost::container::deque<Committer*> committers_ TDB_GUARDED_BY(lock_);  // Ascending by sequence.
   WaitQueue progress_waiters_ TDB_GUARDED_BY(lock_);
   WaitQueue batch_waiter_ TDB_GUARDED_BY(lock_);
   // Replay does not wait for a batch before this time.

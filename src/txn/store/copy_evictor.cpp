@@ -51,8 +51,21 @@ void CopyEvictor::scan_copies() {
     entry = update_entry(entry->second, now) ? std::next(entry) : entries_.erase(entry);
   }
   const std::size_t key_count = enforce_budgets();
+  CopyTable::Copies copies;
+  for (const auto& [key, entry] : entries_) {
+    copies.push_back(entry.copy);
+  }
+  auto open_copies = std::make_shared<const CopyTable::Copies>(std::move(copies));
   const std::lock_guard guard(lock_);
   scan_key_count_ = key_count;
+  open_copies_.swap(open_copies);
+}
+
+CopyTable::Copies CopyEvictor::list_copies() const {
+  std::unique_lock lock(lock_);
+  const std::shared_ptr<const CopyTable::Copies> copies = open_copies_;
+  lock.unlock();
+  return copies != nullptr ? *copies : CopyTable::Copies();
 }
 
 void CopyEvictor::add_opened_copies() {

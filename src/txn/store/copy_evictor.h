@@ -23,6 +23,8 @@ class CopyEvictor {
   void request_scan() { scan_requested_.set(); }
   // Returns once the store is stopping and request_scan() has been called. Suspends.
   void run();
+  // Those that were open at the last scan, ascending by key.
+  CopyTable::Copies list_copies() const;
   std::uint64_t get_eviction_count() const { return eviction_count_; }
 
  private:
@@ -49,6 +51,7 @@ class CopyEvictor {
 
   mutable SpinLock lock_;
   std::vector<CopyKey> opened_keys_ TDB_GUARDED_BY(lock_);
+  std::shared_ptr<const CopyTable::Copies> open_copies_ TDB_GUARDED_BY(lock_);
   // This many `opened_keys_` start a scan.
   std::size_t scan_key_count_ TDB_GUARDED_BY(lock_) = 1;
 };

@@ -2,9 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <boost/container/deque.hpp>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -86,8 +86,8 @@ class RecordQueue {
   void add_unapplied(const Chunk& chunk);
   void subtract_unapplied(const Chunk& chunk);
 
-  std::deque<Chunk> chunks_;
-  std::size_t applied_count_ = 0;  // The chunks at the front that are applied in full.
+  boost::container::deque<Chunk> chunks_;  // Unlike std::deque, it allocates nothing at first.
+  std::size_t applied_count_ = 0;          // The chunks at the front that are applied in full.
   std::uint64_t applied_bytes_ = 0;
   std::uint64_t unapplied_bytes_ = 0;
   std::uint64_t unapplied_memory_bytes_ = 0;

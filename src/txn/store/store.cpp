@@ -119,10 +119,9 @@ class LocalStore final : public Store {
     return scratch_.get_released_snapshot_bytes();
   }
 
-  StoreStatistics get_statistics() const override {
+  StoreStatistics get_disk_statistics() const override {
     const wal::WalStatistics wal = wal_->get_statistics();
-    StoreStatistics statistics{
-        .commit_count = copies_.get_deleted_commit_count(),
+    return {
         .wal_sync_count = wal.sync_count,
         .wal_written_bytes = wal.written_bytes,
         .wal_sync_time = wal.sync_time,
@@ -145,6 +144,11 @@ class LocalStore final : public Store {
         .disk_usable_inodes = static_cast<std::uint64_t>(
             std::max<std::int64_t>(disk_budget_->get_usable_inodes(), 0)),
         .engine = environment_.get_statistics()};
+  }
+
+  StoreStatistics get_statistics() const override {
+    StoreStatistics statistics = get_disk_statistics();
+    statistics.commit_count = copies_.get_deleted_commit_count();
     for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
       const AccountStatistics account = copy->get_statistics();
       ++statistics.copy_count;
@@ -183,6 +187,11 @@ class LocalStore final : public Store {
 
   std::vector<std::shared_ptr<Account>> list_copies() const override {
     const CopyTable::Copies copies = copies_.list();
+    return {copies.begin(), copies.end()};
+  }
+
+  std::vector<std::shared_ptr<Account>> list_open_copies() const override {
+    const CopyTable::Copies copies = evictor_->list_copies();
     return {copies.begin(), copies.end()};
   }
 
