@@ -41,8 +41,7 @@ and the last commit only swaps the definition. The price:
 - An index build takes twice as long, probably because each batch waits for its own sync. That was not
   profiled. Bounded stalls for the rest of the account are worth more.
 - A crash leaves spaces that nothing names. They are listed in the catalog by the commit that creates
-  them, which also makes their identifiers durable, and the table's next DDL statement drops them. A
-  statement that a move interrupts runs again, and so cleans up after itself.
+  them, which also makes their identifiers durable, and the table's next DDL statement drops them.
 - Each batch reserved `AUTO_INCREMENT` values in doubling blocks, so a new counter column had gaps: row
   2,000 got 3,743. Copies now take one value at a time.
 
@@ -78,7 +77,7 @@ and only the last was built:
 - Publish a write-only index that statements maintain while it is filled. Every write path would have
   to tolerate missing entries, and a crash would leave a half-built index in the catalog.
 - Replay the change log. SQL has no access to it, and it trails the commits that hold no lock any more.
-- Let commits report their changes of one space to a watcher in memory. A crash or a move loses the
+- Let commits report their changes of one space to a watcher in memory. A crash loses the
   watcher together with the statement, so nothing needs recovery. Other commits pay one atomic load.
 
 Each batch reads the next rows from a snapshot, and replays the reported changes on the rows already
@@ -90,6 +89,25 @@ A table's locks used to be taken space first, so that a session under `LOCK TABL
 name. An online build holds the name while writers run, which reverses the order. A trial with
 `LOCK TABLES … WRITE` and `ALTER` beside a build ended in a deadlock, so the build also holds the table's
 metadata lock, and `LOCK TABLES` waits for it.
+
+## Continuing after a move
+
+A move restarted the statement from its first row, so a table that takes longer to copy than the time between two moves never finished.
+
+**Invariant.** The pending spaces reflect the source's rows before `next_key` as of the stored sequence or a later one. A statement
+takes them over only if it has the same text, start time and table version, and only after it has read the change log since that sequence.
+
+- Each batch stores its progress in one more pending space. A catalog entry would have invalidated the account's cached plans for each batch,
+  and earlier releases drop the space with the others.
+- An index build beside writers replays the logged changes like a watcher's. Commits report to the watcher out of order, so the
+  stored sequence lies before the first commit that has yet to report.
+- A copy or a unique index starts again if a row before `next_key` has changed. Repairing a copy would need each row's conversion, warnings and generated id again.
+  The move therefore reserves the statement's lock, and the waiting writers stay behind it. Before, they were let through, since they would have waited for a second copy.
+- The progress includes the warnings, the row counts and the number of random values drawn. The restarted statement has the same seed, and would otherwise
+  repeat the values of `DEFAULT (RAND())`.
+- The interrupted batch had advanced the new `AUTO_INCREMENT` counter, which the move carried: the first test had a gap after row 5,181. The counter is now reloaded.
+
+A failover still starts again, since the repeated statement has another start time.
 
 ## Tables that foreign keys link
 

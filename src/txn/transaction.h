@@ -284,6 +284,12 @@ class Transaction {
   virtual Result<void> wait_until_visible(Sequence sequence) = 0;
   // Reports commits to `watcher` until its other owners drop it, or the account moves.
   virtual void add_watcher(const std::shared_ptr<SpaceWatcher>& watcher) = 0;
+  // Every commit through the result is visible, and has been reported to the watchers that were
+  // added before it was sequenced.
+  virtual Sequence get_reported_sequence() const = 0;
+  // Waits until all sequenced commits are visible, and reports those since `after` from the change
+  // logs. Marks `watcher` as incomplete if retention has removed any.
+  virtual Result<void> report_history(SpaceWatcher& watcher, Sequence after) = 0;
   // Of the newest commit that a locking read would see.
   virtual Sequence get_latest_sequence() const = 0;
   // As of the newest commit, without this transaction's writes. Exact.
@@ -333,6 +339,8 @@ class Transaction {
   virtual Result<std::uint64_t> issue_counter_values(Space space, std::uint64_t count,
                                                      std::uint64_t max_value) = 0;
   virtual Result<void> raise_counter(Space space, std::uint64_t minimum) = 0;
+  // Lowers it to the value of its last visible commit. Requires: no other statement uses `space`.
+  virtual void reload_counter(Space space) = 0;
 
   // Locks. A transaction that changes a catalog keeps its locks until its commit is visible.
 

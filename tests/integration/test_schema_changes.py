@@ -221,7 +221,7 @@ def test_large_alteration_is_atomic(account: Account) -> None:
     account.verify()
 
 
-def test_move_restarts_an_alteration(account: Account) -> None:
+def test_move_continues_an_alteration_that_waits_for_a_reader(account: Account) -> None:
     tenant = Tenant.create_in_account(account)
     create_large_table(tenant)
     data_bytes = get_data_bytes(account)

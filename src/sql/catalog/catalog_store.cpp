@@ -178,20 +178,25 @@ void CatalogStore::erase_table(const Table& table) {
   write_entry(table.database, key, std::nullopt);
 }
 
-std::vector<SpaceId> CatalogStore::exchange_pending_spaces(const Table& table,
-                                                           const std::vector<SpaceId>& spaces) {
-  const std::string key = make_pending_spaces_key(table.row_space);
+std::vector<SpaceId> CatalogStore::list_pending_spaces(const Table& table) {
   std::string buffer;
-  ByteReader reader(get_or_throw(transaction_.get(get_catalog_space(table.database), key, buffer,
+  ByteReader reader(get_or_throw(transaction_.get(get_catalog_space(table.database),
+                                                  make_pending_spaces_key(table.row_space), buffer,
                                                   {.lock = txn::LockMode::kExclusive}))
                         .value_or(""));
-  std::vector<SpaceId> previous;
-  while (!reader.empty()) previous.push_back(reader.read_fixed<SpaceId>());
+  std::vector<SpaceId> spaces;
+  while (!reader.empty()) spaces.push_back(reader.read_fixed<SpaceId>());
   if (!reader.ok())
     throw_error(ErrorNumber::kStorageError, "A list of pending spaces is truncated");
+  return spaces;
+}
+
+std::vector<SpaceId> CatalogStore::exchange_pending_spaces(const Table& table,
+                                                           const std::vector<SpaceId>& spaces) {
+  std::vector<SpaceId> previous = list_pending_spaces(table);
   std::string value;
   for (const SpaceId space : spaces) append_fixed(value, space);
-  write_entry(table.database, key,
+  write_entry(table.database, make_pending_spaces_key(table.row_space),
               spaces.empty() ? std::nullopt : txn::Transaction::OptionalValue(value));
   return previous;
 }

@@ -51,6 +51,7 @@ class CatalogStore {
   // Replaces the list of spaces that DDL is filling for the table, and returns the previous one.
   std::vector<SpaceId> exchange_pending_spaces(const Table& table,
                                                const std::vector<SpaceId>& spaces);
+  std::vector<SpaceId> list_pending_spaces(const Table& table);
 
  private:
   void write_entry(DatabaseId database, std::string_view key,

@@ -364,12 +364,11 @@ class TableAlteration {
   std::uint64_t copy_table(SpaceBuilder& builder) {
     require_row_access_allowed(true);
     change_.exclude_writers(*old_table_);
-    assign_spaces(table_, builder.create_spaces(count_spaces(*table_.definition)));
+    assign_spaces(table_, builder.open_spaces(count_spaces(*table_.definition)));
     if (!lowers_counter() && keeps_auto_increment_column()) {
       raise_counter(get_old_counter());
     }
     apply_counter_option();
-    std::uint64_t row_count = 0;
     Table target = table_;
     if (is_repair_) {
       target.definition = make_repair_definition(draft_.definition);
@@ -391,13 +390,13 @@ class TableAlteration {
       statement_context.typing.sql_mode.flags &=
           ~(SqlMode::kStrictTransTables | SqlMode::kStrictAllTables);
     }
-    builder.fill_spaces([&](TableScan& scan) {
-      row_count += context_.get_executor().copy_rows(*old_table_, target, draft_.source_columns,
-                                                     null_replacements, ignores_duplicates, scan,
-                                                     statement_context);
-      has_changed_generated_value_ |= scan.has_changed_generated_value;
+    builder.fill_spaces([&](SpaceBuilder::Progress& progress) {
+      progress.copied_row_count += context_.get_executor().copy_rows(
+          *old_table_, target, draft_.source_columns, null_replacements, ignores_duplicates,
+          progress.scan, statement_context);
     });
-    return row_count;
+    has_changed_generated_value_ = builder.get_progress().scan.has_changed_generated_value;
+    return builder.get_progress().copied_row_count;
   }
 
   void update_indexes(SpaceBuilder& builder) {

@@ -1,7 +1,8 @@
 // An index is built beside writers as follows. Each batch reads the next rows from a snapshot, and
 // then replays the commits since the previous batch on the rows that have been read. A commit on a
 // later row is skipped, because the next snapshot contains it. The snapshot may already contain a
-// replayed commit, so replay removes and adds entries whether or not they exist.
+// replayed commit, so replay removes and adds entries whether or not they exist. For the same
+// reason, a build that continues after a move may replay the change log from an earlier commit.
 
 #include "sql/ddl/index_build.h"
 
@@ -11,8 +12,6 @@
 
 namespace tenantdb::sql {
 namespace {
-
-constexpr std::size_t kMaxWaitingChangeBytes = std::size_t{32} << 20;
 
 class IndexBuild {
  public:
@@ -26,22 +25,30 @@ class IndexBuild {
 
   void run_without_writers() {
     change_.exclude_writers(table_);
-    create_spaces();
-    builder_.fill_spaces([this](TableScan& scan) { add_rows(scan); });
+    builder_.open_spaces(indexes_.size());
+    assign_index_spaces();
+    builder_.fill_spaces([this](SpaceBuilder::Progress& progress) { add_rows(progress.scan); });
   }
 
-  // Returns false if changes were lost. The commit of create_spaces() makes every commit that the
+  // Returns false if changes were lost. Resuming or creating the spaces makes every commit that the
   // watcher has missed visible to the first snapshot.
   bool run_with_writers() {
-    const auto watcher =
-        std::make_shared<txn::SpaceWatcher>(table_.get_row_space(), kMaxWaitingChangeBytes);
+    const auto watcher = std::make_shared<txn::SpaceWatcher>(table_.get_row_space(),
+                                                             SpaceBuilder::kMaxWaitingChangeBytes);
     // A session that took LOCK TABLES WRITE meanwhile could deadlock on the table's name.
     get_or_throw(change_.get_transaction().lock_space(table_.get_row_space(),
                                                       txn::SpaceLockMode::kMetadata));
     change_.get_transaction().add_watcher(watcher);
-    create_spaces();
-    TableScan scan{.max_bytes = SpaceBuilder::kBatchBytes, .reads_snapshot = true};
-    while (!scan.is_complete) {
+    if (auto changes = builder_.resume_spaces(indexes_.size())) {
+      changes_ = std::move(*changes);
+    } else {
+      builder_.create_spaces(indexes_.size());
+    }
+    assign_index_spaces();
+    TableScan& scan = builder_.get_progress().scan;
+    scan.max_bytes = SpaceBuilder::kBatchBytes;
+    scan.reads_snapshot = true;
+    while (!scan.is_complete || !changes_.empty()) {
       if (!run_batch(*watcher, scan)) {
         return false;
       }
@@ -51,10 +58,9 @@ class IndexBuild {
   }
 
  private:
-  void create_spaces() {
-    const std::vector<SpaceId> spaces = builder_.create_spaces(indexes_.size());
-    for (std::size_t position = 0; position < spaces.size(); ++position) {
-      table_.index_spaces[indexes_[position]] = spaces[position];
+  void assign_index_spaces() {
+    for (std::size_t position = 0; position < indexes_.size(); ++position) {
+      table_.index_spaces[indexes_[position]] = builder_.get_spaces()[position];
     }
   }
 
@@ -67,16 +73,18 @@ class IndexBuild {
   }
 
   bool run_batch(txn::SpaceWatcher& watcher, TableScan& scan) {
-    const auto changes = watcher.take_changes();
+    const Sequence sequence = change_.get_transaction().get_reported_sequence();
+    auto changes = watcher.take_changes();
     if (!changes) {
       return false;
     }
+    std::ranges::move(*changes, std::back_inserter(changes_));
     get_or_throw(change_.get_transaction().wait_until_visible(watcher.get_last_sequence()));
-    builder_.run_batch([&](txn::Transaction& transaction) {
+    builder_.run_batch(sequence, [&](txn::Transaction& transaction) {
       if (!scan.is_complete) {
         add_rows(scan);
       }
-      for (const txn::SpaceWatcher::Change& change : *changes) {
+      for (const txn::SpaceWatcher::Change& change : std::exchange(changes_, {})) {
         if (scan.is_complete || change.key < scan.next_key) {
           context_.get_timer().check_interrupt();
           set_entries(transaction, change.key, change.before, false);
@@ -120,6 +128,7 @@ class IndexBuild {
   SpaceBuilder& builder_;
   Table& table_;
   const std::span<const std::uint32_t> indexes_;
+  SpaceBuilder::Changes changes_;  // For the next batch.
 };
 
 }  // namespace
@@ -135,7 +144,7 @@ void build_indexes(SchemaChange& change, SpaceBuilder& builder, Table& table,
       throw_error(
           ErrorNumber::kOnlineLogTooBig,
           "Creating the index with LOCK=NONE required more than {} bytes of modification log",
-          kMaxWaitingChangeBytes);
+          SpaceBuilder::kMaxWaitingChangeBytes);
     }
   }
   build.run_without_writers();

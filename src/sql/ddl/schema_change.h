@@ -24,6 +24,7 @@ class SchemaChange {
   SchemaChange(SessionContext& context, const ast::Statement& statement);
 
   SessionContext& get_context() const { return context_; }
+  std::string_view get_statement_text() const { return statement_text_; }
   // The first call commits the session's open transaction. Only CREATE and DROP TEMPORARY TABLE
   // make no call.
   txn::Transaction& get_transaction();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -53,6 +54,9 @@ class StatementRecord {
   // repeated statement got at this call.
   std::int64_t read_wall_time(std::int64_t resolution);
   std::uint64_t generate_random();
+  std::uint64_t get_draw_count() const { return draw_count_; }
+  // Keeps a restarted statement from drawing its first `count` random values again.
+  void skip_draws(std::uint64_t count) { draw_count_ = std::max(draw_count_, count); }
   // Suitable for cryptographic use.
   void generate_secret_bytes(std::span<char> output);
   // Returns `estimate`, or that which the original of a repeated statement got at this call.

@@ -35,7 +35,7 @@ class Counters {
   // taken twice. It is 0 before the first use.
   std::uint64_t get_instance(Space space);
   Result<std::uint64_t> get_value(Space space) { return advance(space, 0, 0); }
-  // For a dropped space.
+  // For a dropped space, or one whose uncommitted values nobody has seen.
   void forget(Space space);
 
   // The next two require an entry of the Gate, and do not wait for their commits.

@@ -96,6 +96,10 @@ class LocalTransaction final : public Transaction {
   void add_watcher(const std::shared_ptr<SpaceWatcher>& watcher) override {
     shared_.watchers.add_watcher(watcher);
   }
+  Sequence get_reported_sequence() const override {
+    return shared_.watchers.limit_to_reported(shared_.engine.get_published_sequence());
+  }
+  Result<void> report_history(SpaceWatcher& watcher, Sequence after) override;
   Sequence get_latest_sequence() const override { return get_latest().get_sequence(); }
   SpaceStatistics get_space_statistics(Space space) override;
   Result<std::uint64_t> estimate_key_count(Space space, KeyRange range) override;
@@ -115,6 +119,7 @@ class LocalTransaction final : public Transaction {
   Result<std::uint64_t> issue_counter_values(Space space, std::uint64_t count,
                                              std::uint64_t max_value) override;
   Result<void> raise_counter(Space space, std::uint64_t minimum) override;
+  void reload_counter(Space space) override { shared_.counters.forget(space); }
 
   Result<void> lock_space(Space space, SpaceLockMode mode, LockWait wait) override;
   Result<void> begin_replacement() override;

@@ -85,8 +85,10 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, Option
   }
   TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark(), limits.max_commits_per_second));
   count_request_writes(writes_.get_mark());
+  absl::Cleanup end_report = [this] { shared_.watchers.end_report(id_); };
   TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits, outcome));
   notify_watchers(effects, sequence);
+  std::move(end_report).Invoke();
   // Locking reads see a staged commit, so the next writer of a hot row need not wait for the sync.
   if (!writes_.is_spilled() && !changes_catalog_) {
     release_resources(sequence);
@@ -112,6 +114,7 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
   }
   const auto visit = [&](ChangeVisitor visitor) { return visit_changes(effects, visitor); };
   const auto on_sequenced = [&](Sequence sequence) {
+    shared_.watchers.begin_report(id_, sequence);
     if (changes_catalog_) {
       shared_.catalog_versions.add(sequence);
     }
@@ -179,6 +182,20 @@ void LocalTransaction::notify_watchers(const Effects& effects, Sequence sequence
       watcher->mark_incomplete();
     }
   }
+}
+
+Result<void> LocalTransaction::report_history(SpaceWatcher& watcher, Sequence after) {
+  const Sequence through = get_latest_sequence();
+  TDB_TRY(wait_until_visible(through));
+  const auto add_change = [&](const KeyChange& change) -> Result<void> {
+    watcher.add_change(change, through);
+    return {};
+  };
+  if (after > through ||
+      !shared_.pipeline.visit_history(after, through, add_change, [](std::string_view) {})) {
+    watcher.mark_incomplete();
+  }
+  return {};
 }
 
 Result<void> LocalTransaction::wait_until_visible(Sequence sequence) {

@@ -203,11 +203,10 @@ VictimCost get_victim_cost(const LockRequest& request, const LockReservations& r
   return is_finishing_schema_change(request) ? VictimCost::kTableCopy : VictimCost::kTransaction;
 }
 
-// A schema change that has excluded writers is omitted, unless it waits for another table or is a
-// table replacement: it would first copy its table again. So is a plain read, which finishes on the
-// source.
+// A schema change's wait for readers is omitted, unless it is a table replacement: it may first
+// have to check its rows again. So is a plain read, which finishes on the source.
 void append_reservations(const SpaceLocks& locks, TimePoint deadline,
-                         const WaitGraph& waiting_groups, const LockReservations& reservations,
+                         const LockReservations& reservations,
                          std::vector<LockReservation>& output) {
   const std::size_t initial_count = output.size();
   bool has_exclusive = false;
@@ -217,14 +216,10 @@ void append_reservations(const SpaceLocks& locks, TimePoint deadline,
   };
   for (const LockQueue::Holder& holder : locks.queue.get_holders()) {
     const unsigned modes = holder.modes & ~unsigned{kEscalatedFlag};
-    const auto wait = waiting_groups.find(holder.group);
-    const bool waits_elsewhere = wait != waiting_groups.end() &&
-                                 wait->second->queue != &locks.queue &&
-                                 !is_finishing_schema_change(*wait->second);
     if (holder.owner->is_restartable && modes > to_mode_set(SpaceLockMode::kMetadata) &&
         ((modes & to_mode_set(SpaceLockMode::kUpdate)) == 0 ||
          reservations.has_replacement(holder.owner->session_id) ||
-         (waits_elsewhere && (holder.modes & kEscalatedFlag) == 0))) {
+         (holder.modes & kEscalatedFlag) == 0)) {
       append_reservation(*holder.owner, static_cast<SpaceLockMode>(std::bit_width(modes) - 1));
     }
   }
@@ -923,7 +918,7 @@ std::vector<LockReservation> LockTable::list_queue_positions() {
   const TimePoint deadline = runtime_.now() + LockReservations::kTimeout;
   std::vector<LockReservation> positions;
   for (const auto& [space, locks] : spaces_) {
-    append_reservations(*locks, deadline, waiting_groups_, reservations_, positions);
+    append_reservations(*locks, deadline, reservations_, positions);
   }
   std::ranges::copy(reservations_.list_entries(), std::back_inserter(positions));
   std::ranges::stable_sort(positions, {}, &LockReservation::space);

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/sync.h"
 #include "txn/space_watcher.h"
 
@@ -35,9 +37,35 @@ class WatcherList {
     return live_watchers;
   }
 
+  // These enclose the time from a commit's sequencing until it has been reported. One atomic load
+  // each if there are no watchers.
+  void begin_report(TransactionId id, Sequence sequence) {
+    if (!is_empty_) [[unlikely]] {
+      const std::lock_guard guard(lock_);
+      unreported_commits_.emplace_back(id, sequence);
+      has_unreported_commits_ = true;
+    }
+  }
+  void end_report(TransactionId id) {
+    if (has_unreported_commits_) [[unlikely]] {
+      const std::lock_guard guard(lock_);
+      std::erase_if(unreported_commits_, [id](const auto& commit) { return commit.first == id; });
+      has_unreported_commits_ = !unreported_commits_.empty();
+    }
+  }
+  Sequence limit_to_reported(Sequence published) {
+    const std::lock_guard guard(lock_);
+    return unreported_commits_.empty()
+               ? published
+               : std::min(published, Sequence{to_number(unreported_commits_.front().second) - 1});
+  }
+
  private:
   std::atomic<bool> is_empty_ = true;
+  std::atomic<bool> has_unreported_commits_ = false;
   SpinLock lock_;
+  // In sequence order.
+  std::vector<std::pair<TransactionId, Sequence>> unreported_commits_ TDB_GUARDED_BY(lock_);
   std::vector<std::weak_ptr<SpaceWatcher>> watchers_ TDB_GUARDED_BY(lock_);
 };
 
