@@ -105,7 +105,7 @@ Result<void> Archiver::run_cycle() {
   if (cluster_id_.empty()) {
     TDB_TRY(load_cluster_id());
   }
-  TDB_TRY(check_marker(parts_.repository, cluster_id_));
+  TDB_TRY(parts_.repository.check_marker());
   // A server that fills every pack must still notice new accounts.
   const TimePoint end_time = runtime_.now() + options_.upload_interval;
   for (bool has_more = true; has_more && runtime_.now() < end_time && !stopped_.is_set();) {
@@ -159,6 +159,7 @@ Result<void> Archiver::load_cluster_id() {
         runtime_.run_blocking([&] { return replace_file(file_system, cluster_id_path_, *id); }));
   }
   TDB_ASSIGN(cluster_id_, std::move(id));
+  parts_.repository.set_cluster_id(cluster_id_);
   return {};
 }
 
@@ -210,7 +211,7 @@ Result<bool> Archiver::upload_pack() {
     return false;
   }
   TDB_TRY(write_pack(parts_.repository, server_, batches));
-  TDB_TRY(check_marker(parts_.repository, cluster_id_));
+  TDB_TRY(parts_.repository.check_marker());
   const std::lock_guard guard(mutex_);
   for (std::size_t index = 0; index < batches.size(); ++index) {
     Ownership& ownership = *packed[index];
@@ -289,7 +290,7 @@ void Archiver::update_account(Ownership& ownership) {
                                *account,          ownership.name, check_cancelled};
     damage = is_check_due ? writer.mark_damaged_objects() : damage;
     outcome = damage.ok() ? writer.update_archive() : damage.error();
-    if (const Result<void> marker = check_marker(parts_.repository, cluster_id_); !marker.ok()) {
+    if (const Result<void> marker = parts_.repository.check_marker(); !marker.ok()) {
       outcome = marker.error();
     }
   }

@@ -15,9 +15,13 @@ Result<bool> contains_head(Repository& repository, const Extent& extent, Head he
   if (extent.origin.timeline == timeline) {
     return true;
   }
-  TDB_ASSIGN(const std::string records,
-             repository.read_block(extent.key, extent.block, extent.get_label()));
-  for (std::string_view rest = records; !rest.empty();) {
+  const Result<std::string> records =
+      repository.read_block(extent.key, extent.block, extent.get_label());
+  if (is_object_lost(records)) {
+    return make_lost_range_error({extent.after.sequence, extent.through.sequence}, records.error());
+  }
+  TDB_TRY(records);
+  for (std::string_view rest = *records; !rest.empty();) {
     TDB_ASSIGN(const changelog::Record record, changelog::parse_record(rest));
     if (record.header.sequence == head.sequence && record.header.hash == head.hash) {
       return true;
@@ -126,15 +130,19 @@ class ChainReader final : public changelog::Reader {
   ChainReader(Repository& repository, const Chain& chain, Sequence after)
       : repository_(repository), chain_(chain), sequence_(after), link_end_(after) {}
 
+  Sequence get_sequence() const { return sequence_; }
+
   Result<std::optional<changelog::Record>> read_next() override {
     while (sequence_ < chain_.end.sequence) {
       if (sequence_ == link_end_) {
         TDB_TRY(read_link());
       }
       yield_if_due();
-      TDB_ASSIGN(const changelog::Record record, changelog::parse_record(unread_));
+      std::string_view rest = unread_;
+      TDB_ASSIGN(const changelog::Record record, changelog::parse_record(rest));
       const changelog::RecordHeader& header = record.header;
       if (header.sequence <= sequence_) {
+        unread_ = rest;
         continue;
       }
       const bool is_end = header.is_last_part() && header.sequence == chain_.end.sequence;
@@ -144,6 +152,7 @@ class ChainReader final : public changelog::Reader {
                           "an archived commit belongs to another history: sequence={}",
                           to_number(header.sequence));
       }
+      unread_ = rest;
       hash_ = header.hash;
       if (header.is_last_part()) {
         sequence_ = header.sequence;
@@ -166,8 +175,7 @@ class ChainReader final : public changelog::Reader {
     Result<std::string> records =
         repository_.read_block(extent.key, extent.block, extent.get_label());
     if (is_object_lost(records)) {
-      return make_error(ErrorCode::kCorruption, "the archive lacks {}: {}",
-                        describe_range({sequence_, link->through}), records.error().message);
+      return make_lost_range_error({sequence_, link->through}, records.error());
     }
     TDB_ASSIGN(records_, std::move(records));
     unread_ = records_;
@@ -184,7 +192,44 @@ class ChainReader final : public changelog::Reader {
   std::string_view unread_;
 };
 
+class ChainStream final : public txn::CommitStream {
+ public:
+  ChainStream(Repository& repository, const Chain& chain, Sequence after)
+      : reader_(repository, chain, after) {}
+
+  Result<std::size_t> read_records(std::string& output, std::size_t max_bytes) override {
+    const std::size_t old_size = output.size();
+    while (output.size() - old_size < max_bytes) {
+      const Result<std::optional<changelog::Record>> record = reader_.read_next();
+      if (output.size() == old_size) {
+        TDB_TRY(record);  // After some records, the next call repeats the error.
+      }
+      if (!record.ok() || !*record) {
+        break;
+      }
+      output.append((*record)->bytes);
+    }
+    return output.size() - old_size;
+  }
+
+  Sequence get_sequence() const override { return reader_.get_sequence(); }
+
+ private:
+  ChainReader reader_;
+};
+
 }  // namespace
+
+Sequence Chain::get_readable_start() const {
+  const Sequence contiguous_start = get_contiguous_start();
+  Sequence start = contiguous_start;
+  for (const auto& [extent, through] : links) {
+    if (extent.oldest_staging != Sequence{0} && extent.oldest_staging <= contiguous_start) {
+      start = std::max(start, through);
+    }
+  }
+  return start;
+}
 
 bool Chain::is_restorable() const {
   const Sequence base = snapshots.empty() ? Sequence{0} : snapshots.back().head.sequence;
@@ -201,8 +246,18 @@ std::unique_ptr<changelog::Reader> open_chain_reader(Repository& repository, con
   return std::make_unique<ChainReader>(repository, chain, after);
 }
 
+std::unique_ptr<txn::CommitStream> open_chain_stream(Repository& repository, const Chain& chain,
+                                                     Sequence after) {
+  return std::make_unique<ChainStream>(repository, chain, after);
+}
+
 std::string describe_range(SequenceRange range) {
   return fmt::format("sequences {} to {}", to_number(range.after) + 1, to_number(range.through));
+}
+
+Error make_lost_range_error(SequenceRange range, const Error& cause) {
+  return make_error(ErrorCode::kCorruption, "the archive lacks {}: {}", describe_range(range),
+                    cause.message);
 }
 
 }  // namespace tenantdb::archive

@@ -2,13 +2,9 @@
 
 #include "archive/repository.h"
 #include "changelog/reader.h"
+#include "txn/account.h"
 
 namespace tenantdb::archive {
-
-struct SequenceRange {
-  Sequence after{};
-  Sequence through{};
-};
 
 // The archived part of one history, which ends at a given head.
 struct Chain {
@@ -26,6 +22,8 @@ struct Chain {
 
   // The links have all commits after this one.
   Sequence get_contiguous_start() const { return gaps.empty() ? floor : gaps.back().through; }
+  // They also have the fragments of all staged commits after this one.
+  Sequence get_readable_start() const;
   // Whether a snapshot, or the empty account, and the links lead to `end`.
   bool is_restorable() const;
 };
@@ -40,6 +38,11 @@ Result<Chain> find_chain(Repository& repository, const AccountListing& listing, 
 std::unique_ptr<changelog::Reader> open_chain_reader(Repository& repository, const Chain& chain,
                                                      Sequence after);
 
+// The records of open_chain_reader(), as a stream. `chain` must outlive the result.
+std::unique_ptr<txn::CommitStream> open_chain_stream(Repository& repository, const Chain& chain,
+                                                     Sequence after);
+
 std::string describe_range(SequenceRange range);
+Error make_lost_range_error(SequenceRange range, const Error& cause);
 
 }  // namespace tenantdb::archive

@@ -36,27 +36,11 @@ Result<std::string> join_archive(Repository& repository, cluster::Directory& dir
     if (repository.read_object(kMarkerKey).has_error(ErrorCode::kNotFound)) {
       TDB_TRY(repository.put_object(kMarkerKey, repository.encode_block(cluster_id, kMarkerKey)));
     }
-    TDB_TRY(check_marker(repository, cluster_id));
+    TDB_TRY(repository.check_marker(cluster_id));
     TDB_TRY(directory.commit({.writes = {{key, cluster_id}}}, runtime.now() + kDirectoryTimeout));
   }
-  TDB_TRY(check_marker(repository, cluster_id));
+  TDB_TRY(repository.check_marker(cluster_id));
   return cluster_id;
-}
-
-Result<void> check_marker(Repository& repository, const std::string& cluster_id) {
-  const Result<std::string> marker = repository.read_object(kMarkerKey);
-  if (marker.has_error(ErrorCode::kNotFound)) {
-    return Error{ErrorCode::kUnavailable,
-                 "the archive lacks this cluster's marker: it is not mounted, not shared between "
-                 "the servers, or lost"};
-  }
-  TDB_TRY(marker);
-  if (*marker != cluster_id) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the archive belongs to another cluster: cluster_id={} expected={}", *marker,
-                      cluster_id);
-  }
-  return {};
 }
 
 Result<void> publish_cluster_id(Runtime& runtime, cluster::Directory& directory,

@@ -9,8 +9,6 @@ namespace tenantdb::archive {
 // the marker only if the directory shows that no server has done so.
 Result<std::string> join_archive(Repository& repository, cluster::Directory& directory,
                                  const std::string& url);
-// Fails unless the archive's marker is `cluster_id`.
-Result<void> check_marker(Repository& repository, const std::string& cluster_id);
 // Restores the directory's entry after a rebuild.
 Result<void> publish_cluster_id(Runtime& runtime, cluster::Directory& directory,
                                 const std::string& url, const std::string& cluster_id);

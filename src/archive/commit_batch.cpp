@@ -1,11 +1,30 @@
 #include "archive/commit_batch.h"
 
 #include "archive/block_codec.h"
+#include "changelog/fragment.h"
 
 namespace tenantdb::archive {
 namespace {
 
 constexpr std::size_t kReadBytes = std::size_t{128} << 10;
+
+Result<void> add_to_extent(const changelog::Record& record, bool is_first, Extent& extent) {
+  const changelog::RecordHeader& header = record.header;
+  if (is_first) {
+    extent.after.hash = header.previous_hash;
+    extent.first_time = header.time;
+  }
+  extent.through = {header.sequence, header.hash};
+  extent.last_time = std::max(extent.last_time, header.time);
+  if (header.is_staged()) {
+    TDB_ASSIGN(const changelog::StagedWrites writes, changelog::decode_staged_writes(record));
+    const Sequence staging{to_number(writes.staging)};
+    if (extent.oldest_staging == Sequence{0} || staging < extent.oldest_staging) {
+      extent.oldest_staging = staging;
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -30,14 +49,9 @@ Result<CommitBatch> read_batch(txn::CommitStream& stream, const Origin& origin,
     }
     for (auto rest = std::string_view(batch.records).substr(offset); !rest.empty();) {
       const bool is_first = rest.size() == batch.records.size();
-      const changelog::RecordHeader header = changelog::take_record(rest).header;
-      if (is_first) {
-        extent.after.hash = header.previous_hash;
-        extent.first_time = header.time;
-      }
-      extent.through = {header.sequence, header.hash};
-      extent.last_time = std::max(extent.last_time, header.time);
-      is_in_commit = !header.is_last_part();
+      const changelog::Record record = changelog::take_record(rest);
+      TDB_TRY(add_to_extent(record, is_first, extent));
+      is_in_commit = !record.header.is_last_part();
     }
     if (batch.records.size() > BlockCodec::kMaxPlainBytes) {
       is_too_large = true;

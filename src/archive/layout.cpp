@@ -12,18 +12,24 @@ namespace tenantdb::archive {
 namespace {
 
 std::optional<Extent> parse_segment_key(AccountId account, const std::string& key) {
-  const auto parsed = parse_name(key, "log", 11);
+  const auto parsed = parse_name(key, "commits", 12);
   if (!parsed) {
     return std::nullopt;
   }
   const std::vector<std::uint64_t>& fields = *parsed;
-  return Extent{.origin = {account, Timeline{fields[0]}, Epoch{fields[1]}},
-                .after = {Sequence{fields[2]}, fields[3]},
-                .through = {Sequence{fields[4]}, fields[5]},
+  return Extent{.origin = {account, Timeline{fields[2]}, Epoch{fields[3]}},
+                .after = {Sequence{fields[4]}, fields[5]},
+                .through = {Sequence{fields[0]}, fields[1]},
                 .first_time = decode_time(fields[6]),
                 .last_time = decode_time(fields[7]),
+                .oldest_staging = Sequence{fields[8]},
                 .key = key,
-                .block = {fields[8], fields[9]}};
+                .block = {fields[9], fields[10]}};
+}
+
+// The fixed width makes segments sort by their ends.
+std::string make_segment_prefix(AccountId account, Sequence through) {
+  return fmt::format("{}commits-{:016x}", get_account_prefix(account), to_number(through));
 }
 
 std::optional<Snapshot> parse_snapshot_key(AccountId account, const std::string& key) {
@@ -60,6 +66,11 @@ std::string Snapshot::get_part_key(std::uint64_t index) const {
          format_name("part", {to_number(origin.timeline), to_number(head.sequence), id, index});
 }
 
+std::string Confirmation::get_key(AccountId account) const {
+  return get_account_prefix(account) +
+         format_name("found", {to_number(sequence), server_hash, is_owner ? 1U : 0U});
+}
+
 Sequence AccountListing::get_floor(Timeline timeline) const {
   Sequence floor{};
   for (auto [entry, end] = floors.equal_range(timeline); entry != end; ++entry) {
@@ -85,6 +96,8 @@ AccountListing parse_listing(AccountId account, const std::vector<ObjectInfo>& o
       part_bytes[(*part)[2]] += size;
     } else if (const auto floor = parse_name(key, "floor", 2)) {
       listing.floors.emplace(Timeline{(*floor)[0]}, Sequence{(*floor)[1]});
+    } else if (const auto found = parse_name(key, "found", 3)) {
+      listing.confirmations.push_back({Sequence{(*found)[0]}, (*found)[1], (*found)[2] != 0});
     } else if (const auto drop = parse_name(key, "dropped", 1)) {
       listing.tombstone_keys.push_back(key);
       listing.drop_time =
@@ -126,13 +139,17 @@ std::string get_pack_prefix(std::string_view server) {
   return fmt::format("{}{}/", kPackPrefix, server);
 }
 
+std::string make_listing_start(AccountId account, Sequence sequence) {
+  return make_segment_prefix(account, get_successor(sequence));
+}
+
 std::string make_segment_key(const Extent& extent, std::uint64_t nonce) {
-  return get_account_prefix(extent.origin.account) +
-         format_name("log", {to_number(extent.origin.timeline), to_number(extent.origin.epoch),
-                             to_number(extent.after.sequence), extent.after.hash,
-                             to_number(extent.through.sequence), extent.through.hash,
-                             encode_time(extent.first_time), encode_time(extent.last_time),
-                             extent.block.offset, extent.block.size, nonce});
+  return format_name(
+      make_segment_prefix(extent.origin.account, extent.through.sequence),
+      {extent.through.hash, to_number(extent.origin.timeline), to_number(extent.origin.epoch),
+       to_number(extent.after.sequence), extent.after.hash, encode_time(extent.first_time),
+       encode_time(extent.last_time), to_number(extent.oldest_staging), extent.block.offset,
+       extent.block.size, nonce});
 }
 
 std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor) {

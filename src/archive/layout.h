@@ -13,6 +13,7 @@
 namespace tenantdb::archive {
 
 using changelog::Head;
+using changelog::SequenceRange;
 
 // Within one timeline of an account, a sequence identifies a commit. A higher one begins when the
 // account gives up commits.
@@ -36,9 +37,12 @@ struct Extent {
   Head through;
   WallTime first_time;
   WallTime last_time;  // The latest of all its commits.
+  // The first fragment of its earliest staged transaction that commits in it, or 0.
+  Sequence oldest_staging{};
   std::string key;
   ByteRange block;  // A segment's index precedes it.
 
+  bool is_packed() const { return key.starts_with(kPackPrefix); }
   std::string get_label() const;
   std::string get_index_label() const { return "index of " + get_label(); }
 };
@@ -56,6 +60,15 @@ struct Snapshot {
   std::string get_part_key(std::uint64_t index) const;
 };
 
+// A server has found an account's segments through `sequence`.
+struct Confirmation {
+  Sequence sequence{};
+  std::uint64_t server_hash = 0;
+  bool is_owner = false;
+
+  std::string get_key(AccountId account) const;
+};
+
 // What the keys under one account's prefix say.
 struct AccountListing {
   // Both omit objects that are incomplete or marked as damaged.
@@ -67,6 +80,7 @@ struct AccountListing {
   std::multimap<Timeline, Sequence> floors;
   std::optional<WallTime> drop_time;
   std::vector<std::string> tombstone_keys;
+  std::vector<Confirmation> confirmations;
 
   Sequence get_floor(Timeline timeline) const;
 };
@@ -83,6 +97,8 @@ Tip find_tip(const AccountListing& listing);
 
 std::string get_account_prefix(AccountId account);
 std::string get_pack_prefix(std::string_view server);
+// All keys of the account follow it, except for those of the segments that end by `sequence`.
+std::string make_listing_start(AccountId account, Sequence sequence);
 // `nonce` distinguishes a replacement from a damaged segment of the same range.
 std::string make_segment_key(const Extent& extent, std::uint64_t nonce);
 std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor);

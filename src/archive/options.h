@@ -13,6 +13,15 @@ struct ArchiveOptions {
   Duration pack_age = 6h;
   Duration check_interval = 24h;
   Duration snapshot_interval = 24h;
+  // A copy with more history than this trims the archived commits of that age.
+  std::uint64_t local_history_bytes = std::uint64_t{64} << 20;
+  Duration local_history_age = 1h;
+  // A new copy gets all younger commits, in which sessions look for their outcomes after a
+  // failover.
+  Duration min_omitted_age = 5s;
+
+  // An account that has stopped committing gets a segment for this many bytes.
+  std::uint64_t get_min_segment_bytes() const { return segment_bytes / 8; }
 };
 
 }  // namespace tenantdb::archive

@@ -8,6 +8,7 @@ namespace tenantdb::archive {
 namespace {
 
 constexpr std::size_t kReadConcurrency = 16;
+constexpr std::chrono::minutes kMaxClockSkew{10};
 
 struct PackName {
   WallTime time;
@@ -41,6 +42,7 @@ Result<std::vector<PackEntry>> read_pack_index(Repository& repository, const std
                         .through = {Sequence{entry.through_sequence()}, entry.through_hash()},
                         .first_time = decode_time(entry.first_time()),
                         .last_time = decode_time(entry.last_time()),
+                        .oldest_staging = Sequence{entry.oldest_staging()},
                         .key = key,
                         .block = {offset, entry.block_size()}}});
     offset += entry.block_size();
@@ -50,8 +52,13 @@ Result<std::vector<PackEntry>> read_pack_index(Repository& repository, const std
 
 }  // namespace
 
-Result<PackCatalog> read_pack_catalog(Repository& repository) {
-  TDB_ASSIGN(const auto objects, repository.list_objects(kPackPrefix));
+Result<PackCatalog> read_pack_catalog(Repository& repository, const std::string& prefix,
+                                      WallTime start_time) {
+  TDB_ASSIGN(auto objects, repository.list_objects(prefix));
+  std::erase_if(objects, [&](const ObjectInfo& object) {
+    const std::optional<PackName> name = parse_pack_key(object.key);
+    return !name || name->time < start_time;
+  });
   std::vector<Result<std::vector<PackEntry>>> indexes(objects.size(), std::vector<PackEntry>());
   run_in_parallel(
       repository.get_runtime(), objects.size(), kReadConcurrency,
@@ -69,6 +76,22 @@ Result<PackCatalog> read_pack_catalog(Repository& repository) {
     }
   }
   return catalog;
+}
+
+Result<void> add_packed_extents(Repository& repository, const std::set<std::string>& servers,
+                                AccountId account, AccountListing& listing) {
+  WallTime start_time = WallTime::min();
+  if (!listing.extents.empty()) {
+    start_time = listing.extents.back().last_time - kMaxClockSkew;
+  }
+  for (const std::string& server : servers) {
+    TDB_ASSIGN(PackCatalog catalog,
+               read_pack_catalog(repository, get_pack_prefix(server), start_time));
+    for (PackEntry& entry : catalog.accounts[account]) {
+      listing.extents.push_back(std::move(entry.extent));
+    }
+  }
+  return {};
 }
 
 Result<std::string> write_pack(Repository& repository, std::string_view server,
@@ -89,6 +112,7 @@ Result<std::string> write_pack(Repository& repository, std::string_view server,
     entry.set_through_hash(extent.through.hash);
     entry.set_first_time(encode_time(extent.first_time));
     entry.set_last_time(encode_time(extent.last_time));
+    entry.set_oldest_staging(to_number(extent.oldest_staging));
     entry.set_block_size(block.size());
   }
   Runtime& runtime = repository.get_runtime();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "archive/commit_batch.h"
 #include "archive/repository.h"
@@ -21,12 +22,18 @@ Result<std::string> write_pack(Repository& repository, std::string_view server,
 Result<void> delete_old_packs(Repository& repository, std::string_view server, WallTime time,
                               const CancellationCheck& check_cancelled);
 
-// The indexes of all packs.
+// The indexes of packs.
 struct PackCatalog {
   std::map<AccountId, std::vector<PackEntry>> accounts;
   std::vector<Error> damage;  // One for each pack whose index is damaged.
 };
 
-Result<PackCatalog> read_pack_catalog(Repository& repository);
+// Reads the packs under `prefix` that were written since `start_time`.
+Result<PackCatalog> read_pack_catalog(Repository& repository,
+                                      const std::string& prefix = kPackPrefix,
+                                      WallTime start_time = WallTime::min());
+// Adds the commits that `servers` have packed since the last segment of `listing`.
+Result<void> add_packed_extents(Repository& repository, const std::set<std::string>& servers,
+                                AccountId account, AccountListing& listing);
 
 }  // namespace tenantdb::archive

@@ -67,9 +67,51 @@ Result<std::string> Repository::decode_block(const std::string& key, std::string
   return plain;
 }
 
-Result<AccountListing> Repository::list_account(AccountId account) {
-  TDB_ASSIGN(const auto objects, list_objects(get_account_prefix(account)));
+Result<AccountListing> Repository::list_account(AccountId account, Sequence after) {
+  TDB_ASSIGN(const auto objects,
+             store_->list_objects(get_account_prefix(account), make_listing_start(account, after)));
   return parse_listing(account, objects);
+}
+
+Result<AccountListing> Repository::list_checked_account(AccountId account, Sequence after) {
+  TDB_TRY(check_marker());
+  TDB_ASSIGN(AccountListing listing, list_account(account, after));
+  TDB_TRY(check_marker());
+  return listing;
+}
+
+void Repository::set_cluster_id(std::string cluster_id) {
+  const std::lock_guard guard(lock_);
+  cluster_id_.swap(cluster_id);
+}
+
+std::string Repository::get_cluster_id() const {
+  const std::lock_guard guard(lock_);
+  return cluster_id_;
+}
+
+Result<void> Repository::check_marker() {
+  const std::string cluster_id = get_cluster_id();
+  if (cluster_id.empty()) {
+    return Error{ErrorCode::kUnavailable, "the server has not joined the archive"};
+  }
+  return check_marker(cluster_id);
+}
+
+Result<void> Repository::check_marker(const std::string& cluster_id) {
+  const Result<std::string> marker = read_object(kMarkerKey);
+  if (marker.has_error(ErrorCode::kNotFound)) {
+    return Error{ErrorCode::kUnavailable,
+                 "the archive lacks this cluster's marker: it is not mounted, not shared between "
+                 "the servers, or lost"};
+  }
+  TDB_TRY(marker);
+  if (*marker != cluster_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the archive belongs to another cluster: cluster_id={} expected={}", *marker,
+                      cluster_id);
+  }
+  return {};
 }
 
 }  // namespace tenantdb::archive

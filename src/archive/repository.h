@@ -5,6 +5,7 @@
 #include "archive/block_codec.h"
 #include "archive/layout.h"
 #include "archive/object_store.h"
+#include "base/sync.h"
 
 namespace tenantdb::archive {
 
@@ -45,7 +46,16 @@ class Repository {
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) {
     return store_->list_objects(prefix, "");
   }
-  Result<AccountListing> list_account(AccountId account);
+  // Omits the segments that end by `after`.
+  Result<AccountListing> list_account(AccountId account, Sequence after = {});
+  // The same between two calls of check_marker(), so that the result shows this cluster's archive.
+  Result<AccountListing> list_checked_account(AccountId account, Sequence after = {});
+
+  void set_cluster_id(std::string cluster_id);
+  std::string get_cluster_id() const;
+  // Fails unless the archive's marker has that identifier.
+  Result<void> check_marker();
+  Result<void> check_marker(const std::string& cluster_id);
 
  private:
   Result<std::string> decode_block(const std::string& key, std::string block,
@@ -55,6 +65,8 @@ class Repository {
   const std::unique_ptr<ObjectStore> store_;
   const BlockCodec codec_;
   std::atomic<std::uint64_t> uploaded_bytes_ = 0;
+  mutable SpinLock lock_;
+  std::string cluster_id_ TDB_GUARDED_BY(lock_);
 };
 
 // Whether a read has failed because of the object itself, and not of the store or the key.

@@ -115,18 +115,25 @@ Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& 
   }
 }
 
+Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,
+                                       txn::Store& store, txn::Account& copy,
+                                       const CancellationCheck& check_cancelled) {
+  TDB_ASSIGN(const SnapshotManifest manifest, read_manifest(repository, snapshot));
+  TDB_ASSIGN(const auto reservation,
+             store.reserve_disk(manifest.get_total_bytes(), manifest.files.size()));
+  TDB_TRY(download_snapshot(
+      repository, snapshot, [&](const std::string& name) { return copy.open_snapshot_file(name); },
+      check_cancelled));
+  // The snapshot lists change log files that it does not have.
+  return copy.install_snapshot(/*tolerates_log_damage=*/false, {},
+                               {Sequence{0}, snapshot.head.sequence});
+}
+
 Result<void> fill_copy(Repository& repository, const ArchivedAccount& source, Sequence target,
                        txn::Store& store, txn::Account& copy,
                        const CancellationCheck& check_cancelled) {
   if (source.base) {
-    TDB_ASSIGN(const auto reservation,
-               store.reserve_disk(source.base->part_bytes, /*file_count=*/1));
-    TDB_TRY(download_snapshot(
-        repository, *source.base,
-        [&](const std::string& name) { return copy.open_snapshot_file(name); }, check_cancelled));
-    // The snapshot lists change log files that it does not have.
-    TDB_TRY(copy.install_snapshot(/*tolerates_log_damage=*/true));
-    TDB_TRY(copy.discard_history());
+    TDB_TRY(install_archived_snapshot(repository, *source.base, store, copy, check_cancelled));
   }
   const auto reader = open_chain_reader(repository, source.chain, source.get_base_head().sequence);
   std::string records;

@@ -25,6 +25,10 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time);
 // Returns the commit before the first one after `time`. Reads and checks the log up to it.
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time);
+// Requires: `copy` is a new replica that starts at the snapshot's head.
+Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,
+                                       txn::Store& store, txn::Account& copy,
+                                       const CancellationCheck& check_cancelled);
 // Requires: `copy` is a new replica that starts at the base's head.
 Result<void> fill_copy(Repository& repository, const ArchivedAccount& source, Sequence target,
                        txn::Store& store, txn::Account& copy,

@@ -15,7 +15,7 @@ Result<stored::SegmentIndex> read_index(Repository& repository, const Extent& ex
 }  // namespace
 
 Result<void> write_segment(Repository& repository, const CommitBatch& batch) {
-  std::map<DatabaseId, LogPosition> first_positions;
+  FirstPositions first_positions;
   for (std::string_view rest = batch.records; !rest.empty();) {
     const changelog::RecordHeader header = changelog::take_record(rest).header;
     first_positions.try_emplace(header.database, header.position);
@@ -39,6 +39,19 @@ Result<void> write_segment(Repository& repository, const CommitBatch& batch) {
 Result<std::string> read_account_name(Repository& repository, const Extent& segment) {
   TDB_ASSIGN(const stored::SegmentIndex index, read_index(repository, segment));
   return index.account_name();
+}
+
+Result<FirstPositions> read_first_positions(Repository& repository, const Extent& segment) {
+  const Result<stored::SegmentIndex> index = read_index(repository, segment);
+  if (is_object_lost(index)) {
+    return make_lost_range_error({segment.after.sequence, segment.through.sequence}, index.error());
+  }
+  TDB_TRY(index);
+  FirstPositions positions;
+  for (const stored::SegmentIndex::Database& database : index->databases()) {
+    positions[DatabaseId{database.id()}] = LogPosition{database.first_position()};
+  }
+  return positions;
 }
 
 }  // namespace tenantdb::archive

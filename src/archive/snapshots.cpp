@@ -4,6 +4,14 @@
 
 namespace tenantdb::archive {
 
+std::uint64_t SnapshotManifest::get_total_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const txn::SnapshotFile& file : files) {
+    byte_count += file.size;
+  }
+  return byte_count;
+}
+
 Result<void> write_snapshot(Repository& repository, FileSystem& file_system,
                             const SnapshotUpload& upload,
                             const CancellationCheck& check_cancelled) {

@@ -11,6 +11,8 @@ namespace tenantdb::archive {
 struct SnapshotManifest {
   std::string account_name;
   std::vector<txn::SnapshotFile> files;
+
+  std::uint64_t get_total_bytes() const;
 };
 
 using FileOpener = std::function<Result<std::unique_ptr<File>>(const std::string& name)>;

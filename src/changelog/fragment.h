@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,17 @@ void set_staging_id(std::span<char> fragment, StagingId staging);
 // These require a fragment or a stub.
 FragmentHeader get_fragment_header(std::string_view fragment);
 std::string make_fragment_stub(const Record& fragment);
+
+// Supplies the fragments of staged transactions.
+class FragmentSource {
+ public:
+  // Returns the checked fragment at `offset`. kNotFound if the source does not have it. Suspends.
+  virtual Result<std::shared_ptr<const std::string>> read_fragment(StagingId staging,
+                                                                   std::uint64_t offset) const = 0;
+
+ protected:
+  ~FragmentSource() = default;
+};
 
 // What a staged transaction's writes add to one space's totals. The counts wrap around.
 struct SpaceChange {

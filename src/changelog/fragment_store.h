@@ -25,7 +25,7 @@ Result<std::string> read_fragment_from_file(FileSystem& file_system, const std::
 // The fragments of an account's staged transactions, in one file for each. A file becomes part of
 // the change logs only through its transaction's commit, and stays as long as one of them retains
 // that commit. As in a LogSet, appends only touch memory. Thread-safe.
-class FragmentStore {
+class FragmentStore final : public FragmentSource {
  public:
   struct Extent {
     std::uint64_t size = 0;
@@ -51,9 +51,8 @@ class FragmentStore {
   bool is_synced(StagingId staging) const;
   // Reads all of a transaction's fragments that the store has. Suspends.
   Result<void> verify_fragments(StagingId staging) const;
-  // Returns the checked fragment at `offset`. kNotFound if the store does not have it. Suspends.
   Result<std::shared_ptr<const std::string>> read_fragment(StagingId staging,
-                                                           std::uint64_t offset) const;
+                                                           std::uint64_t offset) const override;
 
   // Returns unchecked bytes of a committed transaction's file. Suspends.
   Result<std::string> read_bytes(StagingId staging, std::uint64_t offset,

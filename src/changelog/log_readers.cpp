@@ -144,34 +144,6 @@ class DatabaseReader final : public Reader {
   bool is_record_pending_ = false;  // The cursor's record has not been returned yet.
 };
 
-// Adds the writes of staged commits to the records of `stored`.
-class ExpandingReader final : public Reader {
- public:
-  // `stored` keeps `fragments` alive.
-  ExpandingReader(std::unique_ptr<Reader> stored, const FragmentStore& fragments)
-      : stored_(std::move(stored)), fragments_(fragments) {}
-
-  Result<std::optional<Record>> read_next() override {
-    if (staged_) {
-      if (Result<std::optional<Record>> part = staged_->read_next(); !part.ok() || *part) {
-        return part;
-      }
-      staged_.reset();
-    }
-    TDB_ASSIGN(const std::optional<Record> record, stored_->read_next());
-    if (!record || !record->header.is_staged()) {
-      return record;
-    }
-    TDB_ASSIGN(const StagedWrites writes, decode_staged_writes(*record));
-    return staged_.emplace(fragments_, *record, writes).read_next();
-  }
-
- private:
-  const std::unique_ptr<Reader> stored_;
-  const FragmentStore& fragments_;
-  std::optional<StagedCommitReader> staged_;
-};
-
 // Merges in rounds, each through the commit that was published when it began.
 class MergedReader final : public Reader {
  public:
@@ -357,7 +329,7 @@ class DirectoryReader final : public Reader {
 Result<std::unique_ptr<Reader>> open_database_reader(const std::shared_ptr<const LogSet>& logs,
                                                      DatabaseId database, LogPosition first) {
   TDB_ASSIGN(auto stored, open_segment_reader(logs, database, first));
-  return std::make_unique<ExpandingReader>(std::move(stored), logs->get_fragments());
+  return expand_staged_commits(std::move(stored), logs->get_fragments());
 }
 
 Result<Record> attach_payload(const LogSet& logs, const Record& record,

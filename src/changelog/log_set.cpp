@@ -168,6 +168,39 @@ Sequence LogSet::get_removed_sequence() const {
   return removed_sequence_;
 }
 
+Sequence LogSet::get_start_sequence() const {
+  const std::lock_guard guard(mutex_);
+  Sequence start = removed_sequence_;
+  for (const auto& [database, log] : logs_) {
+    if (!log.get_segments().empty()) {
+      start = std::min(start, Sequence{to_number(log.get_segments().front().first_sequence) - 1});
+    }
+  }
+  return start;
+}
+
+Result<std::vector<SegmentFile>> LogSet::list_archived_files(std::string_view manifest,
+                                                             SequenceRange range) const {
+  TDB_ASSIGN(const auto logs, open(runtime_, file_system_, directory_, limits_, manifest));
+  std::vector<SegmentFile> files = logs->list_files();
+  logs->publish(range.through);
+  logs->apply_retention({.archived = range, .pinned_after = range.through});
+  absl::flat_hash_set<std::string> remaining_names;
+  for (SegmentFile& file : logs->list_files()) {
+    remaining_names.insert(std::move(file.name));
+  }
+  std::erase_if(files,
+                [&](const SegmentFile& file) { return remaining_names.contains(file.name); });
+  return files;
+}
+
+std::vector<SegmentFile> LogSet::list_archived_files(SequenceRange range) const {
+  std::unique_lock lock(mutex_);
+  const std::string manifest = encode_manifest();
+  lock.unlock();
+  return list_archived_files(manifest, range).value();
+}
+
 WallTime LogSet::get_removed_time() const {
   const std::lock_guard guard(mutex_);
   return removed_time_;
@@ -193,6 +226,8 @@ RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
     const Segment& first = log.get_segments().front();
     return byte_count > policy.max_database_bytes ||
            first.last_sequence <= expired_through_[database] ||
+           (first.first_sequence > policy.archived.after &&
+            first.last_sequence <= policy.archived.through) ||
            (first.last_sequence <= policy.recent_after &&
             (byte_count > policy.target_database_bytes || first.last_time < policy.oldest_time));
   };
@@ -267,19 +302,28 @@ void LogSet::recount_totals() {
   unsynced_bytes_ = byte_count;
 }
 
-LogFlush LogSet::begin_flush() {
-  const std::lock_guard guard(mutex_);
-  LogFlush flush;
-  append_varint(flush.manifest, to_number(removed_sequence_));
+std::string LogSet::encode_manifest() const {
+  std::string manifest;
+  append_varint(manifest, to_number(removed_sequence_));
   if (removed_sequence_ > Sequence{0}) {
-    append_varint(flush.manifest, to_number(kRemovedTimeLog));
+    append_varint(manifest, to_number(kRemovedTimeLog));
     DatabaseLog({removed_sequence_, 0},
                 static_cast<LogPosition>(removed_time_.time_since_epoch().count()))
-        .encode(flush.manifest);
+        .encode(manifest);
   }
+  for (const auto& [database, log] : logs_) {
+    append_varint(manifest, to_number(database));
+    log.encode(manifest);
+  }
+  // The stubs' log is the last one, and exists if there has been any fragment.
+  fragments_.encode_manifest(manifest);
+  return manifest;
+}
+
+LogFlush LogSet::begin_flush() {
+  const std::lock_guard guard(mutex_);
+  LogFlush flush{encode_manifest()};
   for (auto& [database, log] : logs_) {
-    append_varint(flush.manifest, to_number(database));
-    log.encode(flush.manifest);
     LogOffset segment_end = 0;
     for (const Block& block : log.freeze_blocks()) {
       if (block.offset >= segment_end) {
@@ -289,8 +333,6 @@ LogFlush LogSet::begin_flush() {
       flush.writes.back().blocks.push_back(block);
     }
   }
-  // The stubs' log is the last one, and exists if there has been any fragment.
-  fragments_.encode_manifest(flush.manifest);
   return flush;
 }
 

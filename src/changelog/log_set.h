@@ -31,6 +31,8 @@ struct RetentionPolicy {
   std::uint64_t target_database_bytes = std::numeric_limits<std::uint64_t>::max();
   WallTime oldest_time = WallTime::min();
   Sequence recent_after{std::numeric_limits<std::uint64_t>::max()};
+  // The archive has these commits, so a segment that lies within them need not stay.
+  SequenceRange archived;
   // The commits after this one stay, whatever the limits.
   Sequence pinned_after{};
   // Lowers `pinned_after` at the moment of the removal, so that whoever has taken a pin since keeps
@@ -102,11 +104,18 @@ class LogSet {
   std::uint64_t get_segment_count() const { return segment_count_; }
   // A close upper bound of the size of the commits after `sequence`.
   std::uint64_t get_bytes_after(Sequence sequence) const;
+  // The files that RetentionPolicy::archived = `range` would remove from the logs of `manifest`.
+  Result<std::vector<SegmentFile>> list_archived_files(std::string_view manifest,
+                                                       SequenceRange range) const;
+  // The same for the current logs.
+  std::vector<SegmentFile> list_archived_files(SequenceRange range) const;
   LogExtent get_extent(DatabaseId database) const;
   std::vector<SegmentFile> list_files() const;
   // Every commit after this one is retained in full.
   Sequence get_removed_sequence() const;
-  // The time of that commit, or WallTime::max() if the manifest did not say.
+  // No commit up to this one is retained in any database.
+  Sequence get_start_sequence() const;
+  // The time of the last removed commit, or WallTime::max() if the manifest did not say.
   WallTime get_removed_time() const;
   // Supplies that time if `sequence`, whose commit has `time`, is the last removed one.
   void record_commit_time(Sequence sequence, WallTime time);
@@ -153,6 +162,7 @@ class LogSet {
  private:
   std::string get_path(DatabaseId database, const Segment& segment) const;
   Result<void> decode_manifest(std::string_view manifest) TDB_REQUIRES(mutex_);
+  std::string encode_manifest() const TDB_REQUIRES(mutex_);
   Result<void> write_segments(const LogFlush& flush);
   void recount_totals() TDB_REQUIRES(mutex_);
   void set_pending_file_count(std::int64_t count) TDB_REQUIRES(mutex_);

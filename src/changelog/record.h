@@ -44,6 +44,14 @@ struct Head {
   bool operator==(const Head&) const = default;
 };
 
+// The commits in (`after`, `through`].
+struct SequenceRange {
+  Sequence after{};
+  Sequence through{};
+
+  bool is_empty() const { return after >= through; }
+};
+
 // The stored form, little-endian.
 struct RecordHeader {
   enum Flag : std::uint8_t {

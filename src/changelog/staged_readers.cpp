@@ -1,8 +1,38 @@
 #include "changelog/staged_readers.h"
 
+#include "base/coding.h"
 #include "base/task.h"
 
 namespace tenantdb::changelog {
+namespace {
+
+class ExpandingReader final : public Reader {
+ public:
+  ExpandingReader(std::unique_ptr<Reader> stored, const FragmentSource& fragments)
+      : stored_(std::move(stored)), fragments_(fragments) {}
+
+  Result<std::optional<Record>> read_next() override {
+    if (staged_) {
+      if (Result<std::optional<Record>> part = staged_->read_next(); !part.ok() || *part) {
+        return part;
+      }
+      staged_.reset();
+    }
+    TDB_ASSIGN(const std::optional<Record> record, stored_->read_next());
+    if (!record || !record->header.is_staged()) {
+      return record;
+    }
+    TDB_ASSIGN(const StagedWrites writes, decode_staged_writes(*record));
+    return staged_.emplace(fragments_, *record, writes).read_next();
+  }
+
+ private:
+  const std::unique_ptr<Reader> stored_;
+  const FragmentSource& fragments_;
+  std::optional<StagedCommitReader> staged_;
+};
+
+}  // namespace
 
 Result<std::optional<Record>> StagedPartReader::read_part(std::uint64_t end_offset) {
   while (true) {
@@ -25,7 +55,7 @@ Result<std::optional<Record>> StagedPartReader::read_part(std::uint64_t end_offs
   }
 }
 
-StagedCommitReader::StagedCommitReader(const FragmentStore& fragments, const Record& record,
+StagedCommitReader::StagedCommitReader(const FragmentSource& fragments, const Record& record,
                                        const StagedWrites& writes)
     : record_(record),
       end_offset_(writes.end_offset),
@@ -57,7 +87,12 @@ Result<std::optional<Record>> StagedCommitReader::read_next() {
   return next;
 }
 
-Result<void> visit_expanded(const FragmentStore& fragments, const Record& record,
+std::unique_ptr<Reader> expand_staged_commits(std::unique_ptr<Reader> stored,
+                                              const FragmentSource& fragments) {
+  return std::make_unique<ExpandingReader>(std::move(stored), fragments);
+}
+
+Result<void> visit_expanded(const FragmentSource& fragments, const Record& record,
                             RecordVisitor visitor) {
   if (!record.header.is_staged()) {
     return visitor(record);

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "changelog/fragment_store.h"
+#include "changelog/fragment.h"
 #include "changelog/reader.h"
 
 // Each of these readers is used by one task at a time, and suspends while it reads from disk.
@@ -13,7 +13,7 @@ namespace tenantdb::changelog {
 // the database and the checksum are set; the checksum is the database's change so far.
 class StagedPartReader {
  public:
-  StagedPartReader(const FragmentStore& fragments, StagingId staging, std::uint64_t offset)
+  StagedPartReader(const FragmentSource& fragments, StagingId staging, std::uint64_t offset)
       : fragments_(fragments), staging_(staging), offset_(offset) {}
 
   // Returns the next part, valid until the next call, or nullopt if the fragments before
@@ -24,7 +24,7 @@ class StagedPartReader {
   }
 
  private:
-  const FragmentStore& fragments_;
+  const FragmentSource& fragments_;
   const StagingId staging_;
   std::uint64_t offset_;
   std::string payloads_;
@@ -36,7 +36,7 @@ class StagedPartReader {
 class StagedCommitReader final : public Reader {
  public:
   // `record` must outlive this object.
-  StagedCommitReader(const FragmentStore& fragments, const Record& record,
+  StagedCommitReader(const FragmentSource& fragments, const Record& record,
                      const StagedWrites& writes);
 
   Result<std::optional<Record>> read_next() override;
@@ -49,8 +49,11 @@ class StagedCommitReader final : public Reader {
   std::optional<RecordHeader> last_header_;
 };
 
+// Adds the writes of staged commits to the records of `stored`, which keeps `fragments` alive.
+std::unique_ptr<Reader> expand_staged_commits(std::unique_ptr<Reader> stored,
+                                              const FragmentSource& fragments);
 // Visits `record`, as a StagedCommitReader returns it if it belongs to a staged commit.
-Result<void> visit_expanded(const FragmentStore& fragments, const Record& record,
+Result<void> visit_expanded(const FragmentSource& fragments, const Record& record,
                             RecordVisitor visitor);
 
 }  // namespace tenantdb::changelog

@@ -8,6 +8,8 @@
 
 namespace tenantdb::cluster {
 
+class HistoryArchive;
+
 // The defaults keep the write stall after any single failure below 2 s; docs/replication.md adds up
 // the worst cases.
 struct ClusterOptions {
@@ -68,6 +70,7 @@ struct ClusterOptions {
   std::uint64_t pinned_bytes_budget = std::uint64_t{64} << 30;
   // A cap on the combined rate of a server's snapshot transfers; 0 leaves only the IoScheduler.
   std::uint64_t transfer_bytes_per_second = 0;
+  HistoryArchive* history_archive = nullptr;  // Null without an archive.
 
   // The silence after which a peer is probed. The probe has the rest of `standby_timeout`.
   Duration get_suspicion_timeout() const {

@@ -103,6 +103,9 @@ Service::~Service() {
   if (archiver_) {
     archiver_->request_stop();
   }
+  if (history_offloader_) {
+    history_offloader_->request_stop();
+  }
   if (space_collector_) {
     space_collector_->request_stop();
   }
@@ -137,13 +140,9 @@ Result<void> Service::open() {
   rpc_ = std::make_unique<net::RpcNode>(runtime_, access_->get_tls_network());
   if (kind_ == ProcessKind::kServer) {
     TDB_TRY(open_storage());
-    const archive::ArchiveOptions& options = configuration_.archive;
     parts_->directory = &access_->get_directory();
-    parts_->archive_options = &options;
-    if (!options.store.url.empty()) {
-      TDB_ASSIGN(archive_, archive::Repository::open(runtime_, get_posix_file_system(),
-                                                     options.store, options.encryption_key_file));
-    }
+    parts_->archive_options = &configuration_.archive;
+    parts_->archive = archive_.get();
     cluster::etcd::register_read_proxy(runtime_, *rpc_, access_->get_directory().get_store());
   } else {
     gateway_router_ = cluster::make_gateway_router(runtime_, access_->get_directory(), *rpc_);
@@ -197,6 +196,13 @@ Result<void> Service::open_storage() {
   TDB_TRY(remove_tree(file_system, upload_directory));
   cluster::ClusterOptions options = configuration_.cluster;
   options.certificate_expiry = certificate_expiries_.at("tls.certificate");
+  if (const archive::ArchiveOptions& archive = configuration_.archive; !archive.store.url.empty()) {
+    TDB_ASSIGN(archive_, archive::Repository::open(runtime_, file_system, archive.store,
+                                                   archive.encryption_key_file));
+    history_offloader_ = std::make_unique<archive::HistoryOffloader>(*archive_, *store_, *rpc_,
+                                                                     archive, configuration_.name);
+    options.history_archive = history_offloader_.get();
+  }
   node_ =
       std::make_unique<cluster::Node>(runtime_, file_system, access_->get_directory(), *rpc_,
                                       *store_, make_identity(runtime_, configuration_), options);

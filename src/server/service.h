@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "archive/archiver.h"
+#include "archive/history_offloader.h"
 #include "base/system_runtime.h"
 #include "mysql/server.h"
 #include "server/admin/operations.h"
@@ -58,13 +59,14 @@ class Service {
   std::unique_ptr<DirectoryMonitor> directory_monitor_;
   std::unique_ptr<txn::Store> store_;  // Null in a gateway.
   std::unique_ptr<net::RpcNode> rpc_;
+  std::unique_ptr<archive::Repository> archive_;  // Null without an archive, as are its users.
+  std::unique_ptr<archive::HistoryOffloader> history_offloader_;
   std::unique_ptr<cluster::Node> node_;              // Null in a gateway.
   std::unique_ptr<cluster::Router> gateway_router_;  // Null in a server.
   std::unique_ptr<mysql::Server> mysql_server_;
   std::optional<CrashReporter> crash_reporter_;           // Empty in a gateway.
   std::optional<ServerParts> parts_;                      // Empty in a gateway.
   std::optional<PendingSpaceCollector> space_collector_;  // Empty in a gateway.
-  std::unique_ptr<archive::Repository> archive_;          // Both are null without an archive.
   std::unique_ptr<archive::Archiver> archiver_;
   std::vector<std::unique_ptr<net::HttpServer>> http_servers_;
 };

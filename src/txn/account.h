@@ -27,6 +27,7 @@ namespace tenantdb::txn {
 
 using changelog::Checksum;
 using changelog::Head;
+using changelog::SequenceRange;
 
 class HistoryBackfill;
 
@@ -111,6 +112,28 @@ struct AccountContents {
   WallTime removed_time = WallTime::max();
 };
 
+// Which commits a copy's own files hold, and which of them it can do without.
+struct HistoryBounds {
+  Sequence start{};    // It holds no commit up to this one.
+  Sequence removed{};  // It holds every commit after this one.
+  // Open transactions and the other copies may need the commits after this one without delay.
+  Sequence needed_after{};
+  // It has held the commits up to this one for StoreOptions::log_min_age.
+  Sequence aged_through{};
+};
+
+// Supplies the writes of staged commits.
+class RecordExpander {
+ public:
+  // Visits an applied record of a CommitStream as Account::open_log() returns it: a staged commit's
+  // record is followed by parts with its writes.
+  virtual Result<void> visit_expanded(const changelog::Record& record,
+                                      changelog::RecordVisitor visitor) = 0;
+
+ protected:
+  ~RecordExpander() = default;
+};
+
 struct SnapshotFile {
   std::string name;  // Relative to the snapshot's directory, such as "log/3-1-7.log".
   // Only this prefix belongs to the snapshot; a change log segment may be longer on disk.
@@ -172,7 +195,7 @@ struct ToleratedDamage {
 // One copy of an account on this server. It starts as a replica, also after a restart. Its engine
 // and change logs open on demand and close when idle; functions that open them say so. Thread-safe.
 // After deletion or Store::stop(), functions fail with kNotOwner. It must not outlive its Store.
-class Account {
+class Account : public RecordExpander {
  public:
   virtual ~Account() = default;
 
@@ -255,11 +278,12 @@ class Account {
   // One database's change log, from `first` on. Keeps the account open.
   virtual Result<std::unique_ptr<changelog::Reader>> open_log(DatabaseId database,
                                                               LogPosition first) = 0;
-  // Visits an applied record of a CommitStream as open_log() returns it: a staged commit's record
-  // is followed by parts with its writes.
-  virtual Result<void> visit_expanded(const changelog::Record& record,
-                                      changelog::RecordVisitor visitor) = 0;
   virtual std::unique_ptr<RetentionPin> pin_history(Sequence after) = 0;
+  // These three open the account. Of each database, the last two cover the oldest segments that lie
+  // within `archived`. Pinned ones are not removed.
+  virtual Result<HistoryBounds> get_history_bounds() = 0;
+  virtual Result<std::uint64_t> count_archived_bytes(SequenceRange archived) = 0;
+  virtual Result<void> trim_history(SequenceRange archived) = 0;
   // As of the applied commit. Both open the account.
   virtual Result<AccountContents> get_contents() = 0;
   virtual Result<engine::Snapshot> get_snapshot() = 0;
@@ -270,9 +294,10 @@ class Account {
 
   // Snapshots.
 
-  // Flushes and links; commits continue meanwhile.
+  // Flushes and links; commits continue meanwhile. It lacks the files that trim_history() would
+  // remove for `omitted`, and install_snapshot() then needs the same range.
   virtual Result<std::unique_ptr<FileSnapshot>> create_snapshot(
-      SnapshotScope scope = SnapshotScope::kWithHistory) = 0;
+      SnapshotScope scope = SnapshotScope::kWithHistory, SequenceRange omitted = {}) = 0;
   // Whether the copy was created for a snapshot that has not been installed.
   virtual bool is_awaiting_snapshot() const = 0;
   // Opens or creates a file of the awaited snapshot, for the caller to write and sync.
@@ -289,7 +314,8 @@ class Account {
   // A SnapshotScope::kTablesOnly needs `history_sources`, which are opaque and not empty. Reads of
   // its history then wait for a HistoryBackfill.
   virtual Result<void> install_snapshot(bool tolerates_log_damage = false,
-                                        std::string_view history_sources = {}) = 0;
+                                        std::string_view history_sources = {},
+                                        SequenceRange omitted = {}) = 0;
   // Empty once the history is complete. Reads a file, but does not open the account.
   virtual Result<std::string> read_history_sources() = 0;
   virtual Result<std::unique_ptr<HistoryBackfill>> open_backfill() = 0;

@@ -185,7 +185,7 @@ class Store {
   // Starts a replay (txn/replay.h) in scratch space, from a directory with a snapshot's files,
   // which it does not change, or from the empty account if `snapshot_directory` is empty. `source`
   // supplies the writes of staged commits, and must outlive the result.
-  virtual Result<std::unique_ptr<Replay>> open_replay(Account& source,
+  virtual Result<std::unique_ptr<Replay>> open_replay(RecordExpander& source,
                                                       const std::string& snapshot_directory) = 0;
 };
 

@@ -191,6 +191,15 @@ class LocalTransactionManager final : public TransactionManager,
 
   bool has_open_transactions() override { return get_open_count() > 0; }
 
+  Sequence find_oldest_sequence() override {
+    Sequence oldest = shared_.engine.get_published_sequence();
+    const std::lock_guard guard(shared_.registry_lock);
+    for (const auto& [id, transaction] : shared_.registered_transactions) {
+      oldest = std::min(oldest, transaction->get_oldest_sequence());
+    }
+    return oldest;
+  }
+
   TransactionStatistics get_statistics() const override {
     return {get_open_count(), shared_.locks.get_wait_count(), shared_.locks.get_deadlock_count()};
   }

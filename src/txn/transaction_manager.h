@@ -199,6 +199,8 @@ class TransactionManager {
   // Whether any transaction is open or waits to be resumed.
   virtual bool has_open_transactions() = 0;
   virtual TransactionStatistics get_statistics() const = 0;
+  // To continue on another copy, the open transactions need no commit up to this one.
+  virtual Sequence find_oldest_sequence() = 0;
 };
 
 }  // namespace tenantdb::txn

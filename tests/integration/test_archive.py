@@ -231,11 +231,11 @@ def test_periodic_check_replaces_damaged_and_missing_segments(
     insert_row(create_shop(source, "acme"), 1)
     wait_until_archived(source)
     wait_until(lambda: not any(directory.glob("packs/s0/*")))
-    damage_object(min(directory.glob("accounts/*/log-*")))
+    damage_object(min(directory.glob("accounts/*/commits-*")))
     wait_until(lambda: "found damage in sequences 1 to" in read_problems(source))
     wait_until_archived(source)
     source.run("log", "discard", "acme", "--accept-history-loss")
-    for path in directory.glob("accounts/*/log-0-*-0-0-*"):
+    for path in directory.glob("accounts/*/commits-*-0-*-0-0-*"):
         path.unlink()
     wait_until(lambda: any(directory.glob("accounts/*/snapshot-*")))
     destroy_cluster(source)

@@ -58,11 +58,14 @@ Result<void> read_from_copies(const ClusterClient& cluster, const cluster::Accou
 
 // An owner whose data is damaged hands the account to its standby.
 Result<OwnerResponse> find_database(const ClusterClient& cluster, const std::string& account_name,
-                                    const std::string& database_name) {
+                                    const std::string& database_name,
+                                    bool has_first_position = false) {
   Runtime& runtime = cluster.get_runtime();
   for (const TimePoint deadline = runtime.now() + kRetryTimeout;;
        runtime.sleep_for(kRetryInterval)) {
-    auto response = cluster.call_owner(account_name, {"log/find", {{"database", database_name}}});
+    auto response = cluster.call_owner(
+        account_name,
+        {"log/find", {{"database", database_name}, {"has_first_position", has_first_position}}});
     if (!is_unreadable_copy(response) || runtime.now() > deadline) {
       return response;
     }
@@ -78,7 +81,8 @@ Result<void> run_show(Context& context, const LogOptions& options) {
   const std::string account_name = options.path.substr(0, separator);
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   const std::string database_name = options.path.substr(separator + 1);
-  TDB_ASSIGN(const OwnerResponse account, find_database(*cluster, account_name, database_name));
+  TDB_ASSIGN(const OwnerResponse account,
+             find_database(*cluster, account_name, database_name, options.first.has_value()));
   const json::object& database = account.body;
   const std::uint64_t last =
       std::min(options.last.value_or(UINT64_MAX),

@@ -6,6 +6,7 @@
 #include "cluster/directory/copy_label.h"
 #include "cluster/ownership.h"
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/history_archive.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -22,15 +23,18 @@ constexpr Duration kTailInterval = 20ms;
 // A dead replica is detected sooner, by its link.
 constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kInstallTimeout = 2h;
+// After a longer wait in the queue, the archive is likely to hold more of the history.
+constexpr Duration kMaxOmissionAge = 5s;
 // Warming a destination's caches adds at most this fraction to the transfer.
 constexpr int kWarmUpTimeDivisor = 10;
 
 // The caller runs on the loop of a replication link, and the snapshot's flush computes for long.
-Result<std::unique_ptr<txn::FileSnapshot>> create_snapshot(Runtime& runtime,
-                                                           txn::Account& account) {
+Result<std::unique_ptr<txn::FileSnapshot>> create_snapshot(Runtime& runtime, txn::Account& account,
+                                                           txn::SequenceRange omitted) {
   Result<std::unique_ptr<txn::FileSnapshot>> snapshot = std::unique_ptr<txn::FileSnapshot>();
   TaskGroup(runtime).spawn(
-      "snapshot", [&] { snapshot = account.create_snapshot(txn::SnapshotScope::kWithHistory); },
+      "snapshot",
+      [&] { snapshot = account.create_snapshot(txn::SnapshotScope::kWithHistory, omitted); },
       Placement::kBulkLoop);
   return snapshot;
 }
@@ -81,7 +85,7 @@ Result<std::unique_ptr<txn::CommitStream>> CatchUp::run(AttachAction action, Seq
 
 Result<void> CatchUp::create_copy() {
   const txn::AccountStatistics statistics = account_.get_statistics();
-  const std::uint64_t size_estimate =
+  std::uint64_t size_estimate =
       statistics.engine_bytes + statistics.unflushed_bytes + statistics.log_bytes;
   wire::CatchUpRequest request;
   if (progress_.may_replay_history && !account_.get_tolerated_damage() &&
@@ -89,10 +93,16 @@ Result<void> CatchUp::create_copy() {
     request.set_create_empty_copy(true);
     return call_replica(request, kRequestTimeout);
   }
+  progress_.omitted = {};
+  size_estimate -= std::min(statistics.log_bytes, choose_omitted_history());
   progress_.total_bytes = size_estimate;
+  const TimePoint queue_time = context_.runtime.now();
   Result<TransferScheduler::Slot> slot = admit_transfer(size_estimate);
+  if (slot.ok() && context_.runtime.now() - queue_time > kMaxOmissionAge) {
+    choose_omitted_history();
+  }
   Result<std::unique_ptr<txn::FileSnapshot>> snapshot =
-      slot.ok() ? create_snapshot(context_.runtime, account_) : slot.error();
+      slot.ok() ? create_snapshot(context_.runtime, account_, progress_.omitted) : slot.error();
   if (!snapshot.ok()) {
     progress_.snapshot_bytes.set_size(0);
     return snapshot.error();
@@ -103,6 +113,22 @@ Result<void> CatchUp::create_copy() {
   *request.mutable_create_snapshot_copy() = to_wire(transfer.get_head());
   TDB_TRY(call_replica(request, kRequestTimeout));
   return finish_transfer();
+}
+
+std::uint64_t CatchUp::choose_omitted_history() {
+  HistoryArchive* const archive = context_.options.history_archive;
+  const std::optional<std::string> address = context_.addresses.find_address(replica_.server);
+  if (archive == nullptr || !address) {
+    return 0;
+  }
+  const txn::SequenceRange range = archive->find_omittable_range(
+      account_.get_key(), *address, [this] { return !streams_.sleep_for(Duration::zero()).ok(); });
+  if (range.is_empty()) {
+    return 0;
+  }
+  progress_.omitted = range;
+  const Result<std::uint64_t> byte_count = account_.count_archived_bytes(range);
+  return byte_count.ok() ? *byte_count : 0;
 }
 
 Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count) {
@@ -174,6 +200,8 @@ Result<void> CatchUp::finish_transfer() {
   const TimePoint sent_time = context_.runtime.now();
   wire::CatchUpRequest request;
   request.set_install_snapshot(true);
+  request.set_omitted_after(to_number(progress_.omitted.after));
+  request.set_omitted_through(to_number(progress_.omitted.through));
   const std::optional<txn::ToleratedDamage> damage = account_.get_tolerated_damage();
   request.set_tolerates_log_damage(damage && !damage->affects_tables);
   const Result<void> result =

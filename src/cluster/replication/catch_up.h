@@ -31,6 +31,7 @@ struct CopyProgress {
   Mutex mutex;                                    // Held by the feed that is catching up.
   TransferScheduler::PinnedBytes snapshot_bytes;  // Outlives `transfer`.
   std::optional<SnapshotTransfer> transfer;       // Guarded by `mutex`. Until it is installed.
+  txn::SequenceRange omitted;                     // Guarded by `mutex`. By that snapshot.
   // The owner's Progress::sequenced_bytes when the copy began to pin its commits.
   std::atomic<std::uint64_t> initial_sequenced_bytes = 0;
   std::atomic<std::uint64_t> copied_bytes = 0;
@@ -65,6 +66,8 @@ class CatchUp {
 
  private:
   Result<void> create_copy();
+  // Sets CopyProgress::omitted, and returns the size of the files that the snapshot then lacks.
+  std::uint64_t choose_omitted_history();
   // Waits for a slot on this server, and for disk space and a slot on the replica's.
   Result<TransferScheduler::Slot> admit_transfer(std::uint64_t byte_count);
   // Sends the files, and meanwhile the records that follow them.

@@ -350,7 +350,9 @@ Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request
     }
     case wire::CatchUpRequest::kInstallSnapshot: {
       TDB_ASSIGN(const auto account, get_account());
-      return account->install_snapshot(request.tolerates_log_damage());
+      return account->install_snapshot(
+          request.tolerates_log_damage(), {},
+          {Sequence{request.omitted_after()}, Sequence{request.omitted_through()}});
     }
     case wire::CatchUpRequest::kRepeatReads: {
       TDB_ASSIGN(const auto account, get_account());

@@ -17,6 +17,7 @@ class ResourceGovernor;
 
 namespace tenantdb::archive {
 class Archiver;
+class Repository;
 struct ArchiveOptions;
 }  // namespace tenantdb::archive
 
@@ -45,7 +46,8 @@ struct ServerParts {
   sql::SqlOptions sql_options;
   cluster::Directory* directory = nullptr;
   const archive::ArchiveOptions* archive_options = nullptr;
-  const archive::Archiver* archiver = nullptr;  // Null without an archive.
+  archive::Repository* archive = nullptr;  // Both are null without an archive.
+  archive::Archiver* archiver = nullptr;
 };
 
 struct LocalCopy {

@@ -2,6 +2,7 @@
 #include "archive/restore.h"
 #include "base/hash.h"
 #include "cluster/directory/registry.h"
+#include "server/history/commit_feed.h"
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
 #include "server/units.h"
@@ -28,7 +29,7 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
   TDB_ASSIGN(const changelog::Head target, archive::find_restore_target(repository, source, time));
   if (existing.ok()) {
     TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
-    if (!check_history_continues(*copy.account, target).ok()) {
+    if (auto history = open_history(server, copy); !check_history_continues(history, target).ok()) {
       return make_error(ErrorCode::kAlreadyExists,
                         "the cluster has an account of this name without the archived sequence={}",
                         to_number(target.sequence));

@@ -1,3 +1,4 @@
+#include "archive/restore.h"
 #include "server/history/commit_feed.h"
 #include "server/history/damaged_copy.h"
 #include "server/history/operations.h"
@@ -67,13 +68,17 @@ class Restore {
     }
     if (get_flag(parameters_, "has_source")) {
       TDB_ASSIGN(source_, get_source_copy(server_, get_text(parameters_, "source")));
+      history_.emplace(server::open_history(server_, source_));
       is_source_quarantined_ = source_.account->get_quarantine_reason().has_value();
     }
     TDB_TRY(read_snapshot_manifest());
-    TDB_TRY(open_history());
+    TDB_TRY(choose_target());
+    TDB_TRY(open_feed());
     cluster::AccountSeed seed{.fill = [this](txn::Account& account) { return fill_copy(account); }};
     if (manifest_) {
       seed.snapshot_head = manifest_->head;
+    } else if (archived_snapshot_) {
+      seed.snapshot_head = archived_snapshot_->head;
     }
     TDB_TRY(server_.node.create_account(
         get_text(parameters_, "account"),
@@ -111,35 +116,67 @@ class Restore {
     return {};
   }
 
-  Result<void> open_history() {
-    const Sequence start = manifest_ ? manifest_->head.sequence : Sequence{0};
-    Sequence end = start;
+  bool replays_history() const { return history_ && get_flag(parameters_, "replays"); }
+
+  Result<void> choose_target() {
+    RestorePointSearch::Commit start;
+    if (manifest_) {
+      start = {manifest_->head.sequence, manifest_->time};
+    }
+    Sequence end = start.sequence;
     // Every commit up to this time has been sequenced.
     const WallTime now = server_.runtime.get_wall_time();
-    if (source_.account && get_flag(parameters_, "replays")) {
-      TDB_ASSIGN(feed_, manifest_ ? CommitFeed::open_after_snapshot(*source_.account, start)
-                                  : CommitFeed::open(*source_.account, start));
+    if (replays_history()) {
+      history_pin_ = source_.account->pin_history(start.sequence);
+      if (manifest_) {
+        TDB_ASSIGN(feed_, CommitFeed::open_after_snapshot(*history_, start.sequence));
+      }
       end = source_.account->get_progress().sequenced.sequence;
       const TimePoint deadline = server_.runtime.now() + kOperationTimeout;
       TDB_TRY(is_source_quarantined_ ? source_.account->wait_until_durable(end, deadline)
                                      : source_.account->wait_until_applied(end, deadline));
       if (manifest_) {
-        TDB_TRY(check_history_continues(*source_.account, manifest_->head));
+        TDB_TRY(check_history_continues(*history_, manifest_->head));
       }
     }
     target_ = Sequence{find_number(parameters_, "to_sequence").value_or(to_number(end))};
-    if (target_ < start || target_ > end) {
+    if (target_ < start.sequence || target_ > end) {
       return make_error(ErrorCode::kInvalidArgument,
                         "cannot restore to sequence={}: sequences {} to {} are available",
-                        to_number(target_), to_number(start), to_number(end));
+                        to_number(target_), to_number(start.sequence), to_number(end));
     }
-    if (const auto text = find_text(parameters_, "to_time")) {
-      TDB_ASSIGN(const WallTime time, parse_time(*text));
-      TDB_ASSIGN(
-          target_,
-          find_sequence_at(server_.runtime, request_, feed_ ? source_.account.get() : nullptr, time,
-                           {start, manifest_ ? manifest_->time : WallTime::min()}, {end, now}));
+    const auto text = find_text(parameters_, "to_time");
+    if (!text) {
+      return {};
     }
+    TDB_ASSIGN(const WallTime time, parse_time(*text));
+    if (replays_history() && !manifest_ && !is_source_quarantined_) {
+      TDB_ASSIGN(target_,
+                 find_retained_sequence_at(server_.runtime, request_, *history_, time, {end, now}));
+    } else {
+      TDB_ASSIGN(target_, find_sequence_at(server_.runtime, request_,
+                                           replays_history() ? &*history_ : nullptr, time, start,
+                                           {end, now}));
+    }
+    return {};
+  }
+
+  // A copy that has its whole history passes that on. Otherwise an archived snapshot saves time.
+  Result<void> open_feed() {
+    if (replays_history() && !manifest_) {
+      const auto local_start = history_->find_local_start();
+      if (!local_start.ok() || local_start->sequence > Sequence{0}) {
+        // A quarantined copy may need no archive.
+        auto snapshot = history_->find_snapshot(target_);
+        TDB_ASSIGN(archived_snapshot_, snapshot.ok() || local_start.ok()
+                                           ? snapshot
+                                           : std::optional<archive::Snapshot>());
+      }
+      TDB_ASSIGN(feed_,
+                 CommitFeed::open(*history_, archived_snapshot_ ? archived_snapshot_->head.sequence
+                                                                : Sequence{0}));
+    }
+    history_pin_.reset();
     return {};
   }
 
@@ -164,6 +201,10 @@ class Restore {
       if (log_damage) {
         TDB_TRY(account.discard_history());
       }
+    } else if (archived_snapshot_) {
+      TDB_TRY(archive::install_archived_snapshot(*server_.archive, *archived_snapshot_,
+                                                 server_.store, account,
+                                                 [this] { return request_.check_connected(); }));
     }
     if (feed_) {
       TDB_TRY(feed_->feed_commits(target_, [&](std::string_view records) -> Result<void> {
@@ -194,12 +235,26 @@ class Restore {
     return {};
   }
 
+  Result<sql::LatestCredentials> read_latest_credentials() {
+    txn::Account& account = *source_.account;
+    const auto pin = account.pin_history(Sequence{0});
+    TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
+    const auto system =
+        std::ranges::find(contents.databases, kSystemDatabase, &txn::DatabaseStatus::id);
+    TDB_CHECK(system != contents.databases.end(), "the account has no system database");
+    // Without the archive, more of the dropped logins lose their passwords, as after retention.
+    const Result<LogPosition> oldest = history_->find_oldest_position(*system);
+    TDB_ASSIGN(
+        const auto reader,
+        history_->open_log(kSystemDatabase, oldest.ok() ? *oldest : system->oldest_position));
+    return sql::read_latest_credentials(account, *reader);
+  }
+
   // The passwords are read last, so that a change during a long restore counts too.
   Result<void> replace_logins(txn::Account& account) {
     std::optional<sql::LatestCredentials> latest;
     if (source_.account && !is_source_quarantined_) {
-      if (auto credentials = sql::read_latest_credentials(*source_.account);
-          !has_damaged_tables(credentials)) {
+      if (auto credentials = read_latest_credentials(); !has_damaged_tables(credentials)) {
         TDB_ASSIGN(latest, std::move(credentials));
       }
     }
@@ -226,7 +281,10 @@ class Restore {
   std::optional<SnapshotManifest> manifest_;
   std::unique_ptr<txn::DiskReservation> reservation_;
   LocalCopy source_;
+  std::optional<archive::AccountHistory> history_;  // Of `source_`.
+  std::unique_ptr<txn::RetentionPin> history_pin_;
   bool is_source_quarantined_ = false;
+  std::optional<archive::Snapshot> archived_snapshot_;
   VerifiedSnapshot source_snapshot_;
   std::optional<CommitFeed> feed_;
   Sequence target_{};

@@ -4,6 +4,7 @@
 
 #include "base/sync.h"
 #include "base/task_group.h"
+#include "server/history/commit_feed.h"
 #include "server/history/damaged_copy.h"
 #include "server/history/operations.h"
 #include "server/units.h"
@@ -56,9 +57,9 @@ json::value encode_image(const std::optional<sql::RowChange::Image>& image) {
 
 // Reads the annotation of the commit that dropped `database`. kNotFound once retention has removed
 // it.
-Result<sql::DroppedDatabase> read_dropped_database(txn::Account& account,
+Result<sql::DroppedDatabase> read_dropped_database(archive::AccountHistory& history,
                                                    const txn::DatabaseStatus& database) {
-  TDB_ASSIGN(const auto reader, account.open_log(database.id, database.position));
+  TDB_ASSIGN(const auto reader, history.open_log(database.id, database.position));
   std::optional<sql::DroppedDatabase> dropped;
   while (!dropped) {
     TDB_ASSIGN(const auto record, reader->read_next());
@@ -87,7 +88,8 @@ Result<txn::DatabaseStatus> get_database_status(txn::Account& account, DatabaseI
   return *status;
 }
 
-Result<txn::DatabaseStatus> find_database(txn::Account& account, std::string_view name) {
+Result<txn::DatabaseStatus> find_database(archive::AccountHistory& history, std::string_view name) {
+  txn::Account& account = history.get_account();
   TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
   TDB_ASSIGN(const auto names, sql::list_databases(snapshot));
   if (const auto found = std::ranges::find(names, name, &sql::DatabaseName::name);
@@ -100,8 +102,14 @@ Result<txn::DatabaseStatus> find_database(txn::Account& account, std::string_vie
     const bool is_removed =
         status->is_dropped || (status->id != kSystemDatabase &&
                                std::ranges::count(names, status->id, &sql::DatabaseName::id) == 0);
-    if (is_removed && status->oldest_position <= status->position) {
-      TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(account, *status));
+    if (!is_removed) {
+      continue;
+    }
+    TDB_ASSIGN(const LogPosition oldest, status->oldest_position <= status->position
+                                             ? status->oldest_position
+                                             : history.find_oldest_position(*status));
+    if (oldest <= status->position) {
+      TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(history, *status));
       if (dropped.name == name) {
         return *status;
       }
@@ -113,8 +121,8 @@ Result<txn::DatabaseStatus> find_database(txn::Account& account, std::string_vie
 // Writes a commit line by line, so that memory does not grow with the commit's size.
 class CommitFormatter {
  public:
-  CommitFormatter(txn::Account& account, DatabaseId database, std::string& output)
-      : account_(account), database_(database), output_(output) {}
+  CommitFormatter(archive::AccountHistory& history, DatabaseId database, std::string& output)
+      : history_(history), account_(history.get_account()), database_(database), output_(output) {}
 
   Result<void> add_record(const changelog::Record& record) {
     if (!decoder_ || record.header.sequence > decoder_sequence_) {
@@ -158,7 +166,7 @@ class CommitFormatter {
     }
     // The engine may publish a commit before the change log does.
     TDB_TRY(account_.wait_until_applied(decoder_sequence_, kNoDeadline));
-    TDB_ASSIGN(const auto reader, account_.open_log(database_, first));
+    TDB_ASSIGN(const auto reader, history_.open_log(database_, first));
     while (true) {
       TDB_ASSIGN(const auto record, reader->read_next());
       if (!record || record->header.sequence > decoder_sequence_) {
@@ -188,7 +196,7 @@ class CommitFormatter {
       return load_catalog_images(header.sequence, header.position);
     }
     TDB_ASSIGN(const txn::DatabaseStatus status, get_database_status(account_, database_));
-    TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(account_, status));
+    TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(history_, status));
     database_names_[database_] = dropped.name;
     TDB_ASSIGN(decoder_, sql::ChangeDecoder::create(dropped, database_));
     // Versions that were too large for the annotation are only in the commits that wrote them.
@@ -234,6 +242,7 @@ class CommitFormatter {
     return {};
   }
 
+  archive::AccountHistory& history_;
   txn::Account& account_;
   const DatabaseId database_;
   std::string& output_;
@@ -294,8 +303,12 @@ OperationResult find_change_log(const ServerParts& server, Request& request) {
                       "definitions; `restore` it as a new account, which has the same change logs",
                       copy.status.record.name);
   }
-  TDB_ASSIGN(const txn::DatabaseStatus status,
-             find_database(*copy.account, get_text(parameters, "database")));
+  archive::AccountHistory history = open_history(server, copy);
+  TDB_ASSIGN(txn::DatabaseStatus status, find_database(history, get_text(parameters, "database")));
+  // A read of recent commits does not depend on the archive.
+  if (!get_flag(parameters, "has_first_position")) {
+    TDB_ASSIGN(status.oldest_position, history.find_oldest_position(status));
+  }
   return json::object{{"id", to_number(status.id)},
                       {"position", to_number(status.position)},
                       {"oldest_position", to_number(status.oldest_position)}};
@@ -339,11 +352,12 @@ OperationResult export_change_log(const ServerParts& server, Request& request) {
   }
   request.set_write_timeout(kMaxPinDuration);  // The client resumes once it reads again.
   ExpiringPin pin(server.runtime, account);
+  archive::AccountHistory history = open_history(server, copy);
   TDB_ASSIGN(const auto reader,
-             account.open_log(database, LogPosition{get_number(parameters, "from")}));
+             history.open_log(database, LogPosition{get_number(parameters, "from")}));
 
   std::string output;
-  CommitFormatter formatter(account, database, output);
+  CommitFormatter formatter(history, database, output);
   while (true) {
     const Sequence applied = account.get_progress().applied;
     const Result<bool> is_done =

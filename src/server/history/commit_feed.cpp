@@ -9,13 +9,18 @@ constexpr std::size_t kBatchBytes = 256 << 10;
 
 }  // namespace
 
-Result<CommitFeed> CommitFeed::open(txn::Account& account, Sequence after) {
-  TDB_ASSIGN(auto stream, account.open_stream(after, txn::StreamEnd::kApplied));
+archive::AccountHistory open_history(const ServerParts& server, const LocalCopy& copy) {
+  return {server.archive, *copy.account, {server.name, copy.status.record.owner.server}};
+}
+
+Result<CommitFeed> CommitFeed::open(archive::AccountHistory& history, Sequence after) {
+  TDB_ASSIGN(auto stream, history.open_stream(after));
   return CommitFeed(std::move(stream), after);
 }
 
-Result<CommitFeed> CommitFeed::open_after_snapshot(txn::Account& account, Sequence after) {
-  Result<CommitFeed> feed = open(account, after);
+Result<CommitFeed> CommitFeed::open_after_snapshot(archive::AccountHistory& history,
+                                                   Sequence after) {
+  Result<CommitFeed> feed = open(history, after);
   if (feed.has_error(ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kNotFound,
                       "the change logs do not continue the snapshot, so it can only be restored "

@@ -6,18 +6,21 @@
 #include <string>
 #include <string_view>
 
-#include "txn/account.h"
+#include "archive/account_history.h"
+#include "server/admin/request.h"
 
 namespace tenantdb::server {
+
+archive::AccountHistory open_history(const ServerParts& server, const LocalCopy& copy);
 
 // An account's applied commits in order, up to successive targets. It pins those that it has not
 // read yet.
 class CommitFeed {
  public:
   // kNotFound if the commit after `after` is no longer retained.
-  static Result<CommitFeed> open(txn::Account& account, Sequence after);
+  static Result<CommitFeed> open(archive::AccountHistory& history, Sequence after);
   // The same for the commits after a snapshot file, with an error that names the remedy.
-  static Result<CommitFeed> open_after_snapshot(txn::Account& account, Sequence after);
+  static Result<CommitFeed> open_after_snapshot(archive::AccountHistory& history, Sequence after);
 
   // The last commit that has been fed completely.
   Sequence get_sequence() const { return sequence_; }

@@ -23,6 +23,7 @@ class InPlaceRestore {
         parameters_(request.get_parameters()),
         record_(copy.status.record),
         account_(*copy.account),
+        history_(open_history(server, copy)),
         history_pin_(account_.pin_history(Sequence{0})) {}
 
   OperationResult run() {
@@ -32,7 +33,7 @@ class InPlaceRestore {
     TDB_TRY(find_retained_range());
     TDB_TRY(choose_target());
     if (upload_ && (find_text(parameters_, "to_time") || find_number(parameters_, "to_sequence"))) {
-      TDB_TRY(check_history_continues(account_, manifest_.head));
+      TDB_TRY(check_history_continues(history_, manifest_.head));
     }
     TDB_TRY(upload_ ? replay_onto_snapshot() : reconstruct_from_history());
     const sql::RestoreSource source{
@@ -52,7 +53,7 @@ class InPlaceRestore {
   Result<void> receive_snapshot() {
     TDB_ASSIGN(manifest_, upload_.emplace(server_).receive_files(request_));
     TDB_ASSIGN(const bool is_own,
-               is_snapshot_of(record_.id, account_, manifest_.account_id, manifest_.head));
+               is_snapshot_of(record_.id, history_, manifest_.account_id, manifest_.head));
     if (!is_own) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the snapshot belongs to another account: snapshot_account={}",
@@ -61,45 +62,51 @@ class InPlaceRestore {
     return {};
   }
 
-  // Bisects for the sequence after which all commits are retained.
   Result<void> find_retained_range() {
     end_time_ = server_.runtime.get_wall_time();
     end_ = account_.get_progress().sequenced.sequence;
     TDB_TRY(account_.wait_until_applied(end_, server_.runtime.now() + kOperationTimeout));
-    for (Sequence upper = end_; oldest_ < upper;) {
-      const Sequence middle{(to_number(oldest_) + to_number(upper)) / 2};
-      if (const auto feed = CommitFeed::open(account_, middle);
-          feed.has_error(ErrorCode::kNotFound)) {
-        oldest_ = get_successor(middle);
-      } else {
-        TDB_TRY(feed);
-        upper = middle;
-      }
+    TDB_ASSIGN(const archive::AccountHistory::Start start, history_.find_local_start());
+    oldest_ = start.sequence;
+    return {};
+  }
+
+  // Only a restore that needs the archive accesses it.
+  Result<void> extend_retained_range(Sequence after) {
+    if (after < oldest_) {
+      TDB_ASSIGN(const archive::AccountHistory::Start start, history_.find_start());
+      oldest_ = start.sequence;
     }
     return {};
   }
 
   Result<void> choose_target() {
-    using Commit = RestorePointSearch::Commit;
-    const Commit start =
-        upload_ ? Commit{manifest_.head.sequence, manifest_.time} : Commit{oldest_};
     if (const auto text = find_text(parameters_, "to_time")) {
       TDB_ASSIGN(const WallTime time, parse_time(*text));
-      TDB_ASSIGN(target_, find_sequence_at(server_.runtime, request_, &account_, time, start,
-                                           {end_, end_time_}));
-      TDB_ASSIGN(const txn::AccountContents contents, account_.get_contents());
-      if (!upload_ && target_ == oldest_ &&
-          (oldest_ == Sequence{0} || time < contents.removed_time)) {
+      TDB_ASSIGN(target_, upload_ ? find_sequence_at(server_.runtime, request_, &history_, time,
+                                                     {manifest_.head.sequence, manifest_.time},
+                                                     {end_, end_time_})
+                                  : find_retained_sequence_at(server_.runtime, request_, history_,
+                                                              time, {end_, end_time_}));
+      if (target_ == Sequence{0}) {
         return make_error(ErrorCode::kInvalidArgument,
                           "cannot restore to time={}: the retained history begins later", *text);
       }
-      return {};
+      return extend_retained_range(target_);
     }
     target_ = Sequence{
-        upload_ ? find_number(parameters_, "to_sequence").value_or(to_number(start.sequence))
-                : get_number(parameters_, "to_sequence")};
-    const Sequence first = std::max(start.sequence, Sequence{1});
-    const Sequence last = start.sequence < oldest_ ? first : std::max(first, end_);
+        upload_
+            ? find_number(parameters_, "to_sequence").value_or(to_number(manifest_.head.sequence))
+            : get_number(parameters_, "to_sequence")};
+    // A snapshot alone is restorable without the later commits.
+    if (const Result<void> result =
+            extend_retained_range(upload_ ? manifest_.head.sequence : target_);
+        !upload_ || target_ != manifest_.head.sequence) {
+      TDB_TRY(result);
+    }
+    const Sequence start = upload_ ? manifest_.head.sequence : oldest_;
+    const Sequence first = std::max(start, Sequence{1});
+    const Sequence last = start < oldest_ ? first : std::max(first, end_);
     if (target_ < first || target_ > last) {
       return make_error(ErrorCode::kInvalidArgument,
                         "cannot restore to sequence={}: sequences {} to {} are available",
@@ -118,17 +125,38 @@ class InPlaceRestore {
     TDB_ASSIGN(live_files_, account_.create_snapshot(txn::SnapshotScope::kTablesOnly));
     const Sequence end = live_files_->get_contents().head.sequence;
     TDB_ASSIGN(std::set<txn::Space> dropped_spaces, scan_later_commits(end));
-    if (!dropped_spaces.empty() && oldest_ == Sequence{0}) {
-      return replay_forward("", Sequence{0});
+    if (!dropped_spaces.empty()) {
+      TDB_ASSIGN(const bool is_replayed, replay_from_earlier_state());
+      if (is_replayed) {
+        return {};
+      }
     }
     missing_spaces_ = std::move(dropped_spaces);
-    TDB_ASSIGN(replay_, server_.store.open_replay(account_, live_files_->get_directory()));
+    TDB_ASSIGN(replay_, server_.store.open_replay(history_, live_files_->get_directory()));
     return read_commits(
         target_, end, [this](std::string_view records) { return replay_->undo_records(records); });
   }
 
+  // Returns false if neither an archived snapshot nor the empty account leads to the target.
+  Result<bool> replay_from_earlier_state() {
+    TDB_ASSIGN(const archive::AccountHistory::Start local, history_.find_local_start());
+    if (local.sequence > Sequence{0}) {
+      TDB_ASSIGN(const std::optional<archive::Snapshot> base, history_.find_snapshot(target_));
+      if (base) {
+        TDB_TRY(upload_.emplace(server_).download_files(*base, request_));
+        TDB_TRY(replay_forward(upload_->get_directory(), base->head.sequence));
+        return true;
+      }
+      TDB_TRY(extend_retained_range(Sequence{0}));
+    }
+    if (oldest_ == Sequence{0}) {
+      TDB_TRY(replay_forward("", Sequence{0}));
+    }
+    return oldest_ == Sequence{0};
+  }
+
   Result<void> replay_forward(const std::string& snapshot_directory, Sequence start) {
-    TDB_ASSIGN(replay_, server_.store.open_replay(account_, snapshot_directory));
+    TDB_ASSIGN(replay_, server_.store.open_replay(history_, snapshot_directory));
     return read_commits(start, target_, [this](std::string_view records) {
       return replay_->apply_records(records);
     });
@@ -145,7 +173,7 @@ class InPlaceRestore {
         if (record.header.is_fragment()) {
           continue;
         }
-        TDB_TRY(account_.visit_expanded(
+        TDB_TRY(history_.visit_expanded(
             record, [this](const auto& part) { return later_counters_.add_record(part); }));
         if (record.header.ends_commit()) {
           later_counters_.finish_commit();
@@ -171,7 +199,7 @@ class InPlaceRestore {
     if (after >= last) {
       return {};
     }
-    TDB_ASSIGN(CommitFeed feed, CommitFeed::open(account_, after));
+    TDB_ASSIGN(CommitFeed feed, CommitFeed::open(history_, after));
     return feed.feed_commits(last, [&](std::string_view records) -> Result<void> {
       TDB_TRY(request_.check_connected());
       return sink(records);
@@ -183,6 +211,7 @@ class InPlaceRestore {
   const json::object& parameters_;
   const cluster::AccountRecord& record_;
   txn::Account& account_;
+  archive::AccountHistory history_;
   const std::unique_ptr<txn::RetentionPin> history_pin_;
   std::optional<UploadedSnapshot> upload_;
   SnapshotManifest manifest_;  // Of `upload_`.

@@ -11,22 +11,6 @@ namespace {
 // Successive owners' clocks may differ by this much without either being wrong.
 constexpr Duration kMaxClockSkew = 1s;
 
-// The hash of the last commit that retention has removed is still in its successor. A stream
-// can also read a quarantined copy.
-Result<std::uint64_t> find_commit_hash(txn::Account& account, Sequence sequence) {
-  const Result<changelog::Head> head = account.find_head(sequence);
-  if (head.has_error(ErrorCode::kNotFound) || (!head.ok() && account.get_quarantine_reason())) {
-    TDB_ASSIGN(const auto stream, account.open_stream(sequence, txn::StreamEnd::kApplied));
-    std::string records;
-    TDB_TRY(stream->read_records(records, 1));
-    if (std::string_view rest = records; !rest.empty()) {
-      return changelog::take_record(rest).header.previous_hash;
-    }
-  }
-  TDB_TRY(head);
-  return head->hash;
-}
-
 }  // namespace
 
 Result<void> RestorePointSearch::add_commit(Commit commit, bool is_restore) {
@@ -73,30 +57,27 @@ Error RestorePointSearch::make_clock_error(Commit earlier, Commit later) const {
                     format_time(earlier.time), to_number(later.sequence), format_time(later.time));
 }
 
-Result<bool> is_snapshot_of(AccountId account_id, txn::Account& account, AccountId snapshot_account,
-                            changelog::Head head) {
+Result<bool> is_snapshot_of(AccountId account_id, archive::AccountHistory& history,
+                            AccountId snapshot_account, changelog::Head head) {
   if (account_id == snapshot_account) {
     return true;
   }
-  if (account.get_quarantine_reason()) {
-    // Its restore origin is unreadable, and without the commit's hash no replay is possible.
-    TDB_ASSIGN(const std::uint64_t hash, find_commit_hash(account, head.sequence));
-    return hash == head.hash;
-  }
-  const Result<changelog::Head> own_head = account.find_head(head.sequence);
-  if (own_head.has_error(ErrorCode::kNotFound)) {
+  txn::Account& account = history.get_account();
+  const Result<changelog::Head> own_head = history.find_head(head.sequence);
+  // A quarantined copy's restore origin is unreadable.
+  if (own_head.has_error(ErrorCode::kNotFound) && !account.get_quarantine_reason()) {
     return sql::is_restored_from(account, snapshot_account, head.sequence);
   }
   TDB_TRY(own_head);
   return *own_head == head;
 }
 
-Result<void> check_history_continues(txn::Account& account, changelog::Head head) {
-  std::optional<std::uint64_t> hash;
-  if (head.sequence <= account.get_progress().sequenced.sequence) {
-    TDB_ASSIGN(hash, find_commit_hash(account, head.sequence));
+Result<void> check_history_continues(archive::AccountHistory& history, changelog::Head head) {
+  std::optional<changelog::Head> own_head;
+  if (head.sequence <= history.get_account().get_progress().sequenced.sequence) {
+    TDB_ASSIGN(own_head, history.find_head(head.sequence));
   }
-  if (hash != head.hash) {
+  if (own_head != head) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the snapshot has commits that the account has abandoned: sequence={}; use "
                       "an earlier snapshot, or restore this one alone",
@@ -105,15 +86,16 @@ Result<void> check_history_continues(txn::Account& account, changelog::Head head
   return {};
 }
 
-Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn::Account* account,
-                                  WallTime time, RestorePointSearch::Commit start,
+Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request,
+                                  archive::AccountHistory* history, WallTime time,
+                                  RestorePointSearch::Commit start,
                                   RestorePointSearch::Commit end) {
   if (time < start.time) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot restore to time={}: the snapshot includes a commit of {}",
                       format_time(time), format_time(start.time));
   }
-  if (account == nullptr) {
+  if (history == nullptr) {
     return make_error(ErrorCode::kNotFound,
                       "cannot restore to time={}: no change log continues the snapshot",
                       format_time(time));
@@ -125,7 +107,7 @@ Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn:
                       format_time(time), format_time(end.time));
   }
   RestorePointSearch search(time, start);
-  TDB_ASSIGN(CommitFeed feed, CommitFeed::open(*account, start.sequence));
+  TDB_ASSIGN(CommitFeed feed, CommitFeed::open(*history, start.sequence));
   TDB_TRY(feed.feed_commits(end.sequence, [&](std::string_view records) -> Result<void> {
     while (!records.empty()) {
       const changelog::Record record = changelog::take_record(records);
@@ -137,6 +119,23 @@ Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn:
     return request.check_connected();
   }));
   return search.finish_search(runtime.get_wall_time());
+}
+
+Result<Sequence> find_retained_sequence_at(Runtime& runtime, const Request& request,
+                                           archive::AccountHistory& history, WallTime time,
+                                           RestorePointSearch::Commit end) {
+  TDB_ASSIGN(const archive::AccountHistory::Start start, history.find_start_before(time));
+  const bool is_start_covered = start.time <= time;
+  TDB_ASSIGN(
+      const Sequence sequence,
+      find_sequence_at(runtime, request, &history, time,
+                       {start.sequence, is_start_covered ? start.time : WallTime::min()}, end));
+  if (sequence == start.sequence && !is_start_covered) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot restore to time={}: the retained history begins later",
+                      format_time(time));
+  }
+  return sequence;
 }
 
 }  // namespace tenantdb::server

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "archive/account_history.h"
 #include "base/result.h"
 #include "changelog/record.h"
 #include "server/admin/request.h"
@@ -35,17 +36,21 @@ class RestorePointSearch {
   std::optional<Commit> first_excluded_;
 };
 
-// Whether a snapshot of `snapshot_account` at `head` shows `account`, or one that it was restored
+// Whether a snapshot of `snapshot_account` at `head` shows the account, or one that it was restored
 // from.
-Result<bool> is_snapshot_of(AccountId account_id, txn::Account& account, AccountId snapshot_account,
-                            changelog::Head head);
-// Fails if `account` has another commit at `head.sequence`, as after `account recover`.
-Result<void> check_history_continues(txn::Account& account, changelog::Head head);
+Result<bool> is_snapshot_of(AccountId account_id, archive::AccountHistory& history,
+                            AccountId snapshot_account, changelog::Head head);
+// Fails if `history` has another commit at `head.sequence`, as after `account recover`.
+Result<void> check_history_continues(archive::AccountHistory& history, changelog::Head head);
 
-// Searches the commits of `account` after `start`. Those through `end.sequence` must be applied,
-// and include all up to `end.time`. `account` is null if no change log continues `start`.
-Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn::Account* account,
-                                  WallTime time, RestorePointSearch::Commit start,
-                                  RestorePointSearch::Commit end);
+// Searches the commits of `history` after `start`. Those through `end.sequence` must be applied,
+// and include all up to `end.time`. `history` is null if no change log continues `start`.
+Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request,
+                                  archive::AccountHistory* history, WallTime time,
+                                  RestorePointSearch::Commit start, RestorePointSearch::Commit end);
+// The same within all retained history.
+Result<Sequence> find_retained_sequence_at(Runtime& runtime, const Request& request,
+                                           archive::AccountHistory& history, WallTime time,
+                                           RestorePointSearch::Commit end);
 
 }  // namespace tenantdb::server

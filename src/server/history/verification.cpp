@@ -48,7 +48,10 @@ Result<void> compare_contents(const txn::AccountContents& stored,
 class Verification {
  public:
   Verification(const ServerParts& server, Request& request, LocalCopy copy)
-      : server_(server), request_(request), copy_(std::move(copy)) {}
+      : server_(server),
+        request_(request),
+        copy_(std::move(copy)),
+        history_(open_history(server, copy_)) {}
 
   OperationResult run(bool has_snapshot) {
     OperationResult result = compare_with_replay(has_snapshot);
@@ -87,11 +90,11 @@ class Verification {
   Result<void> check_earlier_history() {
     TDB_ASSIGN(const txn::AccountContents retained, copy_.account->get_contents());
     for (const txn::DatabaseStatus& database : retained.databases) {
-      first_positions_[database.id] = database.oldest_position;
+      TDB_ASSIGN(first_positions_[database.id], history_.find_oldest_position(database));
     }
     for (const txn::DatabaseStatus& database : replay_->get_contents().databases) {
       if (const LogPosition first = first_positions_[database.id]; first <= database.position) {
-        TDB_ASSIGN(const auto reader, copy_.account->open_log(database.id, first));
+        TDB_ASSIGN(const auto reader, history_.open_log(database.id, first));
         TDB_TRY(replay_->check_earlier_log(database.id, *reader, [this](const auto& record) {
           count_commit(record.header);
           return request_.check_connected();
@@ -157,7 +160,7 @@ class Verification {
       TDB_ASSIGN(const Sequence sequence, receive_snapshot());
       const Result<void> result = open_replay(upload_->get_directory(), sequence);
       if (result.has_error(ErrorCode::kNotFound)) {
-        TDB_ASSIGN(replay_, server_.store.open_replay(*copy_.account, upload_->get_directory()));
+        TDB_ASSIGN(replay_, server_.store.open_replay(history_, upload_->get_directory()));
         TDB_TRY(check_replayed_data(replay_->get_snapshot()));
         return make_error(ErrorCode::kNotFound, "the snapshot is intact, but {}",
                           result.error().message);
@@ -176,9 +179,9 @@ class Verification {
   }
 
   Result<void> open_replay(const std::string& snapshot_directory, Sequence sequence) {
-    TDB_ASSIGN(feed_, upload_ ? CommitFeed::open_after_snapshot(*copy_.account, sequence)
-                              : CommitFeed::open(*copy_.account, sequence));
-    TDB_ASSIGN(replay_, server_.store.open_replay(*copy_.account, snapshot_directory));
+    TDB_ASSIGN(feed_, upload_ ? CommitFeed::open_after_snapshot(history_, sequence)
+                              : CommitFeed::open(history_, sequence));
+    TDB_ASSIGN(replay_, server_.store.open_replay(history_, snapshot_directory));
     return {};
   }
 
@@ -190,7 +193,7 @@ class Verification {
     TDB_TRY(copy_.account->wait_until_applied(std::min(awaited, manifest.head.sequence),
                                               server_.runtime.now() + kOperationTimeout));
     // The replay reports missing or damaged history.
-    if (const Result<void> result = check_history_continues(*copy_.account, manifest.head);
+    if (const Result<void> result = check_history_continues(history_, manifest.head);
         result.has_error(ErrorCode::kInvalidArgument)) {
       return result.error();
     }
@@ -200,6 +203,7 @@ class Verification {
   const ServerParts& server_;
   Request& request_;
   const LocalCopy copy_;
+  archive::AccountHistory history_;
   Permit permit_;
   std::optional<UploadedSnapshot> upload_;
   std::unique_ptr<txn::FileSnapshot> snapshot_;
@@ -235,18 +239,19 @@ OperationResult find_history_hash(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const LocalCopy copy, get_local_copy(server, get_text(parameters, "account")));
   const Sequence sequence{get_number(parameters, "sequence")};
   TDB_TRY(copy.account->wait_until_applied(sequence, server.runtime.now() + kOperationTimeout));
-  TDB_ASSIGN(const changelog::Head head, copy.account->find_head(sequence));
+  TDB_ASSIGN(const changelog::Head head, open_history(server, copy).find_head(sequence));
   return json::object{{"hash", fmt::format("{:016x}", head.hash)}};
 }
 
 OperationResult match_snapshot(const ServerParts& server, Request& request) {
   const json::object& parameters = request.get_parameters();
   TDB_ASSIGN(const LocalCopy copy, get_source_copy(server, get_text(parameters, "account")));
-  TDB_ASSIGN(const bool is_match,
-             is_snapshot_of(
-                 copy.status.record.id, *copy.account,
-                 AccountId{get_number(parameters, "snapshot_account_id")},
-                 {Sequence{get_number(parameters, "sequence")}, get_number(parameters, "hash")}));
+  archive::AccountHistory history = open_history(server, copy);
+  TDB_ASSIGN(
+      const bool is_match,
+      is_snapshot_of(
+          copy.status.record.id, history, AccountId{get_number(parameters, "snapshot_account_id")},
+          {Sequence{get_number(parameters, "sequence")}, get_number(parameters, "hash")}));
   return json::object{{"is_match", is_match}};
 }
 

@@ -14,15 +14,9 @@ constexpr std::string_view kRestoreAnnotation = "RESTORE ACCOUNT";
 // No password is known whose hash is all zeros.
 constexpr PasswordHash kUnusablePassword(std::in_place);
 
-Result<void> read_logged_logins(txn::Account& account, std::vector<Login>& logins) {
-  const auto pin = account.pin_history(Sequence{0});
-  TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
-  const auto system =
-      std::ranges::find(contents.databases, kSystemDatabase, &txn::DatabaseStatus::id);
-  TDB_CHECK(system != contents.databases.end(), "the account has no system database");
-  TDB_ASSIGN(const auto reader, account.open_log(kSystemDatabase, system->oldest_position));
+Result<void> read_logged_logins(changelog::Reader& system_log, std::vector<Login>& logins) {
   while (true) {
-    TDB_ASSIGN(const auto record, reader->read_next());
+    TDB_ASSIGN(const auto record, system_log.read_next());
     if (!record) {
       return {};
     }
@@ -75,9 +69,10 @@ void record_origin(txn::Transaction& transaction, const RestoredCommit& commit,
 
 }  // namespace
 
-Result<LatestCredentials> read_latest_credentials(txn::Account& account) {
+Result<LatestCredentials> read_latest_credentials(txn::Account& account,
+                                                  changelog::Reader& system_log) {
   std::vector<Login> logins;
-  if (const Result<void> result = read_logged_logins(account, logins);
+  if (const Result<void> result = read_logged_logins(system_log, logins);
       result.has_error(ErrorCode::kCorruption)) {
     logins.clear();  // The unreadable part may have changed any of their passwords.
   } else {

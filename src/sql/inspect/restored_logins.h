@@ -22,7 +22,9 @@ struct LatestCredentials {
 };
 
 // Requires: this server owns `account`.
-Result<LatestCredentials> read_latest_credentials(txn::Account& account);
+// `system_log` starts at the oldest retained commit of the system database.
+Result<LatestCredentials> read_latest_credentials(txn::Account& account,
+                                                  changelog::Reader& system_log);
 
 struct RestoredLogin {
   std::string name;

@@ -431,6 +431,26 @@ std::unique_ptr<RetentionPin> AccountCopy::pin_history(Sequence after) {
   return txn::pin_history(get_history(), after);
 }
 
+Result<HistoryBounds> AccountCopy::get_history_bounds() {
+  TDB_ASSIGN(HistoryBounds bounds, txn::get_history_bounds(get_history()));
+  std::unique_lock lock(lock_);
+  const std::shared_ptr<Sequencer> sequencer = sequencer_;
+  lock.unlock();
+  if (sequencer != nullptr) {
+    bounds.needed_after =
+        std::min(bounds.needed_after, sequencer->get_transactions().find_oldest_sequence());
+  }
+  return bounds;
+}
+
+Result<std::uint64_t> AccountCopy::count_archived_bytes(SequenceRange archived) {
+  return txn::count_archived_bytes(get_history(), archived);
+}
+
+Result<void> AccountCopy::trim_history(SequenceRange archived) {
+  return txn::trim_history(get_history(), archived);
+}
+
 Result<AccountContents> AccountCopy::get_contents() {
   TDB_ASSIGN(const auto storage, storage_manager_.open());
   return storage->get_contents();
@@ -446,8 +466,9 @@ Result<AccountContents> AccountCopy::verify_contents() {
   return storage_manager_.verify_contents();
 }
 
-Result<std::unique_ptr<FileSnapshot>> AccountCopy::create_snapshot(SnapshotScope scope) {
-  return txn::create_snapshot(get_history(), scope);
+Result<std::unique_ptr<FileSnapshot>> AccountCopy::create_snapshot(SnapshotScope scope,
+                                                                   SequenceRange omitted) {
+  return txn::create_snapshot(get_history(), scope, omitted);
 }
 
 Result<std::string> AccountCopy::read_history_sources() {

@@ -87,20 +87,24 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
                                                       LogPosition first) override;
   Result<void> visit_expanded(const changelog::Record& record, RecordVisitor visitor) override;
   std::unique_ptr<RetentionPin> pin_history(Sequence after) override;
+  Result<HistoryBounds> get_history_bounds() override;
+  Result<std::uint64_t> count_archived_bytes(SequenceRange archived) override;
+  Result<void> trim_history(SequenceRange archived) override;
   Result<AccountContents> get_contents() override;
   Result<engine::Snapshot> get_snapshot() override;
   Result<AccountContents> verify_contents() override;
 
-  Result<std::unique_ptr<FileSnapshot>> create_snapshot(SnapshotScope scope) override;
+  Result<std::unique_ptr<FileSnapshot>> create_snapshot(SnapshotScope scope,
+                                                        SequenceRange omitted) override;
   bool is_awaiting_snapshot() const override { return log_.is_awaiting_snapshot(); }
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name) override;
   Result<void> sync_snapshot_directories() override;
   void verify_snapshot_file(std::string_view name) override {
     storage_manager_.verify_snapshot_file(name);
   }
-  Result<void> install_snapshot(bool tolerates_log_damage,
-                                std::string_view history_sources) override {
-    return storage_manager_.install_snapshot(tolerates_log_damage, history_sources);
+  Result<void> install_snapshot(bool tolerates_log_damage, std::string_view history_sources,
+                                SequenceRange omitted) override {
+    return storage_manager_.install_snapshot(tolerates_log_damage, history_sources, omitted);
   }
   Result<std::string> read_history_sources() override;
   Result<std::unique_ptr<HistoryBackfill>> open_backfill() override;

@@ -409,7 +409,8 @@ void AccountStorage::remove_unlisted_files() {
 }
 
 Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string& output_directory,
-                                                               SnapshotScope scope) {
+                                                               SnapshotScope scope,
+                                                               SequenceRange omitted) {
   if (scope == SnapshotScope::kWithHistory) {
     for (const changelog::HistoryFile& file : logs_->get_missing_files().list_files()) {
       TDB_TRY(logs_->get_missing_files().wait_for_file(file.name));
@@ -426,6 +427,14 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string
       if (!file.range.staging || file.last_sequence <= linked.contents.head.sequence) {
         omitted_names.insert(file.name);
       }
+    }
+  } else if (!omitted.is_empty()) {
+    const std::string metadata = engine_->get_metadata();
+    std::string_view manifest;
+    TDB_TRY(AccountState::decode_metadata(metadata, manifest));
+    TDB_ASSIGN(const auto files, logs_->list_archived_files(manifest, omitted));
+    for (const changelog::SegmentFile& file : files) {
+      omitted_names.insert(file.name);
     }
   }
 

@@ -107,7 +107,8 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   // Flushes if the change logs' durable manifest may list files that retention has removed.
   Result<void> flush_retention();
   // Flushes, and links the files into the new directory `output_directory`.
-  Result<LinkedFiles> link_files(const std::string& output_directory, SnapshotScope scope);
+  Result<LinkedFiles> link_files(const std::string& output_directory, SnapshotScope scope,
+                                 SequenceRange omitted);
   // Extends missing and truncated change log segments with zeros, which readers report as damage.
   // Returns an error that names one such segment.
   Result<std::optional<Error>> restore_segment_sizes();

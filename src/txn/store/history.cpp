@@ -290,7 +290,39 @@ std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after
   return std::make_unique<HistoryPin>(history, after, false);
 }
 
-Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, SnapshotScope scope) {
+Result<HistoryBounds> get_history_bounds(const History& history) {
+  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  // A former standby attaches at the last commit, whose hash is in its record.
+  const std::uint64_t applied = to_number(history.log.get_applied_head().sequence);
+  return HistoryBounds{
+      .start = storage->get_logs().get_start_sequence(),
+      .removed = storage->get_logs().get_removed_sequence(),
+      .needed_after = Sequence{applied - std::min<std::uint64_t>(applied, 1)},
+      .aged_through = history.storage_manager.get_retention().compute_policy().recent_after};
+}
+
+Result<std::uint64_t> count_archived_bytes(const History& history, SequenceRange archived) {
+  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  std::uint64_t byte_count = 0;
+  for (const changelog::SegmentFile& file : storage->get_logs().list_archived_files(archived)) {
+    byte_count += file.size;
+  }
+  return byte_count;
+}
+
+Result<void> trim_history(const History& history, SequenceRange archived) {
+  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  if (storage->get_summary().flushed.sequence < archived.through) {
+    TDB_TRY(history.storage_manager.flush());  // Retention removes only flushed commits.
+  }
+  return history.storage_manager.report_table_damage(storage->flush(
+      {.archived = archived, .pinned_after = archived.through, .find_current_pin = [&] {
+         return history.log.get_pinned_sequence();
+       }}));
+}
+
+Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, SnapshotScope scope,
+                                                      SequenceRange omitted) {
   // A move away is the remedy for a full disk, and needs a flush and new directories.
   TDB_TRY(history.context.runtime.run_blocking(
       [&] { return history.context.snapshot_reserve.release_if_disk_is_full(); }));
@@ -300,7 +332,7 @@ Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, Sn
   ScratchSpace& scratch = history.context.scratch;
   const std::string directory = scratch.generate_path();
   Result<AccountStorage::LinkedFiles> linked =
-      history.storage_manager.report_table_damage(storage->link_files(directory, scope));
+      history.storage_manager.report_table_damage(storage->link_files(directory, scope, omitted));
   if (!linked.ok()) {
     scratch.queue_removal(directory);
     return linked.error();

@@ -27,7 +27,12 @@ Result<std::unique_ptr<changelog::Reader>> open_log(const History& history, Data
 Result<void> visit_expanded(const History& history, const changelog::Record& record,
                             RecordVisitor visitor);
 std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after);
-Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, SnapshotScope scope);
+Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, SnapshotScope scope,
+                                                      SequenceRange omitted);
+// It ignores open transactions.
+Result<HistoryBounds> get_history_bounds(const History& history);
+Result<std::uint64_t> count_archived_bytes(const History& history, SequenceRange archived);
+Result<void> trim_history(const History& history, SequenceRange archived);
 Result<std::unique_ptr<HistoryBackfill>> open_backfill(const History& history);
 
 }  // namespace tenantdb::txn

@@ -50,7 +50,7 @@ Result<void> clone_engine_files(FileSystem& file_system, const std::string& sour
 // Each record is a commit of the scratch engine, so that a large commit needs no special case.
 class ScratchReplay final : public Replay {
  public:
-  ScratchReplay(StoreContext& context, Account& source, ScratchSpace::Path directory,
+  ScratchReplay(StoreContext& context, RecordExpander& source, ScratchSpace::Path directory,
                 std::unique_ptr<engine::Engine> engine, AccountState state)
       : context_(context),
         source_(source),
@@ -155,7 +155,7 @@ class ScratchReplay final : public Replay {
   }
 
   StoreContext& context_;
-  Account& source_;
+  RecordExpander& source_;
   ScratchEngine engine_;
   AccountState state_;
   std::string key_;
@@ -164,7 +164,7 @@ class ScratchReplay final : public Replay {
 
 }  // namespace
 
-Result<std::unique_ptr<Replay>> open_scratch_replay(StoreContext& context, Account& source,
+Result<std::unique_ptr<Replay>> open_scratch_replay(StoreContext& context, RecordExpander& source,
                                                     const std::string& snapshot_directory) {
   ScratchSpace::Path directory = context.scratch.allocate_path();
   if (!snapshot_directory.empty()) {

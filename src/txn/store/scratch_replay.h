@@ -9,7 +9,7 @@
 namespace tenantdb::txn {
 
 // Implements Store::open_replay().
-Result<std::unique_ptr<Replay>> open_scratch_replay(StoreContext& context, Account& source,
+Result<std::unique_ptr<Replay>> open_scratch_replay(StoreContext& context, RecordExpander& source,
                                                     const std::string& snapshot_directory);
 
 }  // namespace tenantdb::txn

@@ -485,7 +485,8 @@ Result<void> StorageManager::sync_snapshot_directories() {
 }
 
 Result<void> StorageManager::install_snapshot(bool tolerates_log_damage,
-                                              std::string_view history_sources) {
+                                              std::string_view history_sources,
+                                              SequenceRange omitted) {
   const std::lock_guard open_guard(open_mutex_);
   TDB_TRY(log_.check_health());
   if (!log_.is_awaiting_snapshot()) {
@@ -499,6 +500,9 @@ Result<void> StorageManager::install_snapshot(bool tolerates_log_damage,
     }));
   }
   TDB_ASSIGN(auto storage, AccountStorage::open_snapshot(context_, directory_, head));
+  if (!omitted.is_empty()) {
+    TDB_TRY(storage->flush({.archived = omitted, .pinned_after = omitted.through}));
+  }
   Result<void> engine_result;
   Result<void> log_result;
   const auto verified_sst_names = std::exchange(verified_sst_names_, {});

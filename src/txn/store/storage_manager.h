@@ -55,6 +55,7 @@ class StorageManager {
   Result<void> flush_before_closing();
   bool is_retention_due();
   const Retention& get_retention() const { return retention_; }
+  Retention& get_retention() { return retention_; }
   Result<void> discard_history();
   // Removes the output of a flush or compaction that an earlier process did not finish. Opens the
   // storage only if its files differ in size from the summary.
@@ -63,7 +64,8 @@ class StorageManager {
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
   void verify_snapshot_file(std::string_view name);
   Result<void> sync_snapshot_directories();  // Blocks.
-  Result<void> install_snapshot(bool tolerates_log_damage, std::string_view history_sources);
+  Result<void> install_snapshot(bool tolerates_log_damage, std::string_view history_sources,
+                                SequenceRange omitted);
 
   // Requires: the history is pinned.
   Result<AccountContents> verify_contents();

@@ -216,7 +216,7 @@ class LocalStore final : public Store {
     return std::nullopt;
   }
 
-  Result<std::unique_ptr<Replay>> open_replay(Account& source,
+  Result<std::unique_ptr<Replay>> open_replay(RecordExpander& source,
                                               const std::string& snapshot_directory) override {
     return open_scratch_replay(*context_, source, snapshot_directory);
   }

@@ -65,6 +65,7 @@ LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
   locks_.is_restartable = statement_locks_.is_restartable && !is_multi_statement();
   if (is_multi_statement()) {
     const std::lock_guard guard(shared_.registry_lock);
+    oldest_sequence_.store(shared_.engine.get_published_sequence(), std::memory_order_relaxed);
     is_registered_ = shared_.registered_transactions.emplace(id, this).second;
   }
 }
@@ -337,6 +338,7 @@ Result<void> LocalTransaction::create_read_view() {
   }
   read_view_.emplace(std::move(snapshot), inputs->snapshot->sequence,
                      inputs->snapshot->catalog_version);
+  oldest_sequence_ = std::min(get_oldest_sequence(), read_view_->get_sequence());
   return {};
 }
 

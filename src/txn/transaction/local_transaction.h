@@ -49,6 +49,8 @@ class LocalTransaction final : public Transaction {
   Result<void> import_update(const transfer::Update& update);
   // Calls `visitor` unless there is no view or a statement is using it. For any task.
   void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
+  // That of its begin, or of an older snapshot that it has brought along. Thread-safe.
+  Sequence get_oldest_sequence() const { return oldest_sequence_.load(std::memory_order_relaxed); }
 
   Result<bool> validate_replay(const ReplayedTransaction& replay) const {
     return shared_.replay_validator.validate_replay(replay, &locks_, !unlocked_inserts_.empty());
@@ -253,6 +255,7 @@ class LocalTransaction final : public Transaction {
   LockOwner locks_;
   LockOwner statement_locks_;
   LockOwner counter_lock_;  // Excludes others' statement locks during one change of a counter.
+  std::atomic<Sequence> oldest_sequence_;
   SpinLock view_lock_;
   bool is_view_in_use_ = false;  // Changes under `view_lock_`.
   // Changes under `view_lock_`. While it is set, the exported members and the locks are constant.

@@ -90,6 +90,7 @@ Result<void> LocalTransaction::import_update(const transfer::Update& update) {
   if (update.has_snapshot() && !read_view_) {
     read_view_.emplace(shared_.engine.get_snapshot(), Sequence{update.snapshot().sequence()},
                        Sequence{update.snapshot().catalog_version()});
+    oldest_sequence_ = std::min(get_oldest_sequence(), read_view_->get_sequence());
   }
   TDB_TRY(writes_.import_update(update));
   complete_writes();

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <set>
+
+#include "archive/archived_commits.h"
+
+namespace tenantdb::archive {
+
+// A copy's whole history: its own files, and before them the archive. It accesses the archive only
+// for commits that those files lack. Used by one task at a time, and outlives what it returns.
+class AccountHistory final : public txn::RecordExpander {
+ public:
+  // The commits after `sequence` are readable.
+  struct Start {
+    Sequence sequence{};
+    WallTime time = WallTime::max();  // No commit up to `sequence` is later. It may be unknown.
+  };
+
+  // `repository` is null without an archive. `pack_servers` may have packed recent commits.
+  AccountHistory(Repository* repository, txn::Account& account, std::set<std::string> pack_servers)
+      : repository_(repository), account_(account), pack_servers_(std::move(pack_servers)) {}
+
+  txn::Account& get_account() const { return account_; }
+
+  Result<Start> find_local_start();
+  Result<Start> find_start();
+  // A start from which the commits after `time` can be found, without reading much earlier ones.
+  Result<Start> find_start_before(WallTime time);
+  Result<LogPosition> find_oldest_position(const txn::DatabaseStatus& database);
+  // The newest archived snapshot of this history at or before `sequence`, if there is one.
+  Result<std::optional<Snapshot>> find_snapshot(Sequence sequence);
+
+  // As in txn::Account, for applied commits. find_head() also serves a quarantined copy.
+  Result<Head> find_head(Sequence sequence);
+  Result<std::unique_ptr<txn::CommitStream>> open_stream(Sequence after);
+  Result<std::unique_ptr<changelog::Reader>> open_log(DatabaseId database, LogPosition first);
+  Result<void> visit_expanded(const changelog::Record& record,
+                              changelog::RecordVisitor visitor) override;
+
+ private:
+  class LogReader;
+
+  // Returns the commits that end where the copy's own begin.
+  Result<std::shared_ptr<ArchivedCommits>> load_commits();
+  Result<Chain> find_earlier_chain(Head end);
+  Result<std::unique_ptr<txn::CommitStream>> open_quarantined_stream(Sequence after);
+  Result<std::unique_ptr<changelog::Reader>> open_archived_log(DatabaseId database,
+                                                               LogPosition first);
+
+  Repository* const repository_;
+  txn::Account& account_;
+  const std::set<std::string> pack_servers_;
+  std::shared_ptr<ArchivedCommits> commits_;
+};
+
+}  // namespace tenantdb::archive

@@ -1,0 +1,227 @@
+#include "archive/history_offloader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "archive/archive.pb.h"
+#include "base/hash.h"
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace tenantdb::archive {
+namespace {
+
+constexpr char kRangeQueryMethod[] = "archive.v1.range_query";
+constexpr int kMaxConcurrentQueries = 32;
+constexpr Duration kCancelPollInterval = 50ms;
+// A lookup may take as long as a copy of the history at this rate, within the two limits.
+constexpr std::uint64_t kCopyBytesPerSecond = 100 << 20;
+constexpr Duration kMinLookupTimeout = 1s;
+constexpr Duration kMaxLookupTimeout = 60s;
+constexpr int kTrimsPerLocalAge = 4;
+
+// Returns the first commit after which the segments that lead to `head` are readable, but not one
+// before `after`. `listing` omits the segments that end by `after`.
+Result<Sequence> find_readable_start(Repository& repository, AccountId id,
+                                     const AccountListing& listing, Sequence after, Head head,
+                                     Timeline timeline) {
+  TDB_ASSIGN(Chain chain, find_chain(repository, listing, head, timeline));
+  // A staged commit's fragments may be in the omitted segments.
+  if (after > Sequence{0} && chain.get_readable_start() > after) {
+    TDB_ASSIGN(const AccountListing whole_listing, repository.list_checked_account(id));
+    TDB_ASSIGN(chain, find_chain(repository, whole_listing, head, timeline));
+  }
+  return listing.drop_time ? head.sequence : std::max(after, chain.get_readable_start());
+}
+
+}  // namespace
+
+HistoryOffloader::HistoryOffloader(Repository& repository, txn::Store& store, net::RpcNode& rpc,
+                                   ArchiveOptions options, const std::string& server)
+    : repository_(repository),
+      runtime_(repository.get_runtime()),
+      store_(store),
+      rpc_(rpc),
+      options_(std::move(options)),
+      server_hash_(compute_hash64(server)),
+      tasks_(runtime_) {
+  rpc.register_call_handler(kRangeQueryMethod,
+                            std::bind_front(&HistoryOffloader::serve_range_query, this));
+  const auto run_trims = [this] {
+    while (!stopped_.wait_until(runtime_.now() + options_.local_history_age / kTrimsPerLocalAge)) {
+      trim_copies();
+    }
+  };
+  tasks_.spawn("history-trimmer", run_trims, Placement::kBulkLoop);
+}
+
+Result<HistoryOffloader::FoundRange> HistoryOffloader::find_range(txn::Account& account,
+                                                                  Duration min_age) {
+  const AccountId id = account.get_key().account;
+  const WallTime end_time =
+      runtime_.get_wall_time() - std::chrono::duration_cast<WallTime::duration>(min_age);
+  TDB_ASSIGN(const txn::HistoryBounds bounds, account.get_history_bounds());
+  TDB_ASSIGN(const AccountListing listing, repository_.list_checked_account(id, bounds.start));
+  const Timeline timeline = find_tip(listing).timeline;
+  const Extent* last = nullptr;
+  for (const Extent& extent : listing.extents) {
+    if (extent.origin.timeline == timeline && extent.last_time <= end_time &&
+        extent.through.sequence <= account.get_progress().applied) {
+      last = &extent;
+    }
+  }
+  if (last == nullptr || last->through.sequence <= bounds.removed) {
+    return FoundRange();
+  }
+  TDB_ASSIGN(const Head own_head, account.find_head(last->through.sequence));
+  if (own_head != last->through) {
+    return FoundRange();
+  }
+  TDB_ASSIGN(const Sequence start,
+             find_readable_start(repository_, id, listing, bounds.start, own_head, timeline));
+  return FoundRange{{start, std::min(own_head.sequence, bounds.needed_after)},
+                    own_head,
+                    timeline,
+                    listing.confirmations};
+}
+
+SequenceRange HistoryOffloader::find_omittable_range(txn::CopyKey key,
+                                                     const std::string& peer_address,
+                                                     absl::FunctionRef<bool()> is_cancelled) {
+  struct Lookup {
+    SequenceRange range;
+    std::atomic<bool> has_ended = false;  // The task has, or the wait for it.
+    Event finished;
+  };
+  const std::shared_ptr<txn::Account> account = store_.find_copy(key);
+  const std::uint64_t log_bytes = account ? account->get_statistics().log_bytes : 0;
+  if (log_bytes < options_.get_min_segment_bytes() || overdue_count_ > 0) {
+    return {};
+  }
+  const TimePoint deadline =
+      runtime_.now() + std::clamp<Duration>(std::chrono::seconds(log_bytes / kCopyBytesPerSecond),
+                                            kMinLookupTimeout, kMaxLookupTimeout);
+  const auto lookup = std::make_shared<Lookup>();
+  const auto run_lookup = [this, account, peer_address, deadline, lookup] {
+    const Result<SequenceRange> range = find_shared_range(*account, peer_address, deadline);
+    if (range.ok()) {
+      lookup->range = *range;
+    } else {
+      log_warning("a new copy gets all local history: account_id={:016x} error={}",
+                  to_number(account->get_key().account), range.error().message);
+    }
+    overdue_count_ -= lookup->has_ended.exchange(true) ? 1 : 0;
+    lookup->finished.set();
+  };
+  tasks_.spawn("archive-lookup", run_lookup, Placement::kBulkLoop);
+  while (!lookup->finished.wait_until(std::min(deadline, runtime_.now() + kCancelPollInterval))) {
+    if (is_cancelled()) {
+      return {};
+    }
+    if (runtime_.now() >= deadline) {
+      TDB_PROBE("archive.lookup_timed_out");
+      overdue_count_ += lookup->has_ended.exchange(true) ? 0 : 1;
+      return {};
+    }
+  }
+  return lookup->range;
+}
+
+Result<SequenceRange> HistoryOffloader::find_shared_range(txn::Account& account,
+                                                          const std::string& peer_address,
+                                                          TimePoint deadline) {
+  TDB_ASSIGN(const FoundRange found, find_range(account, options_.min_omitted_age));
+  if (found.range.is_empty()) {
+    return found.range;
+  }
+  stored::RangeQuery query;
+  query.set_account_id(to_number(account.get_key().account));
+  query.set_timeline(to_number(found.timeline));
+  query.set_after_sequence(to_number(found.range.after));
+  query.set_head_sequence(to_number(found.head.sequence));
+  query.set_head_hash(found.head.hash);
+  TDB_TRY(rpc_.call(peer_address, net::Lane::kBulk, kRangeQueryMethod, query.SerializeAsString(),
+                    deadline));
+  TDB_PROBE("archive.history_omitted");
+  return found.range;
+}
+
+Result<std::string> HistoryOffloader::serve_range_query(std::string_view request) {
+  stored::RangeQuery query;
+  if (!query.ParseFromArray(request.data(), static_cast<int>(request.size()))) {
+    return Error{ErrorCode::kInvalidArgument, "the range query is malformed"};
+  }
+  const absl::Cleanup count_end = [this] { --query_count_; };
+  if (++query_count_ > kMaxConcurrentQueries) {
+    return Error{ErrorCode::kResourceExhausted, "the archive has not answered earlier queries"};
+  }
+  const AccountId id{query.account_id()};
+  const Sequence after{query.after_sequence()};
+  const Head head{Sequence{query.head_sequence()}, query.head_hash()};
+  const auto check_range = [&]() -> Result<void> {
+    TDB_ASSIGN(const AccountListing listing, repository_.list_checked_account(id, after));
+    TDB_ASSIGN(const Sequence start, find_readable_start(repository_, id, listing, after, head,
+                                                         Timeline{query.timeline()}));
+    if (start > after) {
+      return make_error(ErrorCode::kNotFound, "the destination's archive lacks {}",
+                        describe_range({after, start}));
+    }
+    return {};
+  };
+  Result<void> result;
+  TaskGroup(runtime_).spawn(
+      "archive-query", [&] { result = check_range(); }, Placement::kBulkLoop);
+  TDB_TRY(result);
+  return std::string();
+}
+
+void HistoryOffloader::trim_copies() {
+  const auto previous_schedules = std::exchange(trim_schedules_, {});
+  for (const std::shared_ptr<txn::Account>& account : store_.list_copies()) {
+    yield_if_due();
+    if (stopped_.is_set() || account->get_statistics().log_bytes <= options_.local_history_bytes ||
+        account->is_awaiting_snapshot() || account->get_quarantine_reason()) {
+      continue;
+    }
+    TrimSchedule& schedule = trim_schedules_[account->get_key()];
+    const Sequence applied = account->get_progress().applied;
+    if (const auto previous = previous_schedules.find(account->get_key());
+        previous != previous_schedules.end() && previous->second.applied == applied) {
+      schedule = previous->second;
+    }
+    if (schedule.time <= runtime_.now()) {
+      schedule.applied = applied;
+      schedule.delay = 2 * schedule.delay + options_.local_history_age / kTrimsPerLocalAge;
+      schedule.time = runtime_.now() + schedule.delay;
+      std::ignore = trim_copy(*account);  // The archiver reports an outage.
+    }
+  }
+}
+
+Result<void> HistoryOffloader::trim_copy(txn::Account& account) {
+  const AccountId id = account.get_key().account;
+  TDB_ASSIGN(const FoundRange found, find_range(account, options_.local_history_age));
+  if (found.range.is_empty()) {
+    return {};
+  }
+  const Confirmation own{found.range.through, server_hash_, account.is_owner()};
+  Sequence confirmed{};
+  TDB_TRY(repository_.put_marker(own.get_key(id)));
+  for (const Confirmation& other : found.confirmations) {
+    if (other.server_hash != server_hash_) {
+      // Only the owner knows what open transactions need.
+      confirmed = own.is_owner || other.is_owner ? std::max(confirmed, other.sequence) : confirmed;
+    } else if (other.get_key(id) != own.get_key(id)) {
+      TDB_TRY(repository_.delete_object(other.get_key(id)));
+    }
+  }
+  const SequenceRange range{found.range.after, std::min(found.range.through, confirmed)};
+  if (range.is_empty()) {
+    return {};
+  }
+  TDB_PROBE("archive.history_trimmed");
+  return account.trim_history(range);
+}
+
+}  // namespace tenantdb::archive

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+
+#include "archive/chain.h"
+#include "archive/options.h"
+#include "base/task_group.h"
+#include "cluster/replication/history_archive.h"
+#include "net/rpc.h"
+#include "txn/store.h"
+
+namespace tenantdb::archive {
+
+// Decides which history new copies omit, and trims that of this server's copies. Both need two
+// servers to have found the commits in the archive; see P7 in journal/archive.md. Thread-safe.
+class HistoryOffloader final : public cluster::HistoryArchive {
+ public:
+  // Call it before `rpc` listens, and stop `rpc` before the destruction.
+  HistoryOffloader(Repository& repository, txn::Store& store, net::RpcNode& rpc,
+                   ArchiveOptions options, const std::string& server);
+  // Waits for running requests to the archive.
+  ~HistoryOffloader() { request_stop(); }
+
+  void request_stop() { stopped_.set(); }
+
+  SequenceRange find_omittable_range(txn::CopyKey key, const std::string& peer_address,
+                                     absl::FunctionRef<bool()> is_cancelled) override;
+
+ private:
+  // Commits of a copy that this server has found in segments.
+  struct FoundRange {
+    SequenceRange range;
+    Head head;  // Of the last of those segments, which may end after `range`.
+    Timeline timeline{};
+    std::vector<Confirmation> confirmations;
+  };
+
+  // When to look at a copy again whose history has not changed.
+  struct TrimSchedule {
+    Sequence applied{};
+    TimePoint time;
+    Duration delay{};
+  };
+
+  // Considers the segments whose commits are at least `min_age` old.
+  Result<FoundRange> find_range(txn::Account& account, Duration min_age);
+  Result<SequenceRange> find_shared_range(txn::Account& account, const std::string& peer_address,
+                                          TimePoint deadline);
+  Result<std::string> serve_range_query(std::string_view request);
+  void trim_copies();
+  Result<void> trim_copy(txn::Account& account);
+
+  Repository& repository_;
+  Runtime& runtime_;
+  txn::Store& store_;
+  net::RpcNode& rpc_;
+  const ArchiveOptions options_;
+  const std::uint64_t server_hash_;
+  std::map<txn::CopyKey, TrimSchedule> trim_schedules_;  // Only the trimming task uses it.
+  // These bound the tasks that a hung archive holds.
+  std::atomic<int> overdue_count_ = 0;
+  std::atomic<int> query_count_ = 0;
+  Event stopped_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tenantdb::archive

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+
+#include "txn/account.h"
+
+namespace tenantdb::cluster {
+
+// Lets a new copy do without the history that the archive holds; see journal/archive.md.
+// Thread-safe.
+class HistoryArchive {
+ public:
+  // Returns commits of the local copy `key` that this server and the one at `peer_address` have
+  // both found in the archive, or an empty range. Waits no longer than it would take to copy them.
+  virtual txn::SequenceRange find_omittable_range(txn::CopyKey key, const std::string& peer_address,
+                                                  absl::FunctionRef<bool()> is_cancelled) = 0;
+
+ protected:
+  ~HistoryArchive() = default;
+};
+
+}  // namespace tenantdb::cluster
