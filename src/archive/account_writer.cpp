@@ -1,89 +1,93 @@
 #include "archive/account_writer.h"
 
+#include "archive/expiry.h"
+#include "archive/packs.h"
 #include "archive/segments.h"
+#include "base/probe.h"
 #include "cluster/directory/records.h"
+#include "cluster/directory/registry.h"
 #include "cluster/epoch.h"
 
 namespace tenantdb::archive {
+namespace {
+
+constexpr Duration kDirectoryTimeout = 2s;
+
+}  // namespace
 
 Result<AccountWriter::Outcome> AccountWriter::update_archive() const {
-  const AccountId id = account.get_key().account;
-  TDB_ASSIGN(AccountListing listing, repository.list_account(id));
+  TDB_ASSIGN(AccountListing listing, list_live_account());
   const Tip tip = find_tip(listing);
   TDB_ASSIGN(const Origin origin, choose_origin(tip));
-  TDB_ASSIGN(const Head head, account.find_head(account.get_progress().applied));
-  TDB_ASSIGN(Chain chain, find_chain(repository, listing, head, origin.timeline));
+  TDB_ASSIGN(Head end, account.find_head(account.get_progress().applied));
+  const bool is_first_upload = tip.max_epoch == Epoch{} && !is_known_to_be_archived;
+  if (const Sequence floor =
+          is_first_upload ? find_oldest_retained({Sequence{0}, end.sequence}) : Sequence{0};
+      floor > Sequence{0}) {
+    TDB_TRY(repository.put_marker(make_floor_key(get_id(), origin.timeline, floor)));
+    listing.floors.emplace(origin.timeline, floor);
+  }
+  TDB_ASSIGN(Chain chain, find_chain(repository, listing, end, origin.timeline));
   const Result<std::string> archived_name = read_archived_name(chain);
   if (!is_object_lost(archived_name)) {
     TDB_TRY(archived_name);
   }
   const bool is_renamed = !archived_name.ok() || *archived_name != account_name;
   if (!chain.gaps.empty()) {
-    Head end = head;
     for (const SequenceRange gap : chain.gaps) {
-      TDB_ASSIGN(const std::optional<Head> written, write_segments(origin, gap));
+      TDB_ASSIGN(const std::optional<Head> written, fill_gap(origin, listing, gap));
       end = written && written->sequence > end.sequence ? *written : end;
     }
-    TDB_ASSIGN(listing, repository.list_account(id));
+    TDB_ASSIGN(listing, repository.list_checked_account(get_id()));
     TDB_ASSIGN(chain, find_chain(repository, listing, end, origin.timeline));
   }
-  Outcome outcome{origin, chain.end.sequence, chain.gaps};
-  const bool is_first_upload = tip.max_epoch == Epoch{};
   // A snapshot also records a new timeline or name of an account that commits nothing more.
-  if (is_snapshot_due(chain) || is_renamed || listing.drop_time ||
+  if (is_snapshot_due(chain) || is_renamed ||
       (origin.timeline != tip.timeline && !is_first_upload)) {
     TDB_ASSIGN(const Head snapshot_head, upload_snapshot(origin));
     if (chain.get_contiguous_start() == chain.end.sequence) {
-      outcome.through = snapshot_head.sequence;  // The commits before it may be unreadable.
+      // The commits before it may be unreadable.
+      return Outcome{origin, snapshot_head, chain.gaps};
     }
   }
-  if (is_first_upload && !outcome.gaps.empty()) {
-    outcome.gaps.clear();
-    TDB_TRY(
-        repository.put_marker(make_floor_key(id, origin.timeline, chain.get_contiguous_start())));
-  }
-  for (const std::string& key : listing.tombstone_keys) {
-    TDB_TRY(check_cancelled());
-    TDB_TRY(repository.delete_object(key));
-  }
-  return outcome;
+  TDB_ASSIGN(auto gaps, expire_history(origin, std::move(listing), std::move(chain)));
+  return Outcome{origin, end, std::move(gaps)};
 }
 
-Result<std::string> AccountWriter::mark_damaged_objects() const {
-  const AccountId id = account.get_key().account;
-  TDB_ASSIGN(const AccountListing listing, repository.list_account(id));
-  const Tip tip = find_tip(listing);
-  TDB_ASSIGN(const Chain chain, find_chain(repository, listing, tip.head, tip.timeline));
-  std::string damage;
-  const auto check_read = [&](const Result<std::string>& result, const std::string& key,
-                              const std::string& description) -> Result<void> {
-    if (is_object_lost(result)) {
-      damage += (damage.empty() ? "the last check found damage in " : ", ") + description;
-      return repository.put_marker(make_damage_key(id, key));
-    }
-    TDB_TRY(result);
-    return check_cancelled();
-  };
-  Sequence base{};
-  if (!chain.snapshots.empty()) {
-    const Snapshot& snapshot = chain.snapshots.back();
-    base = snapshot.head.sequence;
-    TDB_TRY(
-        check_read(repository.read_object(snapshot.get_key()), snapshot.get_key(), "the snapshot"));
-    for (std::uint64_t index = 0; index < snapshot.part_count && damage.empty(); ++index) {
-      TDB_TRY(check_read(repository.read_object(snapshot.get_part_key(index)), snapshot.get_key(),
-                         "the snapshot"));
-    }
+Result<std::optional<AccountWriter::Outcome>> AccountWriter::append_segments(
+    const Outcome& previous) const {
+  const SequenceRange range{previous.end.sequence, account.get_progress().applied};
+  TDB_ASSIGN(const std::optional<Head> written, copy_local_commits(previous.origin, range));
+  const Outcome outcome{previous.origin, written.value_or(previous.end), previous.gaps};
+  return outcome.end.sequence >= range.through ? std::optional(outcome) : std::nullopt;
+}
+
+Result<AccountWriter::Outcome> AccountWriter::erase_history(const Outcome& previous) const {
+  const Origin& origin = previous.origin;
+  TDB_ASSIGN(const Head head, upload_snapshot(origin));
+  TDB_TRY(repository.put_marker(make_floor_key(get_id(), origin.timeline, head.sequence)));
+  TDB_ASSIGN(const AccountListing listing, repository.list_checked_account(get_id()));
+  TDB_ASSIGN(Chain chain, find_chain(repository, listing, head, origin.timeline));
+  TDB_TRY(delete_expired_objects(repository, get_id(), listing, chain, origin.timeline,
+                                 check_cancelled));
+  return Outcome{origin, head};
+}
+
+Result<AccountListing> AccountWriter::list_live_account() const {
+  TDB_ASSIGN(AccountListing listing, repository.list_checked_account(get_id()));
+  if (!listing.is_purged) {
+    return listing;
   }
-  for (const auto& [extent, through] : chain.links) {
-    if (through > base) {
-      const Result<std::string> name = read_account_name(repository, extent);
-      TDB_TRY(check_read(
-          name.ok() ? repository.read_block(extent.key, extent.block, extent.get_label()) : name,
-          extent.key, describe_range({extent.after.sequence, through})));
-    }
+  // An operator can recover a surviving copy once the directory has lost the tombstone.
+  TDB_ASSIGN(const bool is_purged,
+             cluster::Registry(directory).has_tombstone(
+                 get_id(), repository.get_runtime().now() + kDirectoryTimeout));
+  if (is_purged) {
+    return Error{ErrorCode::kNotOwner, "the account has been purged"};
   }
-  return damage;
+  TDB_TRY(repository.delete_object(Erasure::make_purge(get_id()).get_key()));
+  TDB_TRY(repository.delete_object(make_tombstone_key(get_id())));
+  return repository.list_checked_account(get_id());
 }
 
 Result<Origin> AccountWriter::choose_origin(const Tip& tip) const {
@@ -107,39 +111,89 @@ Result<Origin> AccountWriter::choose_origin(const Tip& tip) const {
   return origin;
 }
 
-Result<std::optional<Head>> AccountWriter::write_segments(const Origin& origin,
-                                                          SequenceRange range) const {
+// Bisects for the first commit of `range` after which the copy has all.
+Sequence AccountWriter::find_oldest_retained(SequenceRange range) const {
+  const auto is_removed = [this](Sequence after) {
+    return account.open_stream(after, txn::StreamEnd::kApplied).has_error(ErrorCode::kNotFound);
+  };
+  for (Sequence middle = range.after; !range.is_empty();
+       middle = Sequence{(to_number(range.after) + to_number(range.through)) / 2}) {
+    if (is_removed(middle)) {
+      range.after = get_successor(middle);
+    } else {
+      range.through = middle;
+    }
+  }
+  return range.after;
+}
+
+Result<std::optional<Head>> AccountWriter::fill_gap(const Origin& origin,
+                                                    const AccountListing& listing,
+                                                    SequenceRange gap) const {
+  std::optional<Head> end;
+  for (bool has_read_packs = false; !gap.is_empty();) {
+    TDB_ASSIGN(std::optional<Head> written, copy_local_commits(origin, gap));
+    if (!written && !std::exchange(has_read_packs, true)) {
+      TDB_ASSIGN(written, copy_packed_commits(origin, listing, gap));
+    }
+    const Sequence next = written ? written->sequence : find_oldest_retained(gap);
+    if (std::exchange(gap.after, next) == next) {
+      break;  // The commit is damaged or too large. The gap stays, and a snapshot follows.
+    }
+    end = written ? written : end;
+  }
+  return end;
+}
+
+Result<std::optional<Head>> AccountWriter::copy_local_commits(const Origin& origin,
+                                                              SequenceRange range) const {
   // The stream pins local history, so it is closed before each upload.
   const auto read_segment = [&]() -> Result<CommitBatch> {
     TDB_ASSIGN(const auto stream, account.open_stream(range.after, txn::StreamEnd::kApplied));
     return read_batch(*stream, origin, account_name, options.segment_bytes);
   };
   std::optional<Head> end;
-  while (range.after < range.through) {
+  while (!range.is_empty()) {
     TDB_TRY(check_cancelled());
     const Result<CommitBatch> batch = read_segment();
-    if (batch.has_error(ErrorCode::kNotFound)) {
-      // Bisects for the oldest commit that retention has left.
-      range.after = get_successor(range.after);
-      for (Sequence upper = range.through; range.after < upper;) {
-        const Sequence middle{(to_number(range.after) + to_number(upper)) / 2};
-        if (account.open_stream(middle, txn::StreamEnd::kApplied).has_error(ErrorCode::kNotFound)) {
-          range.after = get_successor(middle);
-        } else {
-          upper = middle;
-        }
-      }
-      continue;
-    }
-    if (batch.has_error(ErrorCode::kCorruption) || batch.has_error(ErrorCode::kResourceExhausted) ||
+    if (is_object_lost(batch) || batch.has_error(ErrorCode::kResourceExhausted) ||
         (batch.ok() && batch->records.empty())) {
-      break;  // The gap stays, and a snapshot follows.
+      break;
     }
     TDB_TRY(batch);
     TDB_TRY(check_cancelled());  // A quarantined copy's stream includes commits in doubt.
     TDB_TRY(write_segment(repository, *batch));
     end = batch->extent.through;
     range.after = end->sequence;
+  }
+  return end;
+}
+
+Result<std::optional<Head>> AccountWriter::copy_packed_commits(const Origin& origin,
+                                                               AccountListing listing,
+                                                               SequenceRange range) const {
+  std::erase_if(listing.extents,
+                [&](const Extent& extent) { return extent.through.sequence > range.after; });
+  TDB_TRY(add_packed_extents(repository, pack_servers, get_id(), listing));
+  const Tip tip = find_tip({.extents = listing.extents});
+  std::optional<Head> end;
+  if (tip.timeline != origin.timeline || tip.head.sequence <= range.after) {
+    return end;
+  }
+  TDB_ASSIGN(const Chain chain, find_chain(repository, listing, tip.head, tip.timeline));
+  const auto stream =
+      open_chain_stream(repository, chain, std::max(range.after, chain.get_contiguous_start()));
+  while (stream->get_sequence() < std::min(range.through, tip.head.sequence)) {
+    TDB_TRY(check_cancelled());
+    const Result<CommitBatch> batch =
+        read_batch(*stream, origin, account_name, options.segment_bytes);
+    if (is_object_lost(batch)) {
+      break;
+    }
+    TDB_TRY(batch);
+    TDB_PROBE("archive.segment_from_packs");
+    TDB_TRY(write_segment(repository, *batch));
+    end = batch->extent.through;
   }
   return end;
 }
@@ -163,11 +217,17 @@ bool AccountWriter::is_snapshot_due(const Chain& chain) const {
                             ? Snapshot{.upload_time = chain.links.front().extent.first_time}
                             : chain.snapshots.back();
   std::uint64_t log_bytes = 0;
-  for (const Chain::Link& link : chain.links) {
-    log_bytes += link.through > base.head.sequence ? link.extent.block.size : 0;
+  WallTime oldest_time = WallTime::max();
+  for (const auto& [extent, through] : chain.links) {
+    if (through > base.head.sequence) {
+      log_bytes += extent.block.size;
+      oldest_time = std::min(oldest_time, std::max(extent.first_time, base.upload_time));
+    }
   }
-  return repository.get_runtime().get_wall_time() - base.upload_time >= options.snapshot_interval &&
-         log_bytes > std::max(account.get_statistics().engine_bytes, options.segment_bytes);
+  // Only the commits before a snapshot can expire.
+  return oldest_time <= get_time_before(options.retention_age / 2) ||
+         (base.upload_time <= get_time_before(options.snapshot_interval) &&
+          log_bytes > std::max(account.get_statistics().engine_bytes, options.segment_bytes));
 }
 
 Result<Head> AccountWriter::upload_snapshot(const Origin& origin) const {
@@ -178,6 +238,39 @@ Result<Head> AccountWriter::upload_snapshot(const Origin& origin) const {
   TDB_TRY(write_snapshot(repository, store.get_file_system(),
                          {origin, account_name, *files, options.segment_bytes}, check_cancelled));
   return head;
+}
+
+Result<std::vector<SequenceRange>> AccountWriter::expire_history(const Origin& origin,
+                                                                 AccountListing listing,
+                                                                 Chain chain) const {
+  std::vector<Snapshot> bases = chain.snapshots;
+  std::erase_if(bases, [&](const Snapshot& snapshot) {
+    return snapshot.head.sequence <= chain.floor ||
+           snapshot.time > get_time_before(options.retention_age);
+  });
+  if (!bases.empty() && chain.is_restorable()) {
+    // As on the copies, no wall clock can shorten the history below its least age.
+    TDB_ASSIGN(const txn::HistoryBounds bounds, account.get_history_bounds());
+    std::erase_if(bases, [&](const Snapshot& snapshot) {
+      return snapshot.head.sequence > bounds.aged_through;
+    });
+    TDB_ASSIGN(const Sequence floor,
+               bases.empty() ? chain.floor : find_floor_of(repository, bases.back()));
+    if (floor > chain.floor) {
+      TDB_TRY(check_cancelled());
+      TDB_TRY(repository.put_marker(make_floor_key(get_id(), origin.timeline, floor)));
+      listing.floors.emplace(origin.timeline, floor);
+      TDB_ASSIGN(chain, find_chain(repository, listing, chain.end, origin.timeline));
+    }
+  }
+  TDB_TRY(delete_expired_objects(repository, get_id(), listing, chain, origin.timeline,
+                                 check_cancelled));
+  return chain.gaps;
+}
+
+WallTime AccountWriter::get_time_before(Duration age) const {
+  return repository.get_runtime().get_wall_time() -
+         std::chrono::duration_cast<WallTime::duration>(age);
 }
 
 }  // namespace tenantdb::archive

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <set>
+
 #include "archive/chain.h"
 #include "archive/options.h"
 #include "archive/snapshots.h"
+#include "cluster/directory/directory.h"
 #include "txn/store.h"
 
 namespace tenantdb::archive {
@@ -11,31 +14,48 @@ namespace tenantdb::archive {
 struct AccountWriter {
   struct Outcome {
     Origin origin;
-    Sequence through{};  // The prefix alone restores this commit.
+    Head end;  // The prefix alone restores this commit.
     std::vector<SequenceRange> gaps;
   };
 
   // Writes segments for the retained commits that the archive lacks, and a snapshot if one is due.
-  // Does not open an account that lacks nothing.
+  // Deletes what has expired. Does not open an account that lacks nothing.
   Result<Outcome> update_archive() const;
-  // Reads the objects that a restore of the latest state needs. Marks the damaged ones, so that the
-  // next update replaces them, and describes them in the result.
-  Result<std::string> mark_damaged_objects() const;
+  // Writes only the segments after `previous`, without a listing. nullopt if that does not suffice.
+  Result<std::optional<Outcome>> append_segments(const Outcome& previous) const;
+  // Replaces the history up to `previous` or later by a snapshot. Packs may still have some of it.
+  Result<Outcome> erase_history(const Outcome& previous) const;
 
   Repository& repository;
   txn::Store& store;
+  cluster::Directory& directory;
   const ArchiveOptions& options;
   txn::Account& account;
   std::string account_name;
+  std::set<std::string> pack_servers;  // They may have packed commits that no segment has.
+  bool is_known_to_be_archived = false;
   CancellationCheck check_cancelled;
 
  private:
+  AccountId get_id() const { return account.get_key().account; }
+  // Fails if the account has been purged.
+  Result<AccountListing> list_live_account() const;
   Result<Origin> choose_origin(const Tip& tip) const;
-  // Returns the last head that it wrote, if any.
-  Result<std::optional<Head>> write_segments(const Origin& origin, SequenceRange range) const;
+  Sequence find_oldest_retained(SequenceRange range) const;
+  // These return the last head that they wrote, if any.
+  Result<std::optional<Head>> fill_gap(const Origin& origin, const AccountListing& listing,
+                                       SequenceRange gap) const;
+  // Ends early at a commit that the copy cannot read.
+  Result<std::optional<Head>> copy_local_commits(const Origin& origin, SequenceRange range) const;
+  Result<std::optional<Head>> copy_packed_commits(const Origin& origin, AccountListing listing,
+                                                  SequenceRange range) const;
   Result<std::string> read_archived_name(const Chain& chain) const;
   bool is_snapshot_due(const Chain& chain) const;
   Result<Head> upload_snapshot(const Origin& origin) const;
+  // Returns the gaps that remain.
+  Result<std::vector<SequenceRange>> expire_history(const Origin& origin, AccountListing listing,
+                                                    Chain chain) const;
+  WallTime get_time_before(Duration age) const;
 };
 
 }  // namespace tenantdb::archive

@@ -3,6 +3,8 @@
 #include <deque>
 
 #include "archive/account_writer.h"
+#include "archive/garbage_collector.h"
+#include "archive/server_state.h"
 #include "base/task_group.h"
 #include "cluster/node.h"
 
@@ -19,11 +21,12 @@ struct ArchiveStatus {
   Duration lag{};
   std::vector<Account> accounts;  // Those with a lag or a problem.
   std::uint64_t uploaded_bytes = 0;
+  std::map<Erasure, bool> erasures;  // See GarbageCollector::Status.
 };
 
 // Uploads the commits of the accounts that one server owns. One task writes packs, and others bring
 // single accounts' segments and snapshots up to date. Thread-safe.
-class Archiver {
+class Archiver final : private GarbageCollector::Host {
  public:
   struct Dependencies {
     Repository& repository;
@@ -40,6 +43,14 @@ class Archiver {
   void request_stop() { stopped_.set(); }
 
   ArchiveStatus get_status() const;
+  // The archive has the commits through the result. 0 unless this server has archived as the
+  // account's current owner.
+  Sequence get_archived_sequence(AccountId account) const;
+  // An owned account's name has changed.
+  void request_refresh() { is_refresh_due_ = true; }
+  // Replaces an owned account's archived history by a snapshot, and starts to erase it from the
+  // packs.
+  Result<void> erase_history(AccountId account, const CancellationCheck& check_cancelled);
 
  private:
   // One period in which this server owns an account under one name.
@@ -47,44 +58,77 @@ class Archiver {
     txn::CopyKey key;
     Epoch epoch{};
     std::string name;
+    std::string previous_owner;
     // `mutex_` guards the rest.
-    std::optional<Origin> origin;    // Known after the first update.
-    Sequence archived{};             // In packs or segments.
-    TimePoint archived_time;         // The archive has every commit that was applied by then.
-    std::uint64_t packed_bytes = 0;  // Since the last update.
-    TimePoint update_time;           // Of the next update.
-    TimePoint check_time;            // Of the next update that reads the stored objects.
+    bool has_read_states = false;  // No update starts before that.
+    bool is_known_to_be_archived = false;
+    std::optional<Origin> origin;  // Known after an adoption or the first update.
+    Head archived;                 // In packs or segments.
+    TimePoint archived_time;       // The archive has every commit that was applied by then.
+    // The size of the commits that only packs have, and when the first of them was packed.
+    std::uint64_t packed_bytes = 0;
+    TimePoint packed_time = kNoDeadline;
+    std::optional<AccountWriter::Outcome> last_outcome;
+    TimePoint update_time;   // Of the next update.
+    TimePoint listing_time;  // Of the next update that lists the stored objects.
+    TimePoint check_time;    // Of the next update that reads them.
+    std::uint64_t check_number = 0;
+    int failure_count = 0;  // Of the latest updates.
     bool is_updating = false;
+    std::string damage;  // What the last check has found.
     std::string problem;
   };
   using Ownerships = std::map<AccountId, std::shared_ptr<Ownership>>;
+  enum class UpdateKind : std::uint8_t { kAppend, kList, kCheck, kErase };
 
-  Ownerships copy_ownerships() const;
+  Result<void> check_running() const override;
+  bool request_segments(TimePoint time) override;
+
+  std::shared_ptr<const Ownerships> get_ownerships() const;
   std::shared_ptr<txn::Account> find_owned_copy(const Ownership& ownership) const;
   Result<void> run_cycle();
-  void track_ownerships();
   Result<void> load_cluster_id();
+
+  // archiver_ownerships.cpp
+  void track_ownerships();
+  Result<void> adopt_positions();
+  void adopt_position(Ownership& ownership, const ArchivedPosition& position);
+  Result<void> publish_state();
+
   // Returns whether commits remain that did not fit.
   Result<bool> upload_pack();
-  Result<void> write_tombstones();
+
+  // archiver_updates.cpp
   void start_updates();
-  void update_account(Ownership& ownership);
+  // Requires: the caller has set `is_updating`.
+  Result<void> update_account(Ownership& ownership, UpdateKind kind,
+                              const CancellationCheck& check_request);
+  void record_outcome(Ownership& ownership, const AccountWriter::Outcome& outcome,
+                      TimePoint start_time) TDB_REQUIRES(mutex_);
 
   const Dependencies parts_;
   Runtime& runtime_;
   const ArchiveOptions options_;
   const std::string server_;
   const std::string cluster_id_path_;
-  std::string cluster_id_;  // Set before the first update starts.
+  GarbageCollector collector_;
+  mutable std::atomic<bool> is_refresh_due_ = true;
+  std::atomic<bool> is_state_changed_ = true;
   // Only the pack task uses these.
-  bool is_cluster_id_published_ = false;
-  std::map<AccountId, WallTime> departures_;  // Accounts that may have been dropped, and when.
+  std::uint64_t copies_hash_ = 0;  // Of the stored copies and their roles.
+  TimePoint refresh_time_;
+  std::optional<TimePoint> state_time_;      // When the state was last published.
+  std::map<AccountId, std::string> owners_;  // Of the accounts that have a replica here.
 
   mutable Mutex mutex_;
-  Ownerships ownerships_ TDB_GUARDED_BY(mutex_);
-  std::size_t update_count_ TDB_GUARDED_BY(mutex_) = 0;
-  std::deque<std::shared_ptr<Ownership>> update_queue_ TDB_GUARDED_BY(mutex_);
+  std::shared_ptr<const Ownerships> ownerships_ TDB_GUARDED_BY(mutex_) =
+      std::make_shared<Ownerships>();
+  std::size_t update_task_count_ TDB_GUARDED_BY(mutex_) = 0;
+  std::size_t check_count_ TDB_GUARDED_BY(mutex_) = 0;  // Queued or running.
+  std::deque<std::pair<std::shared_ptr<Ownership>, UpdateKind>> update_queue_
+      TDB_GUARDED_BY(mutex_);
   std::string problem_ TDB_GUARDED_BY(mutex_);
+  std::string collector_problem_ TDB_GUARDED_BY(mutex_);
   bool has_found_marker_ TDB_GUARDED_BY(mutex_) = false;
   Event stopped_;
   TaskGroup tasks_;

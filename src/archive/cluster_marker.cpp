@@ -1,6 +1,7 @@
 #include "archive/cluster_marker.h"
 
 #include "base/hash.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::archive {
 namespace {
@@ -10,7 +11,7 @@ constexpr Duration kDirectoryTimeout = 2s;
 constexpr std::string_view kPendingPrefix = "pending ";
 
 std::string make_directory_key(const std::string& url) {
-  return fmt::format("archives/{:016x}", compute_hash64(url));
+  return fmt::format("{}{:016x}", cluster::kArchivePrefix, compute_hash64(url));
 }
 
 // Returns the key's value, which is `value` unless the key existed.
@@ -45,7 +46,14 @@ Result<std::string> join_archive(Repository& repository, cluster::Directory& dir
 
 Result<void> publish_cluster_id(Runtime& runtime, cluster::Directory& directory,
                                 const std::string& url, const std::string& cluster_id) {
-  TDB_TRY(create_entry(runtime, directory, make_directory_key(url), cluster_id));
+  const std::string key = make_directory_key(url);
+  TDB_ASSIGN(const auto entries, directory.get_entries({key}, runtime.now() + kDirectoryTimeout));
+  // A new server may have proposed another identifier, which the marker then refuses.
+  if (const cluster::DirectoryEntry& entry = entries.front();
+      entry.revision == cluster::kAbsent || entry.value.starts_with(kPendingPrefix)) {
+    TDB_TRY(directory.commit({.conditions = {{key, entry.revision}}, .writes = {{key, cluster_id}}},
+                             runtime.now() + kDirectoryTimeout));
+  }
   return {};
 }
 

@@ -32,7 +32,7 @@ Result<Sequence> find_readable_start(Repository& repository, AccountId id,
     TDB_ASSIGN(const AccountListing whole_listing, repository.list_checked_account(id));
     TDB_ASSIGN(chain, find_chain(repository, whole_listing, head, timeline));
   }
-  return listing.drop_time ? head.sequence : std::max(after, chain.get_readable_start());
+  return listing.is_purged ? head.sequence : std::max(after, chain.get_readable_start());
 }
 
 }  // namespace

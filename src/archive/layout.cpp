@@ -79,7 +79,7 @@ Sequence AccountListing::get_floor(Timeline timeline) const {
   return floor;
 }
 
-AccountListing parse_listing(AccountId account, const std::vector<ObjectInfo>& objects) {
+AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects) {
   AccountListing listing;
   std::map<std::uint64_t, std::uint64_t> part_bytes;
   // In key order, parts precede snapshots.
@@ -98,13 +98,34 @@ AccountListing parse_listing(AccountId account, const std::vector<ObjectInfo>& o
       listing.floors.emplace(Timeline{(*floor)[0]}, Sequence{(*floor)[1]});
     } else if (const auto found = parse_name(key, "found", 3)) {
       listing.confirmations.push_back({Sequence{(*found)[0]}, (*found)[1], (*found)[2] != 0});
-    } else if (const auto drop = parse_name(key, "dropped", 1)) {
-      listing.tombstone_keys.push_back(key);
-      listing.drop_time =
-          std::min(listing.drop_time.value_or(WallTime::max()), decode_time(drop->front()));
+    } else if (key == make_tombstone_key(account)) {
+      listing.is_purged = true;
     }
   }
+  listing.objects = std::move(objects);
   return listing;
+}
+
+Erasure Erasure::make_purge(AccountId account) {
+  return {account, Timeline{UINT64_MAX}, Sequence{UINT64_MAX}};
+}
+
+std::optional<Erasure> Erasure::parse_key(const std::string& key) {
+  const auto fields = parse_name(key, "erase", 3);
+  if (!fields) {
+    return std::nullopt;
+  }
+  return Erasure{AccountId{(*fields)[0]}, Timeline{(*fields)[1]}, Sequence{(*fields)[2]}};
+}
+
+std::string Erasure::get_key() const {
+  return kErasurePrefix +
+         format_name("erase", {to_number(account), to_number(timeline), to_number(through)});
+}
+
+bool Erasure::overlaps(const Extent& extent) const {
+  return extent.origin.account == account &&
+         std::pair(extent.origin.timeline, extent.after.sequence) < std::pair(timeline, through);
 }
 
 Tip find_tip(const AccountListing& listing) {
@@ -161,8 +182,8 @@ std::string make_damage_key(AccountId account, std::string_view damaged_key) {
   return get_account_prefix(account) + format_name("damaged", {compute_hash64(damaged_key)});
 }
 
-std::string make_tombstone_key(AccountId account, WallTime time) {
-  return get_account_prefix(account) + format_name("dropped", {encode_time(time)});
+std::string make_tombstone_key(AccountId account) {
+  return get_account_prefix(account) + "purged";
 }
 
 std::string format_name(std::string_view kind, std::initializer_list<std::uint64_t> fields) {

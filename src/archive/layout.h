@@ -22,6 +22,10 @@ enum class Timeline : std::uint64_t {};
 inline constexpr const char* kMarkerKey = "cluster";
 inline constexpr const char* kPackPrefix = "packs/";
 inline constexpr const char* kAccountPrefix = "accounts/";
+inline constexpr const char* kStatePrefix = "states/";
+inline constexpr const char* kErasurePrefix = "erasures/";
+// Temporary files of a directory store.
+inline constexpr const char* kIncompletePrefix = "incomplete/";
 
 // The owner that wrote an object.
 struct Origin {
@@ -78,11 +82,28 @@ struct AccountListing {
   std::vector<Snapshot> damaged_snapshots;
   // The commits through each floor were deleted on purpose, or never archived.
   std::multimap<Timeline, Sequence> floors;
-  std::optional<WallTime> drop_time;
-  std::vector<std::string> tombstone_keys;
+  bool is_purged = false;
   std::vector<Confirmation> confirmations;
+  std::vector<ObjectInfo> objects;  // Of all kinds.
 
   Sequence get_floor(Timeline timeline) const;
+};
+
+// Asks every server to remove an account's commits from its packs.
+struct Erasure {
+  static Erasure make_purge(AccountId account);
+  static std::optional<Erasure> parse_key(const std::string& key);
+
+  std::string get_key() const;
+  bool is_purge() const { return *this == make_purge(account); }
+  // Whether `extent` has a commit that is to be erased.
+  bool overlaps(const Extent& extent) const;
+  auto operator<=>(const Erasure&) const = default;
+
+  AccountId account{};
+  // The commits through `through`, and all of earlier timelines.
+  Timeline timeline{};
+  Sequence through{};
 };
 
 // The newest commit of the highest timeline.
@@ -92,7 +113,7 @@ struct Tip {
   Epoch max_epoch{};  // Of all objects.
 };
 
-AccountListing parse_listing(AccountId account, const std::vector<ObjectInfo>& objects);
+AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects);
 Tip find_tip(const AccountListing& listing);
 
 std::string get_account_prefix(AccountId account);
@@ -103,7 +124,7 @@ std::string make_listing_start(AccountId account, Sequence sequence);
 std::string make_segment_key(const Extent& extent, std::uint64_t nonce);
 std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor);
 std::string make_damage_key(AccountId account, std::string_view damaged_key);
-std::string make_tombstone_key(AccountId account, WallTime time);
+std::string make_tombstone_key(AccountId account);
 
 // A key's last component is a kind, and hexadecimal numbers that each follow a '-'.
 std::string format_name(std::string_view kind, std::initializer_list<std::uint64_t> fields);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "archive/object_store.h"
 
 namespace tenantdb::archive {
@@ -13,6 +15,7 @@ struct ArchiveOptions {
   Duration pack_age = 6h;
   Duration check_interval = 24h;
   Duration snapshot_interval = 24h;
+  Duration retention_age = 7 * 24h;  // That of the change logs.
   // A copy with more history than this trims the archived commits of that age.
   std::uint64_t local_history_bytes = std::uint64_t{64} << 20;
   Duration local_history_age = 1h;
@@ -22,6 +25,8 @@ struct ArchiveOptions {
 
   // An account that has stopped committing gets a segment for this many bytes.
   std::uint64_t get_min_segment_bytes() const { return segment_bytes / 8; }
+  // A check also removes what has expired.
+  Duration get_check_interval() const { return std::min(check_interval, retention_age / 4); }
 };
 
 }  // namespace tenantdb::archive

@@ -24,6 +24,40 @@ std::optional<PackName> parse_pack_key(const std::string& key) {
                 : std::nullopt;
 }
 
+// `blocks` holds those of `entries`, in order.
+Result<std::string> put_pack(Repository& repository, const std::string& prefix, WallTime time,
+                             const std::vector<PackEntry>& entries, std::string_view blocks) {
+  stored::PackIndex index;
+  for (const auto& [account_name, extent] : entries) {
+    stored::PackIndex::Entry& entry = *index.add_entries();
+    entry.set_account_id(to_number(extent.origin.account));
+    entry.set_account_name(account_name);
+    entry.set_timeline(to_number(extent.origin.timeline));
+    entry.set_epoch(to_number(extent.origin.epoch));
+    entry.set_after_sequence(to_number(extent.after.sequence));
+    entry.set_after_hash(extent.after.hash);
+    entry.set_through_sequence(to_number(extent.through.sequence));
+    entry.set_through_hash(extent.through.hash);
+    entry.set_first_time(encode_time(extent.first_time));
+    entry.set_last_time(encode_time(extent.last_time));
+    entry.set_oldest_staging(to_number(extent.oldest_staging));
+    entry.set_block_size(extent.block.size);
+  }
+  const PackName name{time, repository.get_runtime().generate_random()};
+  std::string bytes = repository.encode_block(index.SerializeAsString(), name.get_index_label());
+  std::string key =
+      prefix + format_name("pack", {encode_time(name.time), name.nonce, bytes.size()});
+  TDB_TRY(repository.put_object(key, bytes.append(blocks)));
+  return key;
+}
+
+}  // namespace
+
+std::optional<WallTime> find_pack_time(const std::string& key) {
+  const std::optional<PackName> name = parse_pack_key(key);
+  return name ? std::optional(name->time) : std::nullopt;
+}
+
 Result<std::vector<PackEntry>> read_pack_index(Repository& repository, const std::string& key) {
   const std::optional<PackName> name = parse_pack_key(key);
   if (!name) {
@@ -49,8 +83,6 @@ Result<std::vector<PackEntry>> read_pack_index(Repository& repository, const std
   }
   return entries;
 }
-
-}  // namespace
 
 Result<PackCatalog> read_pack_catalog(Repository& repository, const std::string& prefix,
                                       WallTime start_time) {
@@ -96,66 +128,46 @@ Result<void> add_packed_extents(Repository& repository, const std::set<std::stri
 
 Result<std::string> write_pack(Repository& repository, std::string_view server,
                                const std::vector<CommitBatch>& batches) {
-  stored::PackIndex index;
+  std::vector<PackEntry> entries;
   std::string blocks;
   for (const auto& [account_name, extent, records] : batches) {
     const std::string block = repository.encode_block(records, extent.get_label());
     blocks += block;
-    stored::PackIndex::Entry& entry = *index.add_entries();
-    entry.set_account_id(to_number(extent.origin.account));
-    entry.set_account_name(account_name);
-    entry.set_timeline(to_number(extent.origin.timeline));
-    entry.set_epoch(to_number(extent.origin.epoch));
-    entry.set_after_sequence(to_number(extent.after.sequence));
-    entry.set_after_hash(extent.after.hash);
-    entry.set_through_sequence(to_number(extent.through.sequence));
-    entry.set_through_hash(extent.through.hash);
-    entry.set_first_time(encode_time(extent.first_time));
-    entry.set_last_time(encode_time(extent.last_time));
-    entry.set_oldest_staging(to_number(extent.oldest_staging));
-    entry.set_block_size(block.size());
+    entries.emplace_back(PackEntry{account_name, extent}).extent.block.size = block.size();
   }
-  Runtime& runtime = repository.get_runtime();
-  const PackName name{runtime.get_wall_time(), runtime.generate_random()};
-  std::string bytes = repository.encode_block(index.SerializeAsString(), name.get_index_label());
-  std::string key = get_pack_prefix(server) +
-                    format_name("pack", {encode_time(name.time), name.nonce, bytes.size()});
-  TDB_TRY(repository.put_object(key, bytes.append(blocks)));
-  return key;
+  return put_pack(repository, get_pack_prefix(server), repository.get_runtime().get_wall_time(),
+                  entries, blocks);
 }
 
-Result<void> delete_old_packs(Repository& repository, std::string_view server, WallTime time,
-                              const CancellationCheck& check_cancelled) {
-  std::map<AccountId, std::pair<Timeline, Sequence>> restorable_ends;
-  TDB_ASSIGN(const auto objects, repository.list_objects(get_pack_prefix(server)));
-  for (const ObjectInfo& object : objects) {
-    TDB_TRY(check_cancelled());
-    if (const auto name = parse_pack_key(object.key); !name || name->time >= time) {
-      continue;
+Result<void> check_pack(Repository& repository, const std::string& key) {
+  TDB_ASSIGN(const std::vector<PackEntry> entries, read_pack_index(repository, key));
+  TDB_ASSIGN(const std::string bytes, repository.read_bytes(key));
+  return repository.get_runtime().run_blocking([&]() -> Result<void> {
+    for (const auto& [account_name, extent] : entries) {
+      const std::size_t offset = std::min<std::size_t>(extent.block.offset, bytes.size());
+      TDB_TRY(repository.decode_block(key, bytes.substr(offset, extent.block.size),
+                                      extent.get_label()));
     }
-    const auto entries = read_pack_index(repository, object.key);
-    if (is_object_lost(entries)) {
-      continue;
+    return {};
+  });
+}
+
+Result<std::string> rewrite_pack(Repository& repository, const std::string& key,
+                                 const std::vector<PackEntry>& entries) {
+  std::string new_key;
+  if (!entries.empty()) {
+    TDB_ASSIGN(std::string bytes, repository.read_bytes(key));
+    std::string blocks;
+    for (const auto& [account_name, extent] : entries) {
+      // What a truncated pack lacks stays damaged.
+      bytes.resize(std::max<std::size_t>(bytes.size(), extent.block.offset + extent.block.size));
+      blocks.append(bytes, extent.block.offset, extent.block.size);
     }
-    TDB_TRY(entries);
-    bool is_needed = false;
-    for (const auto& [account_name, extent] : *entries) {
-      const auto [end, is_new] = restorable_ends.try_emplace(extent.origin.account);
-      if (is_new) {
-        TDB_ASSIGN(const AccountListing listing, repository.list_account(extent.origin.account));
-        const Tip tip = find_tip(listing);
-        TDB_ASSIGN(const Chain chain, find_chain(repository, listing, tip.head, tip.timeline));
-        if (chain.is_restorable()) {
-          end->second = {tip.timeline, tip.head.sequence};
-        }
-      }
-      is_needed |= std::pair(extent.origin.timeline, extent.through.sequence) > end->second;
-    }
-    if (!is_needed) {
-      TDB_TRY(repository.delete_object(object.key));
-    }
+    TDB_ASSIGN(new_key, put_pack(repository, key.substr(0, key.rfind('/') + 1),
+                                 find_pack_time(key).value(), entries, blocks));
   }
-  return {};
+  TDB_TRY(repository.delete_object(key));
+  return new_key;
 }
 
 }  // namespace tenantdb::archive

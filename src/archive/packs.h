@@ -18,9 +18,14 @@ struct PackEntry {
 // Returns the pack's key.
 Result<std::string> write_pack(Repository& repository, std::string_view server,
                                const std::vector<CommitBatch>& batches);
-// Deletes the packs of `server` from before `time` whose commits the accounts' own objects restore.
-Result<void> delete_old_packs(Repository& repository, std::string_view server, WallTime time,
-                              const CancellationCheck& check_cancelled);
+// nullopt if `key` is not a pack's.
+std::optional<WallTime> find_pack_time(const std::string& key);
+Result<std::vector<PackEntry>> read_pack_index(Repository& repository, const std::string& key);
+// Reads the whole pack, and checks all its blocks.
+Result<void> check_pack(Repository& repository, const std::string& key);
+// Replaces the pack by one that has only `entries`, and returns its key, or "" if there are none.
+Result<std::string> rewrite_pack(Repository& repository, const std::string& key,
+                                 const std::vector<PackEntry>& entries);
 
 // The indexes of packs.
 struct PackCatalog {

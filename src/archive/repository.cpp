@@ -68,9 +68,9 @@ Result<std::string> Repository::decode_block(const std::string& key, std::string
 }
 
 Result<AccountListing> Repository::list_account(AccountId account, Sequence after) {
-  TDB_ASSIGN(const auto objects,
+  TDB_ASSIGN(auto objects,
              store_->list_objects(get_account_prefix(account), make_listing_start(account, after)));
-  return parse_listing(account, objects);
+  return parse_listing(account, std::move(objects));
 }
 
 Result<AccountListing> Repository::list_checked_account(AccountId account, Sequence after) {

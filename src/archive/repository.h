@@ -30,6 +30,10 @@ class Repository {
   Result<void> put_marker(const std::string& key) { return put_object(key, encode_block("", key)); }
   Result<void> delete_object(const std::string& key) { return store_->delete_object(key); }
 
+  // Unchecked and as stored.
+  Result<std::string> read_bytes(const std::string& key) { return store_->get_object(key, {}); }
+  Result<std::string> decode_block(const std::string& key, std::string block,
+                                   std::string_view label);
   Result<std::string> read_block(const std::string& key, ByteRange range, std::string_view label);
   // For an object of one block, whose label is its key.
   Result<std::string> read_object(const std::string& key) { return read_block(key, {}, key); }
@@ -58,9 +62,6 @@ class Repository {
   Result<void> check_marker(const std::string& cluster_id);
 
  private:
-  Result<std::string> decode_block(const std::string& key, std::string block,
-                                   std::string_view label);
-
   Runtime& runtime_;
   const std::unique_ptr<ObjectStore> store_;
   const BlockCodec codec_;

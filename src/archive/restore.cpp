@@ -13,7 +13,7 @@ constexpr std::size_t kAppendBytes = std::size_t{1} << 20;
 
 Result<void> add_account(Repository& repository, AccountListing listing,
                          const std::vector<PackEntry>& packed, WallTime time, RestorePlan& plan) {
-  if (listing.drop_time && *listing.drop_time <= time) {
+  if (listing.is_purged) {
     return {};
   }
   std::map<std::string, std::string> names_by_pack;

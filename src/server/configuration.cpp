@@ -148,10 +148,11 @@ void bind_archive_settings(Settings& settings, archive::ArchiveOptions& options)
   settings.add_duration(
       "archive.check_interval", options.check_interval, 100ms,
       "How often an owner reads an account's newest snapshot and the log after it.");
-  settings.add_byte_count("archive.segment_size", options.segment_bytes, 4 << 10,
-                    "An account's commits leave the packs for a segment once they have this size.");
+  settings.add_byte_count(
+      "archive.segment_size", options.segment_bytes, 4 << 10,
+      "An account's commits leave the packs for a segment once they have this size.");
   settings.add_byte_count("archive.local_history_size", options.local_history_bytes, 0,
-                    "A copy with more history than this trims what is archived.");
+                          "A copy with more history than this trims what is archived.");
   settings.add_duration("archive.local_history_age", options.local_history_age, 100ms,
                         "Trimming leaves the commits that are younger than this.");
   settings.add_duration("archive.pack_age", options.pack_age, 100ms,

@@ -160,9 +160,11 @@ Result<void> Service::start() {
     TDB_TRY(node_->start(kNoDeadline));
     space_collector_.emplace(runtime_, *store_);
     if (archive_) {
+      archive::ArchiveOptions options = configuration_.archive;
+      options.retention_age = configuration_.store.log_retention_age;
       archiver_ = std::make_unique<archive::Archiver>(
           archive::Archiver::Dependencies{*archive_, *store_, *node_, access_->get_directory()},
-          configuration_.archive, configuration_.name, configuration_.store.directory);
+          std::move(options), configuration_.name, configuration_.store.directory);
       parts_->archiver = archiver_.get();
     }
   }

@@ -9,7 +9,9 @@ from contextlib import closing, suppress
 import pymysql
 import pytest
 
-from harness import CommandError, query_rows, wait_until
+from harness import CommandError, wait_until
+from harness.archive import (create_shop, damage_object, insert_row, read_ids, read_problems,
+                             restore_all, wait_until_archived)
 from harness.s3_server import S3Server
 
 
@@ -37,37 +39,6 @@ def make_source(make_cluster, url):
         settings={"archive.url": url, "archive.upload_interval": "100ms"} | settings)
 
 
-def create_shop(cluster, name, server=None):
-    account = cluster.create_account(name, server)
-    account.execute("CREATE DATABASE shop",
-                    "CREATE TABLE shop.t (id INT PRIMARY KEY, v LONGTEXT)")
-    return account
-
-
-def insert_row(account, row_id, size=1):
-    account.execute(f"INSERT INTO shop.t VALUES ({row_id}, REPEAT('x', {size}))")
-
-
-def read_ids(cluster, login, table="shop.t"):
-    with pymysql.connect(host="127.0.0.1", port=cluster.servers[0].sql_port, user=login,
-                         password="test-password") as connection:
-        return [row[0] for row in query_rows(connection, f"SELECT id FROM {table} ORDER BY id")]
-
-
-def wait_until_archived(cluster):
-    wait_until(lambda: cluster.run_json("archive", "status") == {
-        "lag_seconds": 0, "accounts": [], "problems": []})
-
-
-def read_problems(cluster):
-    return "\n".join(cluster.run_json("archive", "status")["problems"])
-
-
-def restore_all(cluster, url, *arguments):
-    report = cluster.run_json("restore", "--all", "--archive", url, *arguments)
-    return {account["name"]: account["state"] for account in report["accounts"]}
-
-
 def destroy_cluster(cluster):
     for member in [*cluster.servers, *cluster.etcd_members]:
         member.kill()
@@ -77,12 +48,6 @@ def destroy_cluster(cluster):
 
 def read_objects(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
-
-
-def damage_object(path):
-    contents = bytearray(path.read_bytes())
-    contents[-1] ^= 1
-    path.write_bytes(contents)
 
 
 def write_until_disconnected(account, commit_times):
@@ -267,3 +232,51 @@ def test_commits_that_a_recovery_gave_up_are_not_restored(make_source, make_clus
     target = make_cluster(server_count=1)
     restore_all(target, url)
     assert read_ids(target, "acme") == [1, 2]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_periodic_check_replaces_a_lost_pack(make_source, make_cluster, url, directory, is_deleted):
+    source = make_source(1, **{"archive.check_interval": "1s"})
+    account = create_shop(source, "acme")
+    # A check also writes segments, so the pack must be lost before the account's next one.
+    for row_id in range(100):
+        insert_row(account, row_id)
+        wait_until_archived(source)
+        if packs := list(directory.glob("packs/s0/*")):
+            break
+    max(packs).unlink() if is_deleted else damage_object(max(packs))
+    wait_until(lambda: "found damage in a pack" in read_problems(source))
+    wait_until_archived(source)
+    destroy_cluster(source)
+
+    target = make_cluster(server_count=1)
+    restore_all(target, url)
+    assert read_ids(target, "acme") == list(range(row_id + 1))
+
+
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_restart_and_failover_send_no_request_for_idle_accounts(
+        make_source, make_cluster, url, directory, server_count):
+    source = make_source(server_count)
+    accounts = [create_shop(source, f"shop{index}", "s0") for index in range(5)]
+    wait_until_archived(source)
+    for account in accounts:
+        insert_row(account, 1)
+    wait_until_archived(source)
+    earlier_states = set(directory.glob("states/s0/*"))
+    insert_row(accounts[0], 2)
+    wait_until(lambda: earlier_states.isdisjoint(directory.glob("states/s0/*")))
+    segments = set(directory.glob("accounts/*/*"))
+    source.servers[0].kill()
+    if server_count == 2:
+        wait_until(lambda: all(account["server"] == "s1" for account in
+                               source.run_json("account", "list")["accounts"]))
+    source.servers[0].start()
+    insert_row(accounts[0], 3)
+    wait_until_archived(source)
+    assert set(directory.glob("accounts/*/*")) == segments
+    destroy_cluster(source)
+
+    target = make_cluster(server_count=1)
+    restore_all(target, url)
+    assert [read_ids(target, account.name) for account in accounts] == [[1, 2, 3]] + 4 * [[1]]

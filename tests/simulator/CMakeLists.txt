@@ -2,7 +2,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "(/main|/rocksdb_overrides|/simulator/tests/.*)\\.cpp$")
 add_library(tenantdb_simulation STATIC ${sources})
 target_include_directories(tenantdb_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(tenantdb_simulation PUBLIC tenantdb_cluster)
+target_link_libraries(tenantdb_simulation PUBLIC tenantdb_archive)
 
 add_executable(tenantdb-simulator main.cpp rocksdb_overrides.cpp)
 set_target_properties(tenantdb-simulator PROPERTIES ENABLE_EXPORTS ON)

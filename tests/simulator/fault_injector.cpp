@@ -161,7 +161,25 @@ void FaultInjector::schedule_undo(Duration delay, std::function<void()> undo) {
   });
 }
 
+void FaultInjector::disturb_archive(Machine& machine) {
+  const auto fault = static_cast<ObjectService::HostFault>(random_.draw_between(1, 4));
+  const bool affects_all = random_.draw_chance(0.5);
+  log_info("archive fault: kind={} machine={}", to_number(fault),
+           affects_all ? "all" : machine.get_name());
+  for (Machine& affected : world_.machines) {
+    if (affects_all || &affected == &machine) {
+      world_.objects.set_fault(affected.get_name(), fault);
+      schedule_undo(draw_outage(), [this, &affected] {
+        world_.objects.set_fault(affected.get_name(), ObjectService::HostFault::kNone);
+      });
+    }
+  }
+}
+
 void FaultInjector::schedule_fault(Machine& machine, std::function<void()> fault) {
+  if (world_.scenario.has_object_store && random_.draw_chance(0.4)) {
+    return machine.set_trigger(Action::kArchiveRequest, random_.draw_scale(1, 100), fault);
+  }
   switch (random_.draw_below(world_.scenario.server_count > 1 ? 4 : 2)) {
     case 0:
       return fault();
@@ -179,6 +197,8 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
   switch (fault) {
     case Fault::kCrash:
       return schedule_fault(machine, [this, &machine] { crash_machine(machine); });
+    case Fault::kArchiveFaults:
+      return disturb_archive(machine);
     case Fault::kClusterPowerLoss:
       return cut_all_power();
     case Fault::kRestart:

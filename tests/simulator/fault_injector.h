@@ -30,6 +30,7 @@ class FaultInjector {
   void cancel_move(Machine& source, const SimulatedAccount& account);
   void disturb_move(Machine& machine);
   void step_wall_clock(Machine& machine);
+  void disturb_archive(Machine& machine);
   void drain_machine(Machine& machine);
   void inject_fault(Fault fault, Machine& machine);
   // Runs `fault` now, or at one of the machine's next actions.

@@ -6,12 +6,13 @@
 namespace tenantdb::simulator {
 
 Machine::Machine(std::string name, const Scenario& scenario, Scheduler& scheduler, Fabric& fabric,
-                 DirectoryService& directory)
+                 DirectoryService& directory, ObjectService* objects)
     : name_(std::move(name)),
       scenario_(scenario),
       scheduler_(scheduler),
       fabric_(fabric),
-      directory_(directory) {
+      directory_(directory),
+      objects_(objects) {
   replace_disk(std::make_unique<Disk>(scheduler, scenario.disk));
 }
 
@@ -81,9 +82,19 @@ Result<void> Machine::open_server(Server& server) {
   server.rpc = std::make_unique<net::RpcNode>(server.process, *server.network);
   server.checked_directory =
       std::make_unique<cluster::CheckedDirectory>(server.process, *server.directory);
+  cluster::ClusterOptions options = scenario_.cluster;
+  if (scenario_.has_object_store) {
+    server.repository = std::make_unique<archive::Repository>(
+        server.process,
+        objects_->create_client(name_, [this] { count_action(Action::kArchiveRequest); }),
+        archive::BlockCodec());
+    server.offloader = std::make_unique<archive::HistoryOffloader>(
+        *server.repository, *server.store, *server.rpc, scenario_.archive, server_name_);
+    options.history_archive = server.offloader.get();
+  }
   server.node = std::make_unique<cluster::Node>(server.process, *server.file_system,
                                                 *server.checked_directory, *server.rpc,
-                                                *server.store, identity, scenario_.cluster);
+                                                *server.store, identity, options);
   server.confirmer = std::make_unique<cluster::ParallelConfirmer>(
       server.process, *server.rpc, server.node->get_local_feed_finder());
   server.node->set_replacement_handler([this] {
@@ -93,7 +104,14 @@ Result<void> Machine::open_server(Server& server) {
   });
   TDB_TRY(server.rpc->listen(name_ + ":1"));
   is_listening_ = true;
-  return server.node->start(kNoDeadline);
+  TDB_TRY(server.node->start(kNoDeadline));
+  if (scenario_.has_object_store) {
+    server.archiver = std::make_unique<archive::Archiver>(
+        archive::Archiver::Dependencies{*server.repository, *server.store, *server.node,
+                                        *server.checked_directory},
+        scenario_.archive, server_name_, scenario_.store.directory);
+  }
+  return {};
 }
 
 void Machine::handle_failure(std::string_view reason) {
@@ -123,6 +141,10 @@ void Machine::stop(bool hands_over_accounts) {
     is_stopper = true;
     close_listener();
     log_info("stopping");
+    if (scenario_.has_object_store) {
+      server.archiver->request_stop();
+      server.offloader->request_stop();
+    }
     server.node->stop();
     server.rpc->stop();
     server.store->stop();
@@ -131,7 +153,9 @@ void Machine::stop(bool hands_over_accounts) {
     }
     server.pins.clear();
     server.confirmer.reset();
+    server.archiver.reset();
     server.node.reset();
+    server.offloader.reset();
     server.rpc.reset();
     server.store.reset();
   });

@@ -7,10 +7,13 @@
 #include <string>
 #include <vector>
 
+#include "archive/archiver.h"
+#include "archive/history_offloader.h"
 #include "cluster/node.h"
 #include "simulator/environment/directory.h"
 #include "simulator/environment/disk.h"
 #include "simulator/environment/network.h"
+#include "simulator/environment/object_store.h"
 #include "simulator/scenario.h"
 #include "txn/store.h"
 
@@ -26,19 +29,24 @@ struct Server {
   std::unique_ptr<txn::Store> store;
   std::unique_ptr<net::RpcNode> rpc;
   std::unique_ptr<cluster::Node> node;
+  // These three need Scenario::has_object_store.
+  std::unique_ptr<archive::Repository> repository;
+  std::unique_ptr<archive::HistoryOffloader> offloader;
+  std::unique_ptr<archive::Archiver> archiver;
   std::unique_ptr<cluster::ParallelConfirmer> confirmer;
   // Under Scenario::has_archive_pins, these keep the commits that have not been archived.
   std::vector<std::pair<std::shared_ptr<txn::Account>, std::unique_ptr<txn::RetentionPin>>> pins;
 };
 
 // What a server does that a fault can be timed by.
-enum class Action : std::uint8_t { kDiskChange, kNetworkSend, kDirectoryCommit };
+enum class Action : std::uint8_t { kDiskChange, kNetworkSend, kDirectoryCommit, kArchiveRequest };
 
 // A host with a disk, on which one server process at a time runs.
 class Machine {
  public:
+  // Scenario::has_object_store needs `objects`.
   Machine(std::string name, const Scenario& scenario, Scheduler& scheduler, Fabric& fabric,
-          DirectoryService& directory);
+          DirectoryService& directory, ObjectService* objects = nullptr);
 
   const std::string& get_name() const { return name_; }
   // The name under which later processes register, in place of the host's.
@@ -102,6 +110,7 @@ class Machine {
   Scheduler& scheduler_;
   Fabric& fabric_;
   DirectoryService& directory_;
+  ObjectService* const objects_;
   std::unique_ptr<Disk> disk_;
   Server* server_ = nullptr;  // Leaked when its process is killed.
   bool is_listening_ = false;

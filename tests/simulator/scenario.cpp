@@ -22,7 +22,8 @@ constexpr std::array kFaultNames = {"crash",
                                     "duplicate_server",
                                     "bit_flip",
                                     "directory_loss",
-                                    "empty_start"};
+                                    "empty_start",
+                                    "archive_faults"};
 
 std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   if (scenario.server_count > 1 && !scenario.has_isolated_faults && random.draw_chance(0.1)) {
@@ -101,6 +102,27 @@ void draw_resource_limits(Random& random, Scenario& scenario) {
   }
 }
 
+void draw_archive_options(Random& random, Scenario& scenario) {
+  archive::ArchiveOptions& options = scenario.archive;
+  scenario.has_object_store = true;
+  options.store.url = "simulated";
+  options.upload_interval = random.draw_duration(50ms, 500ms);
+  options.segment_bytes = random.draw_scale(8 << 10, 256 << 10);
+  options.pack_age = random.draw_duration(500ms, 5s);
+  options.check_interval = random.draw_duration(2s, 20s);
+  options.snapshot_interval = random.draw_duration(1s, 20s);
+  options.local_history_bytes = random.draw_scale(1 << 10, 1 << 20);
+  options.local_history_age = random.draw_duration(400ms, 4s);
+  options.min_omitted_age = random.draw_duration(1ms, 500ms);
+  if (scenario.has_retention) {
+    options.retention_age = random.draw_duration(2s, 8s);
+    scenario.store.log_min_age = options.retention_age / 2;
+  }
+  if (!scenario.faults.empty()) {
+    scenario.faults.push_back(Fault::kArchiveFaults);
+  }
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Random& random, const Variation& variation) {
@@ -137,6 +159,10 @@ Scenario Scenario::draw(Random& random, const Variation& variation) {
     // Derived from an earlier draw, so that it changes no other scenario.
     scenario.has_clock_steps = scenario.cluster.max_transfer_count == 1;
   }
+  // Derived from an earlier draw, so that it changes no other scenario.
+  if (scenario.store.checkpoint_wal_bytes % 3 == 0) {
+    draw_archive_options(random, scenario);
+  }
   scenario.has_moves = scenario.server_count > 1 && !variation.omits_moves;
   scenario.transaction_interval *= variation.halves_load ? 2 : 1;
   for (int index = 0; index < variation.index; ++index) {
@@ -158,7 +184,7 @@ std::string Scenario::describe() const {
   }
   return description + (faults.empty() ? "none" : "") + (has_isolated_faults ? " isolated" : "") +
          (has_retention ? " retention" : "") + (has_archive_pins ? " archive_pins" : "") +
-         (has_clock_steps ? " clock_steps" : "");
+         (has_clock_steps ? " clock_steps" : "") + (has_object_store ? " object_store" : "");
 }
 
 }  // namespace tenantdb::simulator

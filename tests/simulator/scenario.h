@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/options.h"
 #include "cluster/options.h"
 #include "simulator/environment/disk.h"
 #include "simulator/environment/network.h"
@@ -32,6 +33,7 @@ enum class Fault : std::uint8_t {
   // These two come with no fault that destroys a copy.
   kDirectoryLoss,  // The directory comes back empty, and an operator rebuilds it.
   kEmptyStart,     // Servers run on empty disks for a while, and then get their own back.
+  kArchiveFaults,  // See ObjectService::HostFault. Every scenario with an archive has it.
 };
 
 // Changes to a seed's run, which tell an overload from a stall that a move causes.
@@ -68,11 +70,15 @@ struct Scenario {
   bool has_retention = false;  // Change logs lose their start.
   // The archive pins what it has yet to read. It then has no gap, but may hide a missing pin.
   bool has_archive_pins = false;
+  // Servers upload to an object store, and trim and omit what it holds. Under `has_retention`, it
+  // also expires, and an operator erases it.
+  bool has_object_store = false;
 
   DiskOptions disk;
   NetworkOptions network;
   txn::StoreOptions store;
   cluster::ClusterOptions cluster;
+  archive::ArchiveOptions archive;
 };
 
 }  // namespace tenantdb::simulator

@@ -252,7 +252,7 @@ void duplicate_server(World& world, Machine& original,
   const std::string& server = original.get_server_name();
   Machine& duplicate =
       world.machines.emplace_back(fmt::format("h{}", world.machines.size()), world.scenario,
-                                  world.scheduler, world.fabric, world.directory);
+                                  world.scheduler, world.fabric, world.directory, &world.objects);
   duplicate.set_server_name(server);
   original.has_duplicate = duplicate.has_duplicate = true;
   const bool follows_crash = world.random.draw_chance(0.25);

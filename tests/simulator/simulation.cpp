@@ -11,6 +11,7 @@
 #include "simulator/workload/archive.h"
 #include "simulator/workload/clients.h"
 #include "simulator/workload/final_state.h"
+#include "simulator/workload/object_store_check.h"
 
 namespace tenantdb::simulator {
 namespace {
@@ -61,6 +62,9 @@ Result<void> check_account(World& world, SimulatedAccount& account) {
 
 void check_accounts(World& world) {
   require_converged(world);
+  if (world.scenario.has_object_store) {
+    wait_until_archived(world);
+  }
   for (SimulatedAccount& account : world.accounts) {
     const Result<void> status = check_account(world, account);
     TDB_CHECK(status.ok(), "{} account={}", status.error().message, account.name);
@@ -108,6 +112,9 @@ void run_phases(World& world) {
     }
   }
   check_accounts(world);
+  if (world.scenario.has_object_store) {
+    check_object_store(world);
+  }
   check_routes(world);
   world.gateway.reset();
   if (world.scenario.cluster.copy_count > 1 && world.random.draw_chance(0.3)) {

@@ -51,7 +51,8 @@ World::World(std::uint64_t seed, const Variation& variation)
       fabric(scheduler, scenario.network),
       directory(scheduler, fabric) {
   for (std::size_t index = 0; index < scenario.server_count; ++index) {
-    machines.emplace_back(fmt::format("s{}", index), scenario, scheduler, fabric, directory);
+    machines.emplace_back(fmt::format("s{}", index), scenario, scheduler, fabric, directory,
+                          &objects);
   }
 }
 

@@ -45,6 +45,7 @@ struct World {
   const Scenario scenario;
   Fabric fabric;
   DirectoryService directory;
+  ObjectService objects{scheduler};
   std::deque<Machine> machines;  // Fault::kDuplicateServer appends to it.
   std::optional<Gateway> gateway;
   std::deque<SimulatedAccount> accounts;

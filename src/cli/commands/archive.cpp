@@ -1,9 +1,11 @@
+#include <map>
 #include <set>
 
 #include "base/task_group.h"
 #include "cli/commands/commands.h"
 #include "cli/context.h"
 #include "cli/output.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -61,10 +63,49 @@ Result<void> check_report(const Report& report) {
                     *report.problems.begin(), report.problems.size());
 }
 
+// The directory lists a purge until a server has announced it in the archive. From then on it is
+// pending until every server has done its part.
+std::set<std::string> list_pending_erasures(const std::vector<cluster::DirectoryEntry>& purges,
+                                            const std::vector<Result<json::object>>& responses) {
+  std::set<std::string> account_ids;
+  for (const cluster::DirectoryEntry& entry : purges) {
+    account_ids.insert(entry.key.substr(cluster::kErasurePrefix.size()));
+  }
+  std::map<std::pair<std::string, std::string>, std::size_t> done_counts;
+  for (const Result<json::object>& response : responses) {
+    for (const json::value& value :
+         response.ok() ? response->at("erasures").as_array() : json::array()) {
+      const json::object& erasure = value.as_object();
+      done_counts[{get_text(erasure, "account_id"), get_text(erasure, "key")}] +=
+          erasure.at("is_done").as_bool() ? 1 : 0;
+    }
+  }
+  for (const auto& [erasure, done_count] : done_counts) {
+    if (done_count < responses.size()) {
+      account_ids.insert(erasure.first);
+    }
+  }
+  return account_ids;
+}
+
 Result<void> run_status(Context& context, const StatusOptions& options) {
   TDB_ASSIGN(const ClusterClient* client, context.open_cluster());
   TDB_ASSIGN(const auto servers, client->list_servers());
-  Report report = merge_responses(servers, client->call_servers(servers, {"archive/status"}));
+  TDB_ASSIGN(const auto purges,
+             client->get_registry().list_entries(cluster::kErasurePrefix, client->make_deadline()));
+  const auto responses = client->call_servers(servers, {"archive/status"});
+  Report report = merge_responses(servers, responses);
+  const std::set<std::string> erasures = list_pending_erasures(purges, responses);
+  std::set<std::string> cluster_ids;
+  for (const Result<json::object>& response : responses) {
+    if (response.ok() && !get_text(*response, "cluster_id").empty()) {
+      cluster_ids.insert(get_text(*response, "cluster_id"));
+    }
+  }
+  if (cluster_ids.size() > 1) {
+    report.problems.insert(
+        fmt::format("the servers use {} different archives", cluster_ids.size()));
+  }
   double lag_seconds = 0;
   for (const json::value& account : report.accounts) {
     lag_seconds = std::max(lag_seconds, account.at("lag_seconds").to_number<double>());
@@ -74,12 +115,23 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   }
   if (!context.prints_json) {
     print_line(fmt::format("Lag: {:.1f} s", lag_seconds));
+    for (const std::string& account_id : erasures) {
+      print_line("An erasure is pending: account_id=" + account_id);
+    }
   }
-  print_report(context, report, {"LAG SECONDS", "lag_seconds"}, {{"lag_seconds", lag_seconds}});
+  print_report(context, report, {"LAG SECONDS", "lag_seconds"},
+               {{"lag_seconds", lag_seconds},
+                {"pending_erasures", json::array(erasures.begin(), erasures.end())}});
   return options.is_check ? check_report(report) : Result<void>();
 }
 
 }  // namespace
+
+std::string describe_pending_erasure(AccountId account_id) {
+  return fmt::format(
+      " The erasure from the archive is pending while `archive status` lists account_id={:016x}.",
+      to_number(account_id));
+}
 
 Result<void> restore_all_accounts(Context& context, const std::string& url,
                                   const std::optional<std::string>& time) {

@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "cluster/directory/record_codec.h"
 #include "server/units.h"
 
 namespace tenantdb::cli {
@@ -51,7 +52,14 @@ Result<void> run_drop(Context& context, const DropOptions& options) {
   json::object result = {{"name", options.name}, {"state", "dropped"}, {"kept_as", nullptr}};
   if (options.purges) {
     TDB_TRY(purge_account(*cluster, record));
-    print_result(context, result, fmt::format("Deleted account {}.", options.name));
+    const auto archives =
+        cluster->get_registry().list_entries(cluster::kArchivePrefix, cluster->make_deadline());
+    std::string message = fmt::format("Deleted account {}.", options.name);
+    if (!archives.ok() || !archives->empty()) {
+      result["archive_erasure"] = "pending";
+      message += describe_pending_erasure(record.id);
+    }
+    print_result(context, result, message);
     return {};
   }
   if (record.is_undecided) {

@@ -18,6 +18,7 @@ struct LogOptions {
 struct DiscardOptions {
   std::string account;
   bool accepts_loss = false;
+  bool erases_archive = false;
 };
 
 template <typename T>
@@ -135,19 +136,29 @@ Result<void> run_discard(Context& context, const DiscardOptions& options) {
                       "no restore can replay discarded commits; pass --accept-history-loss");
   }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  TDB_ASSIGN(const OwnerResponse response, cluster->call_owner(options.account, {"log/discard"}));
+  if (options.erases_archive) {
+    TDB_TRY(cluster->call_owner(options.account, {"archive/erase"}));
+  }
+  TDB_ASSIGN(OwnerResponse response, cluster->call_owner(options.account, {"log/discard"}));
   for (const cluster::CopyLocation& standby : response.record.standbys) {
-    const Result<json::object> result = cluster->call_server(
-        standby.server, {"log/discard", {{"account", options.account}, {"is_standby", true}}});
+    const Result<json::object> result =
+        cluster->call_server(standby.server, {"log/discard",
+                                              {{"account", options.account},
+                                               {"is_standby", true},
+                                               {"is_erasure", options.erases_archive}}});
     if (!result) {
       print_diagnostic("The standby keeps its change logs: " + result.error().message);
     }
   }
-  print_result(
-      context, response.body,
+  std::string message =
       fmt::format("Discarded the change logs of {} on {}, except for {} in use.", options.account,
                   response.record.owner.server,
-                  format_cell(response.body.at("retained_bytes"), CellFormat::kByteCount)));
+                  format_cell(response.body.at("retained_bytes"), CellFormat::kByteCount));
+  if (options.erases_archive) {
+    response.body["archive_erasure"] = "pending";
+    message += describe_pending_erasure(response.record.id);
+  }
+  print_result(context, response.body, message);
   return {};
 }
 
@@ -159,6 +170,8 @@ void add_log_commands(Command root) {
   DiscardOptions& discard_options = discard.set_action(run_discard);
   discard.add_parameter("ACCOUNT", discard_options.account, "The account's name").set_required();
   discard.add_flag("--accept-history-loss", discard_options.accepts_loss, "Required");
+  discard.add_flag("--archive", discard_options.erases_archive,
+                   "Also erase the history from all copies and the archive");
 
   Command show = log.add_subcommand("show", "Print a database's commits");
   LogOptions& options = show.set_action(run_show);

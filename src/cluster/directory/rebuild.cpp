@@ -88,7 +88,7 @@ Result<void> DirectoryRebuild::finish(const DirectoryContents& contents) {
     values[make_login_key(login)] = encode_record(holder);
   }
   for (const AccountId id : contents.dropped_accounts) {
-    values[make_tombstone_key(id)] = std::string();
+    values[make_tombstone_key(id)] = values[make_erasure_key(id)] = std::string();
   }
   std::vector<DirectoryTransaction::Write> writes;
   for (auto& [key, value] : values) {

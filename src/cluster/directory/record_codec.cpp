@@ -108,6 +108,10 @@ std::string make_copy_index_prefix(std::string_view server) {
   return fmt::format("{}{}/", kCopyIndexPrefix, server);
 }
 
+std::string make_erasure_key(AccountId id) {
+  return fmt::format("{}{:016x}", kErasurePrefix, to_number(id));
+}
+
 std::string make_tombstone_key(AccountId id) {
   return fmt::format("{}{:016x}", kTombstonePrefix, to_number(id));
 }
@@ -343,6 +347,7 @@ std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord
   } else {
     writes.push_back({make_account_key(before->name), std::nullopt});
     writes.push_back({make_tombstone_key(before->id), std::string()});
+    writes.push_back({make_erasure_key(before->id), std::string()});
   }
   const bool is_rename = before != nullptr && after != nullptr && before->name != after->name;
   if (is_rename) {

@@ -24,6 +24,9 @@ inline constexpr std::string_view kNamePrefix = "names/";
 inline constexpr std::string_view kCopyIndexPrefix = "copies/";
 inline constexpr std::string_view kCreationPrefix = "creations/";
 inline constexpr std::string_view kTombstonePrefix = "dropped/";
+inline constexpr std::string_view kArchivePrefix = "archives/";
+// A purged account has such a key until the archive has its tombstone.
+inline constexpr std::string_view kErasurePrefix = "erasures/";
 inline constexpr std::string_view kRebuildRequestPrefix = "rebuild_requests/";
 
 std::string make_account_key(std::string_view name);
@@ -42,6 +45,7 @@ std::string make_creation_key(std::string_view name);
 std::string make_copy_index_prefix(std::string_view server);
 // Has an empty value. It is the proof of a drop, which a missing record is not.
 std::string make_tombstone_key(AccountId id);
+std::string make_erasure_key(AccountId id);
 // For Directory::detect_restore(). A rebuild accepts a restore, so each generation has its own.
 std::string make_log_index_key(Generation generation);
 // Holds the ServerRecord of a server that waits for a rebuild.

@@ -40,6 +40,7 @@ constexpr Operation kOperations[] = {
     {"account/suspend", suspend_account, true},
     {"account/undrop", undrop_account, true},
     {"account/verify", verify_copy, true, true},
+    {"archive/erase", erase_archived_history, true, true},
     {"archive/restore", restore_from_archive, true},
     {"archive/status", get_archive_status},
     {"copies/list", list_copies},

@@ -1,15 +1,26 @@
 // Dropping, undropping and purging an account; see journal/account-drop.md.
 
+#include "archive/archiver.h"
 #include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
 #include "server/local_logins.h"
 #include "sql/inspect/undropped_logins.h"
 
 namespace tenantdb::server {
+namespace {
+
+void report_new_name(const ServerParts& server) {
+  if (server.archiver != nullptr) {
+    server.archiver->request_refresh();
+  }
+}
+
+}  // namespace
 
 OperationResult drop_account(const ServerParts& server, Request& request) {
   const AccountId id{get_number(request.get_parameters(), "account_id")};
   TDB_TRY(server.node.drop_account(id, server.runtime.now() + kOperationTimeout));
+  report_new_name(server);
   server.sessions->kill_all_connections(id);
   return json::object();
 }
@@ -18,6 +29,7 @@ OperationResult undrop_account(const ServerParts& server, Request& request) {
   const AccountId id{get_number(request.get_parameters(), "account_id")};
   const std::string name = get_text(request.get_parameters(), "new_name");
   TDB_TRY(server.node.undrop_account(id, name, server.runtime.now() + kOperationTimeout));
+  report_new_name(server);
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
   TDB_ASSIGN(const bool has_replaced_login, sql::rename_main_login(*transactions, name));

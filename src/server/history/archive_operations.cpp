@@ -70,7 +70,29 @@ OperationResult get_archive_status(const ServerParts& server, Request& /*request
       problems.emplace_back(fmt::format("account={}: {}", name, problem));
     }
   }
-  return json::object{{"accounts", std::move(accounts)}, {"problems", std::move(problems)}};
+  json::array erasures;
+  for (const auto& [erasure, is_done] : status.erasures) {
+    erasures.push_back({{"key", erasure.get_key()},
+                        {"account_id", fmt::format("{:016x}", to_number(erasure.account))},
+                        {"is_done", is_done}});
+  }
+  return json::object{{"accounts", std::move(accounts)},
+                      {"problems", std::move(problems)},
+                      {"erasures", std::move(erasures)},
+                      {"cluster_id", server.archive->get_cluster_id()}};
+}
+
+OperationResult erase_archived_history(const ServerParts& server, Request& request) {
+  if (server.archiver == nullptr) {
+    return Error{ErrorCode::kFailedPrecondition, "archive.url is not set"};
+  }
+  const std::string name = get_text(request.get_parameters(), "account");
+  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
+  TDB_TRY(server.archiver->erase_history(copy.status.record.id, [&]() -> Result<void> {
+    TDB_TRY(get_owned_copy(server, name));
+    return request.check_connected();
+  }));
+  return json::object();
 }
 
 OperationResult restore_from_archive(const ServerParts& server, Request& request) {

@@ -320,7 +320,8 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
   TDB_ASSIGN(const LocalCopy copy, is_standby ? get_local_copy(server, account_name)
                                               : get_owned_copy(server, account_name));
   if (const auto damage = copy.account->get_tolerated_damage();
-      !is_standby || (damage && !damage->affects_tables)) {
+      !is_standby || get_flag(request.get_parameters(), "is_erasure") ||
+      (damage && !damage->affects_tables)) {
     TDB_TRY(copy.account->discard_history());
   }
   return json::object{{"retained_bytes", copy.account->get_statistics().log_bytes}};

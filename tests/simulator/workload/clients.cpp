@@ -36,6 +36,22 @@ bool can_cause_error(Fault fault, ErrorCode code) {
   }
 }
 
+Result<void> commit_nothing(const std::shared_ptr<txn::Account>& /*account*/) {
+  return {};
+}
+
+// Gives the archive something to erase.
+Result<void> commit_first_key(const std::shared_ptr<txn::Account>& account) {
+  TDB_ASSIGN(const auto transactions, account->get_transactions());
+  const auto transaction = transactions->begin();
+  TDB_TRY(transaction->begin_statement({}));
+  TDB_TRY(
+      transaction->lock_space({kSystemDatabase, txn::kCatalogSpace}, txn::SpaceLockMode::kUpdate));
+  TDB_TRY(transaction->write({kSystemDatabase, txn::kCatalogSpace}, "key", std::nullopt, "value"));
+  TDB_TRY(transaction->commit());
+  return {};
+}
+
 }  // namespace
 
 void Clients::start(TimePoint end) {
@@ -56,6 +72,9 @@ void Clients::start(TimePoint end) {
     }
   });
   tasks_.spawn("operator", [this, end] { create_and_drop_accounts(end); });
+  if (world_.scenario.has_object_store && world_.scenario.has_retention) {
+    tasks_.spawn("eraser", [this, end] { erase_archived_history(end); });
+  }
   for (SimulatedAccount& account : world_.accounts) {
     if (world_.scenario.has_isolated_faults) {
       tasks_.spawn("write_probe", [this, &account, end] { probe_writes(account, end); });
@@ -136,12 +155,29 @@ void Clients::create_and_drop_accounts(TimePoint end) {
     } else if (world_.root.now() < end) {
       world_.pick_machine().call("create_account", [&](Server& server) {
         std::ignore = server.node->create_account(
-            name, [](const auto&) { return Result<void>(); }, server.process.now() + 1s);
+            name, world_.scenario.has_object_store ? commit_first_key : commit_nothing,
+            server.process.now() + 1s);
       });
     } else if (!has_dropped && world_.directory.get_pending_commit_count() == 0 &&
                !world_.directory.has_lost_data()) {
       return;
     }
+  }
+}
+
+void Clients::erase_archived_history(TimePoint end) {
+  for (world_.root.sleep_for(world_.random.draw_duration(1s, 20s)); world_.root.now() < end;
+       world_.root.sleep_for(world_.random.draw_duration(1s, 5s))) {
+    const SimulatedAccount& account = world_.random.pick(world_.accounts);
+    world_.pick_machine().call("erase_history", [&](Server& server) {
+      const TimePoint deadline = server.process.now() + 1s;
+      const auto check_deadline = [&] {
+        return server.process.now() < deadline ? Result<void>() : Error{ErrorCode::kTimeout};
+      };
+      if (server.archiver->erase_history(account.id, check_deadline)) {
+        TDB_PROBE("archive.history_erased");
+      }
+    });
   }
 }
 

@@ -30,6 +30,7 @@ class Clients {
   void check_outcome(const Result<void>& status, Duration stall) const;
   void probe_writes(SimulatedAccount& account, TimePoint end);
   void create_and_drop_accounts(TimePoint end);
+  void erase_archived_history(TimePoint end);
   void read_change_log(Server& server);
 
   World& world_;

@@ -1,5 +1,6 @@
 #include "simulator/workload/final_state.h"
 
+#include "archive/account_history.h"
 #include "changelog/fragment.h"
 #include "simulator/workload/archive.h"
 #include "simulator/workload/programs.h"
@@ -11,11 +12,11 @@ namespace {
 using changelog::Record;
 
 // Builds the account's log from each database's own, as a subscriber to them would.
-Result<std::vector<LoggedCommit>> read_change_logs(txn::Account& copy,
+Result<std::vector<LoggedCommit>> read_change_logs(archive::AccountHistory& history,
                                                    const txn::AccountContents& contents) {
   std::vector<LoggedCommit> log(to_number(contents.head.sequence));
   for (const txn::DatabaseStatus& database : contents.databases) {
-    TDB_ASSIGN(const auto reader, copy.open_log(database.id, LogPosition{1}));
+    TDB_ASSIGN(const auto reader, history.open_log(database.id, LogPosition{1}));
     while (true) {
       TDB_ASSIGN(const std::optional<Record> record, reader->read_next());
       if (!record) {
@@ -24,20 +25,31 @@ Result<std::vector<LoggedCommit>> read_change_logs(txn::Account& copy,
       TDB_TRY(add_record(*record, log.at(to_number(record->header.sequence) - 1)));
     }
   }
-  TDB_ASSIGN(const auto stubs, copy.open_log(changelog::kFragmentStubLog, LogPosition{1}));
-  while (true) {
-    TDB_ASSIGN(const std::optional<Record> stub, stubs->read_next());
-    if (!stub) {
-      return log;
+  TDB_ASSIGN(const auto stream, history.open_stream(Sequence{}));
+  for (std::size_t byte_count = 1; byte_count > 0;) {
+    std::string records;
+    TDB_ASSIGN(byte_count, stream->read_records(records, 1 << 20));
+    for (std::string_view rest = records; !rest.empty();) {
+      if (const changelog::RecordHeader header = changelog::take_record(rest).header;
+          header.is_fragment()) {
+        LoggedCommit& commit = log.at(to_number(header.sequence) - 1);
+        commit.is_fragment = commit.positions.empty();
+      }
     }
-    LoggedCommit& commit = log.at(to_number(stub->header.sequence) - 1);
-    commit.is_fragment = commit.positions.empty();
   }
+  return log;
 }
 
-Result<void> replay_history(txn::Store& store, txn::Account& copy, txn::Head expected) {
-  TDB_ASSIGN(const auto replay, store.open_replay(copy, ""));
-  TDB_ASSIGN(const auto stream, copy.open_stream(Sequence{}, txn::StreamEnd::kApplied));
+// P7: only segments may stand in for the copy's own files.
+archive::AccountHistory open_history(Server& server, txn::Account& copy) {
+  return {server.repository.get(), copy, /*pack_servers=*/{}};
+}
+
+Result<void> replay_history(Server& server, txn::Account& copy, txn::Head expected) {
+  archive::AccountHistory history = open_history(server, copy);
+  const auto pin = copy.pin_history(Sequence{});
+  TDB_ASSIGN(const auto replay, server.store->open_replay(history, ""));
+  TDB_ASSIGN(const auto stream, history.open_stream(Sequence{}));
   for (std::size_t byte_count = 1; byte_count > 0;) {
     std::string records;
     TDB_ASSIGN(byte_count, stream->read_records(records, 1 << 20));
@@ -51,7 +63,8 @@ Result<void> replay_history(txn::Store& store, txn::Account& copy, txn::Head exp
   return {};
 }
 
-Result<void> read_owner(txn::Account& copy, bool reads_logs, FinalState& state, txn::Head& head) {
+Result<void> read_owner(Server& server, txn::Account& copy, bool reads_logs, FinalState& state,
+                        txn::Head& head) {
   TDB_ASSIGN(const auto manager, copy.get_transactions());
   // Opening the account abandons what earlier owners were staging.
   TDB_TRY(copy.wait_until_applied(copy.get_progress().sequenced.sequence, kNoDeadline));
@@ -60,7 +73,8 @@ Result<void> read_owner(txn::Account& copy, bool reads_logs, FinalState& state, 
   TDB_ASSIGN(state.contents, read_contents(*transaction));
   TDB_ASSIGN(const txn::AccountContents contents, copy.verify_contents());
   if (reads_logs) {
-    TDB_ASSIGN(state.log, read_change_logs(copy, contents));
+    archive::AccountHistory history = open_history(server, copy);
+    TDB_ASSIGN(state.log, read_change_logs(history, contents));
   }
   head = contents.head;
   return {};
@@ -93,8 +107,8 @@ Result<FinalState> read_final_state(World& world, SimulatedAccount& account) {
   const cluster::AccountRecord record = world.get_record(account);
   FinalState state;
   txn::Head head;
-  TDB_TRY(call_on_copy(world, account.id, record.owner, [&](Server&, txn::Account& copy) {
-    return read_owner(copy, !world.scenario.has_retention, state, head);
+  TDB_TRY(call_on_copy(world, account.id, record.owner, [&](Server& server, txn::Account& copy) {
+    return read_owner(server, copy, !world.scenario.has_retention, state, head);
   }));
   for (const cluster::CopyLocation& standby : record.standbys) {
     TDB_TRY(call_on_copy(world, account.id, standby, [&](Server& server, txn::Account& copy) {
@@ -122,10 +136,9 @@ Result<FinalState> read_final_state(World& world, SimulatedAccount& account) {
     }
     return state;
   }
-  TDB_TRY(call_on_copy(world, account.id, record.get_first_standby().value_or(record.owner),
-                       [&](Server& server, txn::Account& copy) {
-                         return replay_history(*server.store, copy, head);
-                       }));
+  TDB_TRY(call_on_copy(
+      world, account.id, record.get_first_standby().value_or(record.owner),
+      [&](Server& server, txn::Account& copy) { return replay_history(server, copy, head); }));
   return state;
 }
 

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "archive/chain.h"
+#include "archive/snapshots.h"
+
+namespace tenantdb::archive {
+
+// Reads the objects that a restore of the account's latest state needs. It also reads the earlier
+// ones or, if those are large, a share that `check_number` rotates. Marks the damaged ones, so that
+// the next update replaces them, and describes them in the result.
+Result<std::string> mark_damaged_objects(Repository& repository, AccountId account,
+                                         std::uint64_t check_number,
+                                         const CancellationCheck& check_cancelled);
+
+}  // namespace tenantdb::archive

@@ -1,0 +1,174 @@
+// How the Archiver learns which accounts it owns, and how far their previous owners had come.
+
+#include "archive/archiver.h"
+#include "base/hash.h"
+#include "base/probe.h"
+#include "cluster/epoch.h"
+#include "cluster/ownership.h"
+
+namespace tenantdb::archive {
+namespace {
+
+// In upload intervals.
+constexpr int kRefreshIntervals = 30;
+constexpr int kStateIntervals = 15;
+// An account that is further ahead of its published position gets a listing, which is current.
+constexpr std::uint64_t kMaxRepeatedCommitCount = 1000;
+
+// Costs much less than a listing of the node's copies, and changes with each of their roles.
+std::uint64_t hash_copies(const txn::Store& store) {
+  std::uint64_t hash = 0;
+  for (const std::shared_ptr<txn::Account>& account : store.list_copies()) {
+    yield_if_due();
+    const std::array fields{hash, to_number(account->get_key().copy),
+                            account->is_owner() ? to_number(account->get_first_owner_epoch()) : 0};
+    hash = compute_hash64({reinterpret_cast<const char*>(fields.data()), sizeof fields});
+  }
+  return hash;
+}
+
+}  // namespace
+
+void Archiver::track_ownerships() {
+  const TimePoint now = runtime_.now();
+  const std::uint64_t hash = hash_copies(parts_.store);
+  const bool is_requested = is_refresh_due_.exchange(false);
+  if (std::exchange(copies_hash_, hash) == hash && !is_requested && now < refresh_time_) {
+    return;
+  }
+  refresh_time_ = now + kRefreshIntervals * options_.upload_interval;
+  const auto previous = get_ownerships();
+  const auto current = std::make_shared<Ownerships>();
+  auto previous_owners = std::exchange(owners_, {});
+  for (const cluster::CopyStatus& copy : parts_.node.list_copies()) {
+    yield_if_due();
+    const txn::CopyKey key{copy.record.id, copy.record.owner.copy_id};
+    const auto account = parts_.store.find_copy(key);
+    if (account == nullptr) {
+      owners_[key.account] = copy.record.owner.server;
+      // The store's copy can change its role before the node publishes the record.
+      if (const auto own_id = cluster::find_copy_id(copy.record, server_)) {
+        const auto replica = parts_.store.find_copy({key.account, *own_id});
+        is_refresh_due_ = is_refresh_due_ || (replica && replica->is_owner());
+      }
+      continue;
+    }
+    const auto entry = previous->find(key.account);
+    std::shared_ptr<Ownership> ownership = entry == previous->end() ? nullptr : entry->second;
+    const Epoch epoch = account->get_first_owner_epoch();
+    if (!ownership || ownership->name != copy.record.name || ownership->key != key ||
+        ownership->epoch != epoch) {
+      const std::string& previous_owner =
+          ownership ? ownership->previous_owner : previous_owners[key.account];
+      ownership = std::make_shared<Ownership>(Ownership{
+          key, epoch, copy.record.name, previous_owner.empty() ? server_ : previous_owner});
+      ownership->update_time = ownership->listing_time = now;
+      ownership->check_number = runtime_.generate_random();
+      ownership->check_time =
+          now + Duration(runtime_.generate_random() % options_.get_check_interval().count());
+      ownership->archived_time = now - options_.upload_interval;
+    }
+    current->emplace_hint(current->end(), key.account, std::move(ownership));
+  }
+  if (std::ranges::any_of(*previous,
+                          [&](const auto& entry) { return !current->contains(entry.first); })) {
+    collector_.request_tombstones();
+  }
+  const std::lock_guard guard(mutex_);
+  ownerships_ = current;
+}
+
+Result<void> Archiver::adopt_positions() {
+  std::map<std::string, ServerState> states;
+  const auto ownerships = get_ownerships();
+  for (const auto& [id, ownership] : *ownerships) {
+    // Only this task sets the flag.
+    if (ownership->has_read_states || find_owned_copy(*ownership) == nullptr) {
+      continue;
+    }
+    yield_if_due();
+    for (const std::string& server : {ownership->previous_owner, server_}) {
+      if (!states.contains(server)) {
+        TDB_ASSIGN(ServerState state, read_server_state(parts_.repository, server));
+        states[server] = std::move(state);
+      }
+      if (const auto position = states[server].find(id); position != states[server].end()) {
+        adopt_position(*ownership, position->second);
+        break;
+      }
+    }
+    const std::lock_guard guard(mutex_);
+    ownership->has_read_states = true;
+  }
+  return {};
+}
+
+void Archiver::adopt_position(Ownership& ownership, const ArchivedPosition& position) {
+  const auto account = find_owned_copy(ownership);
+  bool is_usable = account != nullptr && !position.has_problem && position.name == ownership.name &&
+                   position.origin.epoch <= ownership.epoch &&
+                   !cluster::is_recovered_between(position.origin.epoch, ownership.epoch);
+  if (is_usable) {
+    // The commits since then were recent, so the account is open if there are any.
+    const txn::Progress progress = account->get_progress();
+    const Result<Head> head =
+        position.head.sequence <= progress.applied &&
+                to_number(progress.sequenced.sequence) - to_number(position.head.sequence) <=
+                    kMaxRepeatedCommitCount
+            ? account->find_head(position.head.sequence)
+            : Head();
+    is_usable = head.ok() && *head == position.head;
+  }
+  const TimePoint now = runtime_.now();
+  const std::lock_guard guard(mutex_);
+  ownership.is_known_to_be_archived = true;
+  if (!is_usable) {
+    return;
+  }
+  TDB_PROBE("archive.position_adopted");
+  ownership.origin = {ownership.key.account, position.origin.timeline, ownership.epoch};
+  ownership.archived = position.head;
+  ownership.packed_bytes = position.packed_bytes;
+  ownership.update_time = ownership.check_time;
+  if (position.packed_bytes > 0) {
+    ownership.packed_time = now - position.packed_age;
+    ownership.update_time =
+        std::min(ownership.check_time, ownership.packed_time + options_.pack_age);
+  }
+  is_state_changed_ = true;
+}
+
+// The first one precedes this process's packs, so that the server is known once it is removed.
+Result<void> Archiver::publish_state() {
+  const TimePoint now = runtime_.now();
+  if (state_time_ &&
+      (!is_state_changed_ || now < *state_time_ + kStateIntervals * options_.upload_interval)) {
+    return {};
+  }
+  is_state_changed_ = false;
+  // An account that this process has yet to serve keeps its earlier position.
+  TDB_ASSIGN(ServerState earlier_state, read_server_state(parts_.repository, server_));
+  ServerState state;
+  const auto ownerships = get_ownerships();
+  for (const auto& [id, ownership] : *ownerships) {
+    yield_if_due();
+    const std::lock_guard guard(mutex_);
+    if (ownership->origin) {
+      state[id] = {ownership->name,
+                   *ownership->origin,
+                   ownership->archived,
+                   ownership->packed_bytes,
+                   now - std::min(now, ownership->packed_time),
+                   !ownership->problem.empty()};
+    } else {
+      state.insert(earlier_state.extract(id));
+    }
+  }
+  const Result<void> result = write_server_state(parts_.repository, server_, state);
+  is_state_changed_ = is_state_changed_ || !result.ok();
+  TDB_TRY(result);
+  state_time_ = now;
+  return {};
+}
+
+}  // namespace tenantdb::archive

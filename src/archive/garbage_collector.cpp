@@ -1,0 +1,382 @@
+#include "archive/garbage_collector.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "archive/cluster_marker.h"
+#include "archive/expiry.h"
+#include "archive/server_state.h"
+#include "base/probe.h"
+#include "cluster/directory/record_codec.h"
+#include "cluster/directory/registry.h"
+
+namespace tenantdb::archive {
+namespace {
+
+constexpr Duration kDirectoryTimeout = 2s;
+// In upload intervals.
+constexpr int kTombstoneIntervals = 30;
+constexpr int kErasureIntervals = 5;
+constexpr Duration kMaxCheckInterval = 10min;
+constexpr std::chrono::hours kMaxUploadDuration{24};
+
+Result<void> delete_incomplete_files(Repository& repository) {
+  TDB_ASSIGN(const auto objects, repository.list_objects(kIncompletePrefix));
+  for (const auto& [key, size] : objects) {
+    const std::size_t offset = key.find('/') + 1;
+    if (std::uint64_t time = 0;
+        absl::SimpleHexAtoi(key.substr(offset, key.find('-') - offset), &time) &&
+        decode_time(time) + kMaxUploadDuration < repository.get_runtime().get_wall_time()) {
+      TDB_TRY(repository.delete_object(key));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(Repository& repository, cluster::Directory& directory,
+                                   const ArchiveOptions& options, std::string server, Host& host)
+    : repository_(repository),
+      runtime_(repository.get_runtime()),
+      directory_(directory),
+      options_(options),
+      server_(std::move(server)),
+      host_(host),
+      tombstone_time_(runtime_.now()),
+      erasure_time_(tombstone_time_),
+      check_time_(tombstone_time_),
+      full_check_time_(tombstone_time_),
+      deletion_time_(tombstone_time_ + options.pack_age / 2) {}
+
+Result<void> GarbageCollector::run_round() {
+  TDB_TRY(host_.check_running());
+  const TimePoint now = runtime_.now();
+  const auto take_turn = [now](TimePoint& time, Duration interval) {
+    const bool is_due = time <= now;
+    time = is_due ? now + interval : time;
+    return is_due;
+  };
+  Result<void> result;
+  const auto keep_error = [&](const Result<void>& step) { result = result.ok() ? step : result; };
+  if (are_tombstones_due_.exchange(false) ||
+      take_turn(tombstone_time_, kTombstoneIntervals * options_.upload_interval)) {
+    keep_error(copy_tombstones());
+    // The directory's outage is reported elsewhere.
+    std::ignore =
+        publish_cluster_id(runtime_, directory_, options_.store.url, repository_.get_cluster_id());
+  }
+  const Status status = get_status();
+  if (take_turn(erasure_time_, kErasureIntervals * options_.upload_interval) ||
+      std::ranges::any_of(status.erasures, [](const auto& entry) { return !entry.second; })) {
+    keep_error(advance_erasures());
+  }
+  if (take_turn(check_time_, std::min(options_.check_interval, kMaxCheckInterval))) {
+    keep_error(check_packs(take_turn(full_check_time_, options_.check_interval)));
+  }
+  if (take_turn(deletion_time_, options_.pack_age / 2)) {
+    keep_error(delete_garbage());
+  }
+  return result;
+}
+
+GarbageCollector::Status GarbageCollector::get_status() const {
+  const std::lock_guard guard(mutex_);
+  Status status{damage_};
+  for (const auto& [erasure, progress] : erasures_) {
+    status.erasures[erasure] = progress.is_done;
+  }
+  return status;
+}
+
+void GarbageCollector::begin_upload(AccountId account) {
+  const std::lock_guard guard(mutex_);
+  uploading_accounts_.insert(account);
+  uploaded_accounts_.insert(account);
+}
+
+void GarbageCollector::end_upload(AccountId account) {
+  const std::lock_guard guard(mutex_);
+  uploading_accounts_.erase(uploading_accounts_.find(account));
+}
+
+void GarbageCollector::add_pack(std::string key) {
+  const std::lock_guard guard(mutex_);
+  own_packs_.emplace(std::move(key), false);
+}
+
+void GarbageCollector::add_erasure(const Erasure& erasure) {
+  const std::lock_guard guard(mutex_);
+  erasures_.try_emplace(erasure, ErasureProgress{runtime_.now()});
+}
+
+void GarbageCollector::forget_pack(const std::string& key) {
+  const std::lock_guard guard(mutex_);
+  own_packs_.erase(key);
+}
+
+// The purge's own transaction writes the directory's key, so no crash can lose a tombstone.
+Result<void> GarbageCollector::copy_tombstones() {
+  const auto entries =
+      cluster::Registry(directory_)
+          .list_entries(cluster::kErasurePrefix, runtime_.now() + kDirectoryTimeout);
+  if (!entries.ok()) {
+    return {};  // The directory's outage is reported elsewhere.
+  }
+  for (const cluster::DirectoryEntry& entry : *entries) {
+    std::uint64_t id = 0;
+    if (!absl::SimpleHexAtoi(entry.key.substr(cluster::kErasurePrefix.size()), &id)) {
+      continue;
+    }
+    const Erasure erasure = Erasure::make_purge(AccountId{id});
+    TDB_TRY(repository_.check_marker());
+    TDB_TRY(repository_.put_marker(make_tombstone_key(erasure.account)));
+    TDB_TRY(repository_.put_marker(erasure.get_key()));
+    add_erasure(erasure);
+    TDB_TRY(delete_purged_objects(repository_, erasure.account,
+                                  [this] { return host_.check_running(); }));
+    TDB_PROBE("archive.account_purged");
+    std::ignore = directory_.commit({.writes = {{entry.key, std::nullopt}}},
+                                    runtime_.now() + kDirectoryTimeout);
+  }
+  return {};
+}
+
+Result<void> GarbageCollector::advance_erasures() {
+  const TimePoint start_time = runtime_.now();
+  TDB_ASSIGN(const auto objects, repository_.list_objects(kErasurePrefix));
+  std::set<Erasure> listed;
+  for (const ObjectInfo& object : objects) {
+    if (const std::optional<Erasure> erasure = Erasure::parse_key(object.key)) {
+      listed.insert(*erasure);
+      add_erasure(*erasure);
+    }
+  }
+  std::vector<Erasure> started;
+  std::vector<Erasure> old;
+  std::unique_lock lock(mutex_);
+  std::erase_if(erasures_, [&](const auto& entry) {
+    return entry.second.start_time < start_time && !listed.contains(entry.first);
+  });
+  for (const auto& [erasure, progress] : erasures_) {
+    // By then, even a server that was down deletes all its packs from before the erasure.
+    if (progress.is_done && progress.start_time + 2 * options_.pack_age < start_time) {
+      old.push_back(erasure);
+    } else if (!progress.is_done && !uploading_accounts_.contains(erasure.account)) {
+      started.push_back(erasure);
+    }
+  }
+  const bool affects_server =
+      !has_scanned_packs_ ||
+      std::ranges::any_of(started, [&](const Erasure& erasure) TDB_REQUIRES(mutex_) {
+        return uploaded_accounts_.contains(erasure.account);
+      });
+  lock.unlock();
+
+  // A replaced owner may have uploaded since the first deletion.
+  const auto delete_late_objects = [this](const Erasure& erasure) {
+    return erasure.is_purge() ? delete_purged_objects(repository_, erasure.account,
+                                                      [this] { return host_.check_running(); })
+                              : Result<void>();
+  };
+  for (const Erasure& erasure : old) {
+    TDB_TRY(delete_late_objects(erasure));
+    TDB_TRY(repository_.delete_object(erasure.get_key()));
+  }
+  if (started.empty()) {
+    return {};
+  }
+  TDB_ASSIGN(const auto removed_servers, list_removed_servers());
+  std::vector<std::string> servers = removed_servers.value_or(std::vector<std::string>());
+  if (affects_server) {
+    servers.push_back(server_);
+    for (const Erasure& erasure : started) {
+      TDB_TRY(delete_late_objects(erasure));
+    }
+  }
+  TDB_ASSIGN(const bool is_done, erase_from_packs(started, servers));
+  TDB_TRY(repository_.check_marker());
+  has_scanned_packs_ = true;
+  lock.lock();
+  for (const Erasure& erasure : started) {
+    erasures_.at(erasure).is_done = is_done;
+  }
+  return {};
+}
+
+Result<bool> GarbageCollector::erase_from_packs(const std::vector<Erasure>& erasures,
+                                                const std::vector<std::string>& servers) {
+  bool is_done = true;
+  RestorableEnds ends;
+  for (const std::string& server : servers) {
+    TDB_ASSIGN(const auto objects, repository_.list_objects(get_pack_prefix(server)));
+    for (const auto& [key, size] : objects) {
+      TDB_TRY(host_.check_running());
+      const Result<std::vector<PackEntry>> entries = read_pack_index(repository_, key);
+      if (is_object_lost(entries)) {
+        is_done &= entries.has_error(ErrorCode::kNotFound);  // A damaged one goes as a whole.
+        continue;
+      }
+      TDB_TRY(entries);
+      std::vector<PackEntry> kept;
+      for (const PackEntry& entry : *entries) {
+        const bool is_erased = std::ranges::any_of(
+            erasures, [&](const Erasure& erasure) { return erasure.overlaps(entry.extent); });
+        // The entry's later commits may need a segment first.
+        TDB_ASSIGN(const bool is_removed, is_erased ? is_replaced(entry.extent, ends) : false);
+        if (!is_removed) {
+          kept.push_back(entry);
+          const std::lock_guard guard(mutex_);
+          uploaded_accounts_.insert(entry.extent.origin.account);
+        }
+        is_done &= is_removed || !is_erased;
+      }
+      if (kept.size() < entries->size()) {
+        TDB_PROBE("archive.pack_rewritten");
+        forget_pack(key);
+        TDB_ASSIGN(const std::string new_key, rewrite_pack(repository_, key, kept));
+        if (server == server_ && !new_key.empty()) {
+          add_pack(new_key);
+        }
+      }
+    }
+  }
+  if (!is_done) {
+    host_.request_segments(runtime_.now());
+  }
+  return is_done;
+}
+
+Result<void> GarbageCollector::check_packs(bool includes_checked_packs) {
+  if (includes_checked_packs) {
+    TDB_ASSIGN(const auto objects, repository_.list_objects(get_pack_prefix(server_)));
+    for (const ObjectInfo& object : objects) {
+      if (find_pack_time(object.key) && !lost_packs_.contains(object.key)) {
+        add_pack(object.key);
+      }
+    }
+  }
+  // The damage stays in the status until the check after its repair.
+  for (auto pack = lost_packs_.begin(); pack != lost_packs_.end();) {
+    if (!host_.request_segments(pack->second)) {
+      ++pack;
+      continue;
+    }
+    TDB_TRY(repository_.delete_object(pack->first));
+    pack = lost_packs_.erase(pack);
+  }
+  std::unique_lock lock(mutex_);
+  const std::map<std::string, bool> packs = own_packs_;
+  damage_ = lost_packs_.empty() ? "" : damage_;
+  lock.unlock();
+  for (const auto& [key, is_checked] : packs) {
+    TDB_TRY(host_.check_running());
+    const Result<void> result =
+        is_checked && !includes_checked_packs ? Result<void>() : check_pack(repository_, key);
+    if (!is_object_lost(result)) {
+      TDB_TRY(result);
+      const std::lock_guard guard(mutex_);
+      own_packs_[key] = true;
+      continue;
+    }
+    TDB_TRY(repository_.check_marker());  // An unmounted archive has no object at all.
+    TDB_PROBE("archive.pack_lost");
+    host_.request_segments(lost_packs_[key] = runtime_.now());
+    const std::lock_guard guard(mutex_);
+    own_packs_.erase(key);
+    damage_ = "the last check found damage in a pack: " + result.error().message;
+  }
+  return {};
+}
+
+Result<void> GarbageCollector::delete_garbage() {
+  TDB_TRY(delete_old_packs(server_));
+  const auto removed_servers = list_removed_servers();
+  if (!removed_servers.ok() || !*removed_servers) {
+    return {};  // The directory's outage is reported elsewhere.
+  }
+  for (const std::string& server : **removed_servers) {
+    TDB_ASSIGN(const bool has_packs, delete_old_packs(server));
+    if (!has_packs) {
+      TDB_TRY(delete_server_state(repository_, server));
+    }
+  }
+  return delete_incomplete_files(repository_);
+}
+
+Result<bool> GarbageCollector::delete_old_packs(const std::string& server) {
+  const WallTime end_time =
+      runtime_.get_wall_time() - std::chrono::duration_cast<WallTime::duration>(options_.pack_age);
+  RestorableEnds ends;
+  bool has_packs = false;
+  TDB_ASSIGN(const auto objects, repository_.list_objects(get_pack_prefix(server)));
+  for (const auto& [key, size] : objects) {
+    TDB_TRY(host_.check_running());
+    if (find_pack_time(key).value_or(end_time) >= end_time) {
+      has_packs = true;
+      continue;
+    }
+    const auto entries = read_pack_index(repository_, key);
+    // The check deals with this server's own. Without its index, a pack restores nothing.
+    bool is_needed = is_object_lost(entries) && server == server_;
+    if (!is_object_lost(entries)) {
+      TDB_TRY(entries);
+      for (const PackEntry& entry : *entries) {
+        TDB_ASSIGN(const bool is_unneeded, is_replaced(entry.extent, ends));
+        is_needed |= !is_unneeded;
+      }
+    }
+    has_packs |= is_needed;
+    if (!is_needed) {
+      TDB_PROBE("archive.pack_deleted");
+      forget_pack(key);
+      TDB_TRY(repository_.delete_object(key));
+    }
+  }
+  return has_packs;
+}
+
+Result<std::optional<std::vector<std::string>>> GarbageCollector::list_removed_servers() {
+  const TimePoint deadline = runtime_.now() + kDirectoryTimeout;
+  const std::string own_key = cluster::make_server_key(server_);
+  TDB_ASSIGN(const cluster::DirectoryPage earlier_servers,
+             directory_.get_range(std::string(cluster::kServerPrefix), own_key, 1, deadline));
+  if (!earlier_servers.entries.empty()) {
+    return std::nullopt;
+  }
+  // A server registers before it writes its state.
+  TDB_ASSIGN(const auto objects, repository_.list_objects(kStatePrefix));
+  std::set<std::string> servers;
+  for (const auto& [key, size] : objects) {
+    const std::size_t offset = key.find('/') + 1;
+    servers.insert(key.substr(offset, key.rfind('/') - offset));
+  }
+  TDB_ASSIGN(const auto records,
+             cluster::Registry(directory_).list_servers(runtime_.now() + kDirectoryTimeout));
+  for (const cluster::ServerRecord& record : records) {
+    servers.erase(record.identity.name);
+  }
+  servers.erase(server_);
+  return std::vector(servers.begin(), servers.end());
+}
+
+// Whether the account's own objects restore it at least as far as `extent`, or it has been purged.
+Result<bool> GarbageCollector::is_replaced(const Extent& extent, RestorableEnds& ends) {
+  const AccountId account = extent.origin.account;
+  auto end = ends.find(account);
+  if (end == ends.end()) {
+    TDB_ASSIGN(const AccountListing listing, repository_.list_account(account));
+    const Tip tip = find_tip(listing);
+    TDB_ASSIGN(const Chain chain, find_chain(repository_, listing, tip.head, tip.timeline));
+    end = ends.try_emplace(account).first;
+    if (listing.is_purged) {
+      end->second = {Timeline{UINT64_MAX}, Sequence{UINT64_MAX}};
+    } else if (chain.is_restorable()) {
+      end->second = {tip.timeline, tip.head.sequence};
+    }
+  }
+  return std::pair(extent.origin.timeline, extent.through.sequence) <= end->second;
+}
+
+}  // namespace tenantdb::archive

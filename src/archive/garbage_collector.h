@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "archive/options.h"
+#include "archive/packs.h"
+#include "cluster/directory/directory.h"
+
+namespace tenantdb::archive {
+
+// Maintains one server's packs: checks them, deletes those that segments have replaced, and removes
+// erased commits. It also carries the directory's tombstones into the archive. The first server by
+// name does the same for the packs of removed servers. Thread-safe.
+class GarbageCollector {
+ public:
+  class Host {
+   public:
+    // Fails once the work must end.
+    virtual Result<void> check_running() const = 0;
+    // Asks for segments of the commits that were packed by `time`. Returns whether they all have
+    // one.
+    virtual bool request_segments(TimePoint time) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  struct Status {
+    std::string problem;
+    std::map<Erasure, bool> erasures;  // Whether this server has done its part of each.
+  };
+
+  GarbageCollector(Repository& repository, cluster::Directory& directory,
+                   const ArchiveOptions& options, std::string server, Host& host);
+
+  // Does the work that is due. One task at a time may call it.
+  Result<void> run_round();
+  Status get_status() const;
+
+  // No erasure of `account` completes between these two.
+  void begin_upload(AccountId account);
+  void end_upload(AccountId account);
+  void add_pack(std::string key);
+  void add_erasure(const Erasure& erasure);
+  // An account has left this server, so the directory may have a new tombstone.
+  void request_tombstones() { are_tombstones_due_ = true; }
+
+ private:
+  struct ErasureProgress {
+    TimePoint start_time;
+    bool is_done = false;
+  };
+  // The end of each account's segments, if they restore it.
+  using RestorableEnds = std::map<AccountId, std::pair<Timeline, Sequence>>;
+
+  Result<void> copy_tombstones();
+  Result<void> advance_erasures();
+  // Returns whether no pack of `servers` has such commits any longer.
+  Result<bool> erase_from_packs(const std::vector<Erasure>& erasures,
+                                const std::vector<std::string>& servers);
+  Result<void> check_packs(bool includes_checked_packs);
+  Result<void> delete_garbage();
+  // Returns whether any remain.
+  Result<bool> delete_old_packs(const std::string& server);
+  // Those whose packs this server maintains besides its own. nullopt if it is not the first one.
+  Result<std::optional<std::vector<std::string>>> list_removed_servers();
+  Result<bool> is_replaced(const Extent& extent, RestorableEnds& ends);
+  void forget_pack(const std::string& key);
+
+  Repository& repository_;
+  Runtime& runtime_;
+  cluster::Directory& directory_;
+  const ArchiveOptions& options_;
+  const std::string server_;
+  Host& host_;
+  std::atomic<bool> are_tombstones_due_ = true;
+  // Only run_round() uses these.
+  TimePoint tombstone_time_;
+  TimePoint erasure_time_;
+  TimePoint check_time_;
+  TimePoint full_check_time_;
+  TimePoint deletion_time_;
+  std::map<std::string, TimePoint> lost_packs_;  // With the time of the discovery.
+  bool has_scanned_packs_ = false;  // `uploaded_accounts_` covers earlier processes too.
+
+  mutable Mutex mutex_;
+  std::map<std::string, bool> own_packs_ TDB_GUARDED_BY(mutex_);  // Whether each has been checked.
+  std::multiset<AccountId> uploading_accounts_ TDB_GUARDED_BY(mutex_);
+  std::set<AccountId> uploaded_accounts_ TDB_GUARDED_BY(mutex_);
+  std::map<Erasure, ErasureProgress> erasures_ TDB_GUARDED_BY(mutex_);
+  std::string damage_ TDB_GUARDED_BY(mutex_);
+};
+
+}  // namespace tenantdb::archive

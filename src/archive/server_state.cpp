@@ -1,0 +1,71 @@
+#include "archive/server_state.h"
+
+#include "archive/archive.pb.h"
+
+namespace tenantdb::archive {
+namespace {
+
+std::string get_state_prefix(const std::string& server) {
+  return fmt::format("{}{}/", kStatePrefix, server);
+}
+
+}  // namespace
+
+Result<void> write_server_state(Repository& repository, const std::string& server,
+                                const ServerState& state) {
+  stored::ServerState message;
+  for (const auto& [id, position] : state) {
+    stored::ServerState::Account& account = *message.add_accounts();
+    account.set_id(to_number(id));
+    account.set_name(position.name);
+    account.set_timeline(to_number(position.origin.timeline));
+    account.set_epoch(to_number(position.origin.epoch));
+    account.set_sequence(to_number(position.head.sequence));
+    account.set_hash(position.head.hash);
+    account.set_packed_bytes(position.packed_bytes);
+    account.set_packed_age_ms(position.packed_age / 1ms);
+    account.set_has_problem(position.has_problem);
+  }
+  const std::string key =
+      get_state_prefix(server) + format_name("state", {repository.get_runtime().generate_random()});
+  TDB_TRY(repository.put_object(key, repository.encode_block(message.SerializeAsString(), key)));
+  return delete_server_state(repository, server, key);
+}
+
+// Any of several states will do: an older one only makes the reader repeat some work.
+Result<ServerState> read_server_state(Repository& repository, const std::string& server) {
+  TDB_ASSIGN(const auto objects, repository.list_objects(get_state_prefix(server)));
+  ServerState state;
+  if (objects.empty()) {
+    return state;
+  }
+  const std::string& key = objects.front().key;
+  const auto message = repository.read_message<stored::ServerState>(key, {}, key);
+  if (is_object_lost(message)) {
+    return state;
+  }
+  TDB_TRY(message);
+  for (const stored::ServerState::Account& account : message->accounts()) {
+    const AccountId id{account.id()};
+    state[id] = {account.name(),
+                 {id, Timeline{account.timeline()}, Epoch{account.epoch()}},
+                 {Sequence{account.sequence()}, account.hash()},
+                 account.packed_bytes(),
+                 std::chrono::milliseconds(account.packed_age_ms()),
+                 account.has_problem()};
+  }
+  return state;
+}
+
+Result<void> delete_server_state(Repository& repository, const std::string& server,
+                                 const std::string& spared_key) {
+  TDB_ASSIGN(const auto objects, repository.list_objects(get_state_prefix(server)));
+  for (const ObjectInfo& object : objects) {
+    if (object.key != spared_key) {
+      TDB_TRY(repository.delete_object(object.key));
+    }
+  }
+  return {};
+}
+
+}  // namespace tenantdb::archive

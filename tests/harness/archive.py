@@ -1,0 +1,45 @@
+"""Accounts and checks that the tests of the archive share."""
+
+from pathlib import Path
+
+import pymysql
+
+from . import query_rows, wait_until
+from .cluster import Account, Cluster
+
+
+def create_shop(cluster: Cluster, name: str, server: str | None = None) -> Account:
+    account = cluster.create_account(name, server)
+    account.execute("CREATE DATABASE shop",
+                    "CREATE TABLE shop.t (id INT PRIMARY KEY, v LONGTEXT)")
+    return account
+
+
+def insert_row(account: Account, row_id: int, size: int = 1) -> None:
+    account.execute(f"INSERT INTO shop.t VALUES ({row_id}, REPEAT('x', {size}))")
+
+
+def read_ids(cluster: Cluster, login: str, table: str = "shop.t") -> list[int]:
+    with pymysql.connect(host="127.0.0.1", port=cluster.servers[0].sql_port, user=login,
+                         password="test-password") as connection:
+        return [row[0] for row in query_rows(connection, f"SELECT id FROM {table} ORDER BY id")]
+
+
+def wait_until_archived(cluster: Cluster) -> None:
+    wait_until(lambda: cluster.run_json("archive", "status") == {
+        "lag_seconds": 0, "pending_erasures": [], "accounts": [], "problems": []})
+
+
+def read_problems(cluster: Cluster) -> str:
+    return "\n".join(cluster.run_json("archive", "status")["problems"])
+
+
+def restore_all(cluster: Cluster, url: str, *arguments: str) -> dict[str, str]:
+    report = cluster.run_json("restore", "--all", "--archive", url, *arguments)
+    return {account["name"]: account["state"] for account in report["accounts"]}
+
+
+def damage_object(path: Path) -> None:
+    contents = bytearray(path.read_bytes())
+    contents[-1] ^= 1
+    path.write_bytes(contents)

@@ -1,0 +1,253 @@
+"""History that only the archive holds: moves omit it, commands read it, and it is deleted."""
+
+import secrets
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from harness import CommandError, query_rows, wait_until
+from harness.archive import (create_shop, damage_object, insert_row, read_ids, restore_all,
+                             wait_until_archived)
+
+MIN_OMITTED_AGE_SECONDS = 5
+ZSTD_MAGIC = bytes.fromhex("28b52ffd")
+
+
+@pytest.fixture
+def directory(tmp_path):
+    (tmp_path / "archive").mkdir()
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def make_source(make_cluster, directory):
+    return lambda server_count=2, copies=2, **settings: make_cluster(
+        server_count=server_count, copies=copies,
+        settings={"archive.url": f"file://{directory}", "archive.upload_interval": "100ms",
+                  "archive.segment_size": "64KiB", "change_log.segment_size": "64KiB"} | settings)
+
+
+def write_history(account, commit_count=40):
+    insert_row(account, 1)
+    account.execute(*(f"UPDATE shop.t SET v = REPEAT('{index}', 20000) WHERE id = 1"
+                      for index in range(commit_count)))
+
+
+def get_shop(account):
+    return account.cluster.run_json("account", "show", account.name)["databases"][0]
+
+
+def discard_local_history(account):
+    wait_until_archived(account.cluster)
+    account.cluster.run("log", "discard", account.name, "--accept-history-loss")
+    assert get_shop(account)["oldest_position"] > 1
+
+
+def restore_in_place(account, *arguments):
+    account.cluster.run("restore", account.name, "--in-place", *arguments)
+
+
+def count_local_log_bytes(server):
+    return sum(path.stat().st_size for path in server.data_directory.glob("accounts/*/log/*"))
+
+
+def test_move_omits_history_that_every_command_still_reads(make_source, tmp_path):
+    cluster = make_source(4)
+    account = create_shop(cluster, "acme", "s0")
+    account.execute("CREATE DATABASE gone", "CREATE TABLE gone.t (id INT)", "DROP DATABASE gone")
+    cluster.run("snapshot", "create", "acme", "--output", tmp_path / "snapshot")
+    insert_row(account, 2, size=5 << 20)
+    insert_row(account, 3)
+    account.execute("DELETE FROM shop.t WHERE id = 2")
+    write_history(account)
+    commits = account.read_change_log("shop")
+    dropped_commits = account.read_change_log("gone")
+    wait_until_archived(cluster)
+    time.sleep(MIN_OMITTED_AGE_SECONDS)
+    standby = cluster.run_json("account", "show", "acme")["standby"]
+    destination = min({"s1", "s2", "s3"} - {standby})
+
+    assert cluster.run_json("move", "acme", "--to", destination)["bytes_copied"] < 2 << 20
+    assert get_shop(account)["oldest_position"] > 10
+    assert account.read_change_log("shop") == commits
+    assert account.read_change_log("shop", "--from", 4) == commits[3:]
+    assert account.read_change_log("gone") == dropped_commits
+    assert all(copy["origin"] == "empty" for copy in account.verify()["copies"])
+    cluster.run("verify", "acme", "--snapshot", tmp_path / "snapshot")
+    cluster.run("restore", "earlier", "--from-account", "acme", "--to-time", commits[3]["time"])
+    assert read_ids(cluster, "earlier") == [2, 3]
+    restore_in_place(account, "--to-sequence", commits[2]["sequence"])
+    assert read_ids(cluster, "acme") == [2]
+
+
+def test_open_snapshot_keeps_its_history_in_a_move(make_source, directory):
+    cluster = make_source(copies=1)
+    account = create_shop(cluster, "acme", "s0")
+    write_history(account)
+    with account.connect() as reader:
+        reader.begin()
+        query_rows(reader, "SELECT COUNT(*) FROM shop.t")
+        for row_id in range(2, 30):
+            insert_row(account, row_id, size=20000)
+        wait_until_archived(cluster)
+        time.sleep(MIN_OMITTED_AGE_SECONDS)
+        account.move_to("s1")
+        directory.rename(directory.with_name("unmounted"))
+        assert get_shop(account)["oldest_position"] > 10
+        assert query_rows(reader, "SELECT id FROM shop.t") == [(1,)]
+
+
+def test_archive_that_only_one_server_reaches_lets_no_history_go(make_source, directory):
+    cluster = make_source(3, **{"archive.local_history_size": "1KiB",
+                                "archive.local_history_age": "200ms"})
+    wait_until_archived(cluster)
+    for server in cluster.servers[1:]:
+        local_copy = shutil.copytree(directory, directory.with_name(server.name))
+        server.configure({"archive.url": f"file://{local_copy}"})
+        server.restart()
+    account = create_shop(cluster, "acme", "s0")
+    write_history(account)
+    wait_until(lambda: any(directory.glob("accounts/*/found-*")))
+    time.sleep(MIN_OMITTED_AGE_SECONDS)
+    for destination in ["s1", "s2"]:
+        assert get_shop(account)["oldest_position"] == 1
+        account.move_to(destination)
+    assert get_shop(account)["oldest_position"] == 1
+
+
+def test_both_copies_trim_archived_history(make_source, directory):
+    cluster = make_source(**{"archive.local_history_size": "1KiB",
+                             "archive.local_history_age": "200ms"})
+    account = create_shop(cluster, "acme", "s0")
+    write_history(account)
+    wait_until(lambda: all(0 < count_local_log_bytes(server) < 300 << 10
+                           for server in cluster.servers), ignored=(OSError,))
+    commits = account.read_change_log("shop")
+    assert [commit["position"] for commit in commits] == list(range(1, 44))
+    account.verify()
+
+    directory.rename(directory.with_name("unmounted"))
+    directory.mkdir()
+    assert account.read_change_log("shop", "--from", 43) == commits[-1:]
+    with pytest.raises(CommandError, match="only in the archive.*lacks this cluster's marker"):
+        cluster.run("verify", "acme")
+
+
+def test_damaged_segment_fails_reads_and_changes_nothing(make_source, directory):
+    cluster = make_source(1)
+    account = create_shop(cluster, "acme")
+    write_history(account)
+    sequence = account.read_change_log("shop")[1]["sequence"]
+    discard_local_history(account)
+    segments = sorted(directory.glob("accounts/*/commits-*"))
+    damage_object(segments[len(segments) // 2])
+    for arguments in [("verify", "acme"),
+                      ("restore", "acme", "--in-place", "--to-sequence", sequence)]:
+        with pytest.raises(CommandError, match=r"the archive lacks sequences \d+ to \d+.*damaged"):
+            cluster.run(*arguments)
+    assert read_ids(cluster, "acme") == [1]
+
+
+def test_discarded_commits_are_read_from_packs_and_then_from_segments(make_source, directory):
+    cluster = make_source(1, **{"archive.segment_size": "8MiB", "archive.pack_age": "3s"})
+    account = create_shop(cluster, "acme")
+    wait_until_archived(cluster)
+    insert_row(account, 1)
+    commits = account.read_change_log("shop")
+    discard_local_history(account)
+    assert account.read_change_log("shop") == commits
+    wait_until(lambda: not any(directory.glob("packs/s0/*")))
+    wait_until_archived(cluster)
+    assert account.read_change_log("shop") == commits
+
+
+def test_restores_cross_a_drop_with_an_archived_snapshot(make_cluster, directory):
+    cluster = make_cluster(server_count=1, settings={"archive.url": ""})
+    account = create_shop(cluster, "acme")
+    insert_row(account, 1)
+    cluster.run("log", "discard", "acme", "--accept-history-loss")
+    cluster.servers[0].configure({"archive.url": f"file://{directory}",
+                                  "archive.upload_interval": "100ms"})
+    cluster.servers[0].restart()
+    wait_until_archived(cluster)
+    insert_row(account, 2)
+    commit_time = account.read_change_log("shop")[-1]["time"]
+    account.execute("DROP TABLE shop.t")
+    discard_local_history(account)
+
+    cluster.run("restore", "earlier", "--from-account", "acme", "--to-time", commit_time)
+    restore_in_place(account, "--to-time", commit_time)
+    assert read_ids(cluster, "acme") == read_ids(cluster, "earlier") == [1, 2]
+    with pytest.raises(CommandError, match="the retained history begins later"):
+        restore_in_place(account, "--to-time", "2020-01-01T00:00:00Z")
+    account.verify()
+
+
+def test_history_expires_up_to_the_newest_snapshot(make_source, make_cluster, directory):
+    cluster = make_source(1, **{"change_log.retention_age": "2s", "change_log.min_age": "1s",
+                                "archive.pack_age": "200ms"})
+    account = create_shop(cluster, "acme")
+    write_history(account)
+    wait_until_archived(cluster)
+    wait_until(lambda: not any(directory.glob("accounts/*/commits-*"))
+               and not any(directory.glob("packs/s0/*"))
+               and len(list(directory.glob("accounts/*/snapshot-*"))) == 1)
+    cluster.run("log", "discard", "acme", "--accept-history-loss")
+    with pytest.raises(CommandError, match="retention has removed.*oldest_position=44"):
+        account.read_change_log("shop", "--from", 1)
+    cluster.run("archive", "status", "--check")
+
+    target = make_cluster(server_count=1)
+    restore_all(target, f"file://{directory}")
+    assert read_ids(target, "acme") == [1]
+
+
+def contains_secret(directory, secret):
+    """Whether a block of a segment or pack has `secret`."""
+    for path in [*directory.glob("accounts/*/commits-*"), *directory.glob("packs/*/*")]:
+        for frame in path.read_bytes().split(ZSTD_MAGIC)[1:]:
+            # The next block's header follows the frame, which the program reports after its output.
+            if secret.encode() in subprocess.run(["zstd", "-dcf"], input=ZSTD_MAGIC + frame,
+                                                 capture_output=True).stdout:
+                return True
+    return False
+
+
+@pytest.mark.parametrize("command", [
+    ("log", "discard", "acme", "--archive", "--accept-history-loss"),
+    ("account", "drop", "acme", "--purge")], ids=["discard", "purge"])
+def test_erasure_reaches_the_packs_of_every_owner(make_source, make_cluster, directory, command):
+    cluster = make_source()
+    account, neighbour = create_shop(cluster, "acme", "s0"), create_shop(cluster, "other", "s0")
+    secret = secrets.token_hex()
+    for row_id, owner in enumerate(["s0", "s1"]):
+        account.move_to(owner)
+        wait_until_archived(cluster)
+        account.execute(f"INSERT INTO shop.t VALUES (9, '{secret}')", "DELETE FROM shop.t")
+        insert_row(neighbour, row_id)
+        wait_until_archived(cluster)
+    assert contains_secret(directory, secret)
+
+    assert cluster.run_json(*command)["archive_erasure"] == "pending"
+    wait_until_archived(cluster)
+    assert not contains_secret(directory, secret)
+    target = make_cluster(server_count=1)
+    assert ("acme" in restore_all(target, f"file://{directory}")) == ("--purge" not in command)
+    assert read_ids(target, "other") == [0, 1]
+
+
+def test_purge_during_an_outage_is_completed_after_a_crash(make_source, directory):
+    cluster = make_source(1)
+    write_history(create_shop(cluster, "acme"))
+    wait_until_archived(cluster)
+    volume = directory.rename(directory.with_name("volume"))
+    cluster.run("account", "drop", "acme", "--purge")
+    cluster.servers[0].kill()
+    cluster.servers[0].start()
+    assert len(cluster.run_json("archive", "status")["pending_erasures"]) == 1
+    volume.rename(directory)
+    wait_until_archived(cluster)
+    assert [path.name for path in directory.glob("accounts/*/*")] == ["purged"]
+    assert not any(directory.glob("packs/*/*"))
