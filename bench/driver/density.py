@@ -15,7 +15,7 @@ from driver.disk import preload_sync_counter, read_sync_count
 from driver.failures import get_resident_mebibytes
 from driver.options import Figures, Options, Results
 from driver.resources import sample_cpu_seconds
-from driver.systems import System, TenantDb
+from driver.systems import System, TenantDb, TunedPeer
 from harness.cluster import Server
 from harness.load import PASSWORD, Group, create_dataset, list_account_names, make_group
 from harness.polling import wait_until
@@ -50,6 +50,8 @@ def prepare_accounts(system: System, group: Group) -> None:
     else:
         system.create_accounts(group)
     create_dataset(group)
+    if isinstance(system, TunedPeer):
+        system.wait_for_replica()
 
 
 def start_server(options: Options, system: TenantDb, index: int) -> float:

@@ -58,6 +58,17 @@ void Environment::set_compaction_budget(CompactionBudget& budget) {
   resources_->compaction_budget = &budget;
 }
 
+void Environment::run_with_flush_permits(std::size_t permit_count,
+                                         absl::FunctionRef<void()> function) {
+  for (std::size_t index = 0; index < permit_count; ++index) {
+    resources_->flush_permits.release();
+  }
+  function();
+  for (std::size_t index = 0; index < permit_count; ++index) {
+    resources_->flush_permits.acquire();
+  }
+}
+
 EnvironmentStatistics Environment::get_statistics() const {
   return {.memtable_bytes = resources_->unflushed_bytes,
           .block_cache_bytes = resources_->block_cache->GetUsage(),

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -51,6 +53,8 @@ class Environment {
 
   // Without one, compactions are unlimited. Requires: no engine is open.
   void set_compaction_budget(CompactionBudget& budget);
+  // Runs `function` with `permit_count` more concurrent flushes. Suspends.
+  void run_with_flush_permits(std::size_t permit_count, absl::FunctionRef<void()> function);
   EnvironmentStatistics get_statistics() const;
   SharedResources& get_resources() { return *resources_; }
 

@@ -9,7 +9,8 @@ namespace tenantdb::txn {
 namespace {
 
 constexpr std::size_t kPacedConcurrency = 4;
-constexpr std::size_t kFullSpeedConcurrency = 16;
+// An orderly stop may flush thousands of small copies, which mostly wait for their syncs.
+constexpr std::size_t kFullSpeedConcurrency = 32;
 // A checkpoint spreads its flushes over this part of the time or WAL size between checkpoints. It
 // must end before the WAL has twice that size, at which large commits wait.
 constexpr double kSpreadFraction = 0.9;
@@ -59,7 +60,9 @@ Result<void> Checkpointer::run_now() {
   ++waiter_count_;
   const std::lock_guard guard(mutex_);
   divide_log_budget();
-  Result<void> result = run(/*shares_tails=*/false);
+  Result<void> result;
+  context_.engine_environment.run_with_flush_permits(
+      kFullSpeedConcurrency, [&]() TDB_REQUIRES(mutex_) { result = run(/*shares_tails=*/false); });
   --waiter_count_;
   return result;
 }
