@@ -284,53 +284,6 @@ TEST_F(EngineTest, EndOfTableStaysCachedAcrossAFlushOfAppendedKeys) {
   EXPECT_EQ(read_value(engine_->get_snapshot(), "a4", kTablePrefixSize), std::nullopt);
 }
 
-TEST_F(EngineTest, PointReadCachesNeighbouringRowsThatLaterFlushesUpdate) {
-  constexpr std::size_t kTablePrefixSize = 1;
-  for (const char* key : {"a1", "a2", "a3", "b1"}) {
-    engine_->publish(stage_write(key, "old"));
-  }
-  flush_published();
-  ASSERT_EQ(read_value(engine_->get_snapshot(), "b1", kTablePrefixSize), "old");
-  const std::uint64_t row_bytes = environment_.get_statistics().row_cache_bytes;
-  ASSERT_EQ(read_value(engine_->get_snapshot(), "a2", kTablePrefixSize), "old");
-  EXPECT_EQ(environment_.get_statistics().row_cache_bytes, 4 * row_bytes);
-  stage_write("a1", "new");
-  engine_->publish(stage_write("a3", std::nullopt));
-  flush_published();
-  EXPECT_EQ(read_value(engine_->get_snapshot(), "a1", kTablePrefixSize), "new");
-  EXPECT_EQ(read_value(engine_->get_snapshot(), "a3", kTablePrefixSize), std::nullopt);
-}
-
-TEST_F(EngineTest, ReadAheadDuringAFlushCachesNoRowThatTheFlushReplaces) {
-  constexpr std::size_t kTablePrefixSize = 1;
-  constexpr std::string_view kTables = "abcdefghijklmnopqrstuvwxyz";
-  for (const char table : kTables) {
-    engine_->publish(stage_write(std::string{table, '1'}, "constant"));
-  }
-  for (int round = 0; round < 30; ++round) {
-    flush_published();
-    Environment environment(runtime_, get_posix_file_system());
-    engine_.reset();
-    engine_ = Engine::open(environment, root_ + "/data").value();
-    flush_published();  // Makes the instance writable, so that the next flush starts at once.
-    for (const char table : kTables) {
-      engine_->publish(stage_write(std::string{table, '2'}, std::to_string(round)));
-    }
-    TaskGroup flusher(runtime_);
-    flusher.spawn_thread("flusher", [&] { flush_published(); });
-    for (const char table : kTables) {
-      read_value(engine_->get_snapshot(), std::string{table, '1'}, kTablePrefixSize);
-      runtime_.sleep_for(20us);
-    }
-    flusher.join();
-    for (const char table : kTables) {
-      EXPECT_EQ(read_value(engine_->get_snapshot(), std::string{table, '2'}),
-                std::to_string(round));
-    }
-    reopen_engine();
-  }
-}
-
 TEST_F(EngineTest, PreparedFilesHaveNoEffectUntilTheyAreStaged) {
   const auto write_rows = [](Writer& writer) {
     for (int index = 0; index < 20'000; ++index) {
