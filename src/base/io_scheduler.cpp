@@ -6,8 +6,28 @@ namespace tenantdb {
 namespace {
 
 constexpr Duration kMaxBulkPause = 100ms;
+constexpr int kPausePerDiscardTime = 3;
 
 }  // namespace
+
+Result<void> IoScheduler::run_discard(std::uint64_t cost_bytes,
+                                      absl::FunctionRef<Result<void>()> operation) {
+  TimePoint start_time;
+  TDB_TRY(run_operation(IoPriority::kBulk, cost_bytes, [&] {
+    start_time = runtime_.now();
+    return operation();
+  }));
+  const TimePoint now = runtime_.now();
+  std::unique_lock lock(lock_);
+  const bool was_slow = now - start_time > 2 * window_.get_target_latency();
+  if (window_.has_recent_sync(now) && (was_slow || bulk_queue_.running_bytes > 0)) {
+    const Duration pause = std::min(kMaxBulkPause, kPausePerDiscardTime * (now - start_time));
+    wait_time_ += pause;
+    lock.unlock();
+    runtime_.sleep_for(pause);
+  }
+  return {};
+}
 
 void IoScheduler::record_wal_sync(Duration latency) {
   const TimePoint now = runtime_.now();

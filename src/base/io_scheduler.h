@@ -29,6 +29,11 @@ class IoScheduler {
     return operation();
   }
 
+  // Runs `operation`, which frees blocks, with IoPriority::kBulk. Its time does not follow from its
+  // size. So if it was slow, or delayed other bulk work, this then suspends for a multiple of that
+  // time, unless nobody commits.
+  Result<void> run_discard(std::uint64_t cost_bytes, absl::FunctionRef<Result<void>()> operation);
+
   // The WAL calls it after each sync. Never suspends.
   void record_wal_sync(Duration latency);
   std::uint64_t get_window_bytes() const;

@@ -20,15 +20,19 @@ void IoWindow::record_sync(TimePoint now, Duration latency, bool overlaps_backgr
   } else if (!overlaps_background_io) {
     // The cap keeps a single stop of the disk from raising the target.
     quiet_latency_ += (std::min(latency, 4 * quiet_latency_) - quiet_latency_) / kAveragedSyncCount;
-  } else if (latency > 2 * quiet_latency_ + latency_allowance_) {
+  } else if (latency > get_target_latency()) {
     window_bytes_ = std::max(kMinBytes, window_bytes_ - window_bytes_ / kShrinkDivisor);
   } else {
     window_bytes_ = std::min(kMaxBytes, window_bytes_ + window_bytes_ / kGrowthDivisor);
   }
 }
 
+bool IoWindow::has_recent_sync(TimePoint now) const {
+  return now <= sync_time_ + kIdleTimeout;
+}
+
 std::uint64_t IoWindow::get_bytes(TimePoint now) const {
-  return now > sync_time_ + kIdleTimeout ? kMaxBytes : window_bytes_;
+  return has_recent_sync(now) ? window_bytes_ : kMaxBytes;
 }
 
 }  // namespace tenantdb

@@ -18,7 +18,9 @@ class IoWindow {
   explicit IoWindow(Duration latency_allowance) : latency_allowance_(latency_allowance) {}
 
   void record_sync(TimePoint now, Duration latency, bool overlaps_background_io);
-  // kMaxBytes while nobody commits.
+  Duration get_target_latency() const { return 2 * quiet_latency_ + latency_allowance_; }
+  bool has_recent_sync(TimePoint now) const;
+  // kMaxBytes without a recent sync.
   std::uint64_t get_bytes(TimePoint now) const;
 
  private:

@@ -139,11 +139,10 @@ class ScheduledFileSystem final : public FileSystem {
     while (size > 0) {
       const std::uint64_t step_bytes = std::min(size, kDiscardStepBytes);
       size -= step_bytes;
-      TDB_TRY(scheduler_.run_operation(
-          IoPriority::kBulk, step_bytes / kDiscardCostDivisor, [&]() -> Result<void> {
-            TDB_TRY(file.truncate(size));
-            return file.sync();  // A journaling file system discards at its next commit.
-          }));
+      TDB_TRY(scheduler_.run_discard(step_bytes / kDiscardCostDivisor, [&]() -> Result<void> {
+        TDB_TRY(file.truncate(size));
+        return file.sync();  // A journaling file system discards at its next commit.
+      }));
     }
     return {};
   }
