@@ -64,6 +64,45 @@ class HandshakeExecutor {
   BlockingPool pool_{ThreadKind::kBackground};  // A hung disk can occupy the runtime's pool.
 };
 
+// The encrypted bytes between a session and its transport. OpenSSL's own memory BIO would add a
+// copy of each byte in either direction.
+struct CipherBuffers {
+  std::string_view input;  // Received, and not yet read by the session.
+  std::string output;
+
+  // The result must not outlive this object.
+  BIO* create_bio() {
+    static BIO_METHOD* const method = [] {
+      BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "buffers");
+      BIO_meth_set_read_ex(created, read_input);
+      BIO_meth_set_write_ex(created, write_output);
+      BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) -> long {
+        return command == BIO_CTRL_FLUSH ? 1 : 0;
+      });
+      return created;
+    }();
+    BIO* const bio = BIO_new(method);
+    BIO_set_data(bio, this);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+
+  static int read_input(BIO* bio, char* data, std::size_t size, std::size_t* byte_count) {
+    std::string_view& input = static_cast<CipherBuffers*>(BIO_get_data(bio))->input;
+    input.remove_prefix(*byte_count = input.copy(data, size));
+    BIO_clear_retry_flags(bio);
+    if (*byte_count == 0) {
+      BIO_set_retry_read(bio);
+    }
+    return *byte_count > 0 ? 1 : 0;
+  }
+
+  static int write_output(BIO* bio, const char* data, std::size_t size, std::size_t* byte_count) {
+    static_cast<CipherBuffers*>(BIO_get_data(bio))->output.append(data, *byte_count = size);
+    return 1;
+  }
+};
+
 // OpenSSL works on memory buffers here, so it never suspends, and a reader and a writer can share
 // the session under a plain mutex.
 class TlsStream final : public Stream {
@@ -72,13 +111,15 @@ class TlsStream final : public Stream {
 
   TlsStream(const TlsContext& context, Stream& transport, Side side, std::string_view received = {})
       : transport_(transport), session_(SSL_new(context.get_handle()), SSL_free) {
-    SSL_set_bio(session_.get(), input_, output_);
+    BIO* const bio = buffers_.create_bio();
+    SSL_set_bio(session_.get(), bio, bio);
     if (side == Side::kClient) {
       SSL_set_connect_state(session_.get());
     } else {
       SSL_set_accept_state(session_.get());
     }
-    BIO_write(input_, received.data(), static_cast<int>(received.size()));
+    read_buffer_.resize(std::max(kMinReadBytes, received.size()));
+    buffers_.input = {read_buffer_.data(), received.copy(read_buffer_.data(), received.size())};
   }
 
   TlsStream(const TlsContext& context, std::unique_ptr<Stream> transport, Side side,
@@ -179,7 +220,7 @@ class TlsStream final : public Stream {
   Result<std::size_t> decrypt_input(std::span<char> buffer) {
     const std::lock_guard guard(session_mutex_);
     std::size_t total = 0;
-    while (total < buffer.size() && (BIO_pending(input_) > 0 || SSL_pending(session_.get()) > 0)) {
+    while (total < buffer.size() && (!buffers_.input.empty() || SSL_pending(session_.get()) > 0)) {
       std::size_t count = 0;
       ERR_clear_error();
       if (SSL_read_ex(session_.get(), buffer.data() + total, buffer.size() - total, &count) == 1) {
@@ -187,9 +228,12 @@ class TlsStream final : public Stream {
         continue;
       }
       const int status = SSL_get_error(session_.get(), 0);
+      if (status == SSL_ERROR_WANT_READ) {
+        continue;
+      }
       if (status == SSL_ERROR_ZERO_RETURN) {
         input_error_ = Error{ErrorCode::kEndOfStream, "connection closed"};
-      } else if (status != SSL_ERROR_WANT_READ) {
+      } else {
         // In TLS 1.3 a client learns only here, from an alert, that its certificate was refused.
         const bool is_alert = ERR_GET_REASON(ERR_peek_error()) >= SSL_AD_REASON_OFFSET;
         input_error_ =
@@ -203,23 +247,23 @@ class TlsStream final : public Stream {
     return total;
   }
 
+  // Requires: the session has read all earlier input.
   Result<void> receive_input(TimePoint deadline) {
     TDB_ASSIGN(const std::size_t count, transport_.read_some(read_buffer_, deadline));
-    const std::lock_guard guard(session_mutex_);
-    BIO_write(input_, read_buffer_.data(), static_cast<int>(count));
     if (count == read_buffer_.size() && count < kMaxTransferBytes) {
       read_buffer_.resize(2 * count);
     }
+    const std::lock_guard guard(session_mutex_);
+    buffers_.input = {read_buffer_.data(), count};
     return {};
   }
 
   Result<void> send_output(TimePoint deadline) {
+    write_buffer_.clear();
     std::unique_lock lock(session_mutex_);
-    const int count = BIO_pending(output_);
-    write_buffer_.resize(std::max<std::size_t>(write_buffer_.size(), count));
-    BIO_read(output_, write_buffer_.data(), count);
+    write_buffer_.swap(buffers_.output);
     lock.unlock();
-    return transport_.write_all(std::string_view(write_buffer_.data(), count), deadline);
+    return transport_.write_all(write_buffer_, deadline);
   }
 
   std::unique_ptr<Stream> owned_transport_;
@@ -227,13 +271,12 @@ class TlsStream final : public Stream {
   std::shared_ptr<HandshakeExecutor> executor_;  // Null if the caller's thread does that work.
   Mutex handshake_mutex_;  // Its holder is the only user of the session until it is established.
   std::atomic<bool> is_established_ = false;
-  std::mutex session_mutex_;  // Guards `session_` and the two buffers that it owns.
+  std::mutex session_mutex_;  // Guards `buffers_` and `session_`.
+  CipherBuffers buffers_;
   const std::unique_ptr<SSL, decltype(&SSL_free)> session_;
-  BIO* const input_ = BIO_new(BIO_s_mem());
-  BIO* const output_ = BIO_new(BIO_s_mem());
   Result<void> input_error_;
-  std::vector<char> read_buffer_ = std::vector<char>(kMinReadBytes);
-  std::vector<char> write_buffer_;
+  std::vector<char> read_buffer_;
+  std::string write_buffer_;
 };
 
 class TlsListener final : public Listener {
