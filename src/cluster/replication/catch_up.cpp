@@ -164,7 +164,16 @@ Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count
   }
 }
 
+// The link's loop serves clients, and would wait for the locks of low-priority threads.
 Result<void> CatchUp::finish_transfer() {
+  Result<void> result;
+  TaskGroup(context_.runtime)
+      .spawn(
+          "transfer", [&] { result = run_transfer(); }, Placement::kBulkLoop);
+  return result;
+}
+
+Result<void> CatchUp::run_transfer() {
   SnapshotTransfer& transfer = *progress_.transfer;
   progress_.total_bytes = transfer.get_total_bytes();
   progress_.copied_bytes = transfer.get_total_bytes() - transfer.get_missing_bytes();
@@ -182,10 +191,13 @@ Result<void> CatchUp::finish_transfer() {
   Result<bool> tail_result = false;
   Event files_done;
   TaskGroup tasks(context_.runtime);
-  tasks.spawn("snapshot sender", [&] {
-    file_result = transfer.send_files(streams_, progress_.copied_bytes);
-    files_done.set();
-  });
+  tasks.spawn(
+      "snapshot sender",
+      [&] {
+        file_result = transfer.send_files(streams_, progress_.copied_bytes);
+        files_done.set();
+      },
+      Placement::kBulkLoop);
   while (tail_result.ok() &&
          !files_done.wait_until(context_.runtime.now() +
                                 (*tail_result ? kTailInterval : Duration::zero()))) {

@@ -72,6 +72,7 @@ class CatchUp {
   Result<TransferScheduler::Slot> admit_transfer(std::uint64_t byte_count);
   // Sends the files, and meanwhile the records that follow them.
   Result<void> finish_transfer();
+  Result<void> run_transfer();
   Result<void> warm_replica(Duration transfer_duration);
   Result<void> start_records(Sequence after);
   // Sends one chunk, and returns whether it reached the end of the log.
