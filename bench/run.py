@@ -17,13 +17,13 @@ from driver.bulk_load import measure_bulk_load
 from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
 )
-from driver.cpus import ALL_CPUS, CpuPlan, use_cpus
+from driver.cpus import ALL_CPUS, CpuPlan
 from driver.dense_failover import measure_dense_failover
 from driver.density import measure_density
 from driver.failover import measure_failover
 from driver.failures import measure_idle_cost, measure_restart
 from driver.heavy_account import CASES, measure_heavy_account
-from driver.moves import MOVER_RATE, measure_drain, measure_moves
+from driver.moves import MOVER_RATE, measure_concurrent_moves, measure_drain, measure_moves
 from driver.network import EmulatedNetwork
 from driver.options import Figures, Options, Results
 from driver.replays import measure_replays
@@ -35,6 +35,7 @@ from harness.commands import get_build_directory
 # Each run of these starts from a new cluster.
 CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "move": measure_moves,
+    "concurrent-moves": measure_concurrent_moves,
     "drain": measure_drain,
     "bulk-load": measure_bulk_load,
     "restart": measure_restart,
@@ -204,9 +205,8 @@ def main() -> None:
             select_server_program(arguments.tenantdb, link_directory)
         network = None
         if arguments.real_network:
-            with use_cpus(CpuPlan(arguments.cpus).get_client_cpus()):
-                network = stack.enter_context(closing(EmulatedNetwork(
-                    arguments.round_trip_ms or REAL_ROUND_TRIP_MS, arguments.link_megabits)))
+            network = stack.enter_context(closing(EmulatedNetwork(
+                arguments.round_trip_ms or REAL_ROUND_TRIP_MS, arguments.link_megabits)))
         run_benchmarks(arguments, network)
 
 

@@ -101,7 +101,8 @@ class HeavyAccountBenchmark:
                        in self._run_events(loads, "sleep 1", window_count).items()}
             if isinstance(self._system, TenantDb):
                 figures |= self._run_events(
-                    loads, make_move_command(self._system.cluster.directory, self._command_cpu),
+                    loads,
+                    make_move_command(self._system.cluster.directory, self._command_cpu, [ACCOUNT]),
                     max(1, self._options.move_count // (1 if case == MIX else 4)),
                 )
             query_rows(connection, "DROP TABLE " + ",".join(load.table for load in loads))

@@ -19,10 +19,11 @@ from driver.resources import measure_write_bandwidth, sample_cpu_seconds, sample
 from driver.systems import TenantDb
 from harness import Account
 from harness.commands import REPOSITORY, make_command
-from harness.load import PASSWORD, Group, make_group
+from harness.load import PASSWORD, Group, list_account_names, make_group
 
 MOVER_RATE = 3000
 MOVER_ROW_COUNT = 5000
+CONCURRENT_MOVE_COUNT = 50
 # Four tables in each of 40 databases, with rows of about 100 bytes.
 MOVER_TABLE_BYTES = 40 * 4 * MOVER_ROW_COUNT * 100
 
@@ -57,11 +58,11 @@ def make_neighbour_group(options: Options, port: int) -> Group:
     )
 
 
-def make_move_command(cluster_directory: Path, command_cpu: int) -> str:
+def make_move_command(cluster_directory: Path, command_cpu: int, accounts: list[str]) -> str:
     return shlex.join([
         "taskset", "--cpu-list", str(command_cpu),
-        sys.executable, "-S", str(REPOSITORY / "bench/move_account.py"), "mover0",
-        *make_command("--cluster", cluster_directory),
+        sys.executable, "-S", str(REPOSITORY / "bench/move_account.py"),
+        ",".join(accounts), *make_command("--cluster", cluster_directory),
     ])
 
 
@@ -69,7 +70,7 @@ def run_moves(options: Options, cluster_directory: Path, neighbours: Group, move
     """Returns the load generator's report."""
     # The operator's command would delay the clients on its CPU by whole scheduler ticks.
     command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
-    move_command = make_move_command(cluster_directory, command_cpu)
+    move_command = make_move_command(cluster_directory, command_cpu, list_account_names(mover))
     report = options.run_load(
         neighbours, mover, *make_reader_groups(options, mover),
         event_commands=[move_command], event_count=options.move_count,
@@ -213,6 +214,30 @@ def summarize_moves(report: Any) -> Figures:
         "no_move_neighbour_p50_ms": neighbours["idle_latency_ms"]["p50"],
         "neighbour_p99_ms": neighbours["event_latency_ms"]["p99"],
         "no_move_neighbour_p99_ms": neighbours["idle_latency_ms"]["p99"],
+        "steal_cpus": report["steal_cpus"],
+    }
+
+
+def measure_concurrent_moves(options: Options) -> Figures:
+    """Moves 50 busy accounts off a standard server at once, and back, `move_count` times in all."""
+    with closing(start_three_servers(options)) as system:
+        neighbours = make_neighbour_group(options, system.port)
+        movers = make_group(
+            "mover", system.port, account_count=options.scale_count(CONCURRENT_MOVE_COUNT),
+            archive_bytes=6_500_000, workload=options.mover_workload,
+            connection_count=options.scale_count(4 * CONCURRENT_MOVE_COUNT),
+            rate=options.mover_rate and options.scale_count(options.mover_rate),
+        )
+        options.prepare_groups(system, neighbours, movers)
+        report = run_moves(options, system.cluster.directory, neighbours, movers)
+    mover_report, neighbour_report = report["groups"]["mover"], report["groups"]["shop"]
+    return {
+        "duration_p50_ms": statistics.median(event["duration_ms"] for event in report["events"]),
+        "stall_max_ms": max(mover_report["event_stalls_ms"]),
+        "no_move_stall_max_ms": max(mover_report["idle_stalls_ms"]),
+        "neighbour_stall_max_ms": max(neighbour_report["event_stalls_ms"]),
+        "neighbour_p99_ms": neighbour_report["event_latency_ms"]["p99"],
+        "no_move_neighbour_p99_ms": neighbour_report["idle_latency_ms"]["p99"],
         "steal_cpus": report["steal_cpus"],
     }
 
