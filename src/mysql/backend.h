@@ -52,10 +52,17 @@ enum class RequestKind : std::uint8_t {
   kListFields,   // text: the table. data: a LIKE pattern, or empty.
   kReset,
   kCancel,  // Its arrival cancels the running request. It has no reply.
+  // Follows Completion::kSuspended. text: the start of the CALL, for the process list.
+  kContinueCall,
 };
 
 inline bool opens_session(RequestKind kind) {
   return kind == RequestKind::kLogIn || kind == RequestKind::kResume;
+}
+
+inline bool runs_statement(RequestKind kind) {
+  return kind == RequestKind::kQuery || kind == RequestKind::kExecute ||
+         kind == RequestKind::kContinueCall;
 }
 
 struct Request {
@@ -66,9 +73,10 @@ struct Request {
   RequestKind kind = RequestKind::kQuery;
   std::string_view text;
   std::string_view data;
-  bool allows_multiple_statements = false;
-  bool has_file = false;           // For the first statement, a LOAD DATA LOCAL.
-  std::uint32_t statement_id = 0;  // For kPrepare's reply.
+  bool allows_multiple_statements = false;  // For kContinueCall: statements follow the CALL.
+  bool has_binary_rows = false;             // For kContinueCall.
+  bool has_file = false;                    // For the first statement, a LOAD DATA LOCAL.
+  std::uint32_t statement_id = 0;           // For kPrepare's reply.
   // kExecute reads it and kPrepare fills it.
   sql::PreparedStatement* statement = nullptr;
   // See sql::ProcessInfo. For kResume, that of the statement which waits for it.
@@ -107,12 +115,15 @@ enum class Completion : std::uint8_t {
   kClosed,             // The session was killed, or the client is gone.
   kNeedsFile,          // The reply requests a file for the statement.
   kHasMoreStatements,  // As kAnswered, but statements follow after `executed_text_bytes`.
+  // A CALL has not ended, and has written only complete result sets. If statements follow it, its
+  // first response has `executed_text_bytes`.
+  kSuspended,
 };
 
 // Whether the request has run, and its reply has been written.
 inline bool has_reply(Completion completion) {
   return completion == Completion::kAnswered || completion == Completion::kNeedsFile ||
-         completion == Completion::kHasMoreStatements;
+         completion == Completion::kHasMoreStatements || completion == Completion::kSuspended;
 }
 
 // No revocation of all sessions or of a connection id applies to it.

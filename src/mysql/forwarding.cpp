@@ -118,6 +118,7 @@ void encode_header(const SessionHeader& header, std::string& message) {
   fields.set_connection_id(header.identity.connection_id);
   fields.set_collation_id(header.identity.collation_id);
   fields.set_reports_found_rows(header.identity.reports_found_rows);
+  fields.set_continues_calls(true);
   fields.set_ignores_space(header.identity.ignores_space);
   fields.set_backend_number(header.backend_number);
   if (header.previous_revocation_count) {
@@ -148,7 +149,8 @@ Result<SessionHeader> decode_header(std::string_view message) {
                    .ignores_space = fields.ignores_space(),
                    .session_id = SessionId{fields.session_id()},
                    .tls = {fields.offers_tls(), fields.tls_version(), fields.tls_cipher(),
-                           fields.tls_cipher_list()}},
+                           fields.tls_cipher_list()},
+                   .continues_calls = fields.continues_calls()},
       .backend_number = fields.backend_number(),
       .previous_revocation_count = fields.has_previous_revocation_count()
                                        ? std::optional(fields.previous_revocation_count())
@@ -162,6 +164,7 @@ void encode_request(const ForwardedRequest& forwarded, std::string& message) {
   fields.set_sequence_id(forwarded.sequence_id);
   fields.set_continues_query(forwarded.continues_query);
   fields.set_allows_multiple_statements(request.allows_multiple_statements);
+  fields.set_has_binary_rows(request.has_binary_rows);
   fields.set_has_file(request.has_file);
   fields.set_statement_id(request.statement_id);
   fields.set_statement_number(request.statement_number);
@@ -192,7 +195,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   Request& request = forwarded.request;
   TDB_TRY(decode_with_payloads(message, fields,
                                {&request.text, &request.data, &request.trace, &request.journal}));
-  if (fields.kind() > to_number(RequestKind::kCancel)) {
+  if (fields.kind() > to_number(RequestKind::kContinueCall)) {
     return make_malformed_error(fields);
   }
   request.kind = static_cast<RequestKind>(fields.kind());
@@ -200,6 +203,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   forwarded.sequence_id = fields.sequence_id();
   forwarded.continues_query = fields.continues_query();
   request.allows_multiple_statements = fields.allows_multiple_statements();
+  request.has_binary_rows = fields.has_binary_rows();
   request.has_file = fields.has_file();
   request.statement_id = fields.statement_id();
   request.releases_account = fields.releases_account();
@@ -257,7 +261,7 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
   TDB_TRY(decode_with_payloads(message, fields,
                                {&reply.packets, &reply.trace, &reply.progress, &settings,
                                 &statement_text, &reply.database}));
-  if (fields.completion() > to_number(Completion::kHasMoreStatements)) {
+  if (fields.completion() > to_number(Completion::kSuspended)) {
     return make_malformed_error(fields);
   }
   reply.next_sequence_id = fields.next_sequence_id();

@@ -8,6 +8,7 @@
 #include "mysql/context.h"
 #include "mysql/forwarding.h"
 #include "mysql/gateway/client_connection.h"
+#include "mysql/owner/event_scheduler.h"
 #include "mysql/owner/forwarded_session.h"
 #include "mysql/owner/handover_report.h"
 #include "mysql/protocol/replies.h"
@@ -68,11 +69,15 @@ class Server::Implementation {
                               [this](net::Stream& socket) { serve_connection(socket); });
       addresses.push_back(listeners_.back().get_address());
     }
+    if (context_.store != nullptr) {
+      event_scheduler_.emplace(context_, *context_.store);
+    }
     return addresses;
   }
 
   void stop() {
     context_.is_stopping = true;
+    event_scheduler_.reset();
     for (net::StreamServer& listener : listeners_) {
       listener.stop_accepting();
       listener.interrupt_reads();
@@ -144,6 +149,7 @@ class Server::Implementation {
 
   Context context_;
   std::list<net::StreamServer> listeners_;
+  std::optional<EventScheduler> event_scheduler_;
   Event is_destroyed_;
   TaskGroup tasks_{context_.runtime};
 };

@@ -21,6 +21,10 @@ class Node;
 class Router;
 }  // namespace tenantdb::cluster
 
+namespace tenantdb::txn {
+class Store;
+}
+
 namespace tenantdb::mysql {
 
 class SessionRegistry;
@@ -37,6 +41,7 @@ class Server {
     net::RpcNode& rpc;
     cluster::Router& router;
     cluster::Node* node = nullptr;  // Null in a process without storage.
+    txn::Store* store = nullptr;    // Likewise.
   };
 
   // Registers the RPC handlers. Of `sql_options`, max_connections limits each account's sessions,

@@ -75,6 +75,7 @@ enum class ErrorNumber : std::uint16_t {
   kRowTooLarge = 1118,
   kUnknownUser = 1133,
   kColumnCountMismatch = 1136,
+  kCannotReopenTable = 1137,
   kRegexpError = 1139,
   kMixOfGroupFunctionsAndColumns = 1140,
   kNoSuchGrant = 1141,
@@ -113,6 +114,7 @@ enum class ErrorNumber : std::uint16_t {
   kUnknownPreparedStatement = 1243,
   kIllegalReference = 1247,
   kDerivedTableNeedsAlias = 1248,
+  kSpatialIndexNullable = 1252,
   kCollationCharsetMismatch = 1253,
   kGroupConcatTruncated = 1260,
   kTooFewFields = 1261,
@@ -138,55 +140,116 @@ enum class ErrorNumber : std::uint16_t {
   kInvalidTimestamp = 1299,
   kInvalidCharacterString = 1300,
   kResultExceedsPacket = 1301,
+  kNestedRoutineCreation = 1303,
+  kRoutineExists = 1304,
   kRoutineOrSavepointMissing = 1305,
+  kUnknownLabel = 1308,
+  kLabelRedefined = 1309,
+  kLabelMismatch = 1310,
+  kCannotReturnResultSet = 1312,
+  kReturnOutsideFunction = 1313,
+  kNotAllowedInProgram = 1314,
   kQueryInterrupted = 1317,
+  kWrongRoutineArgumentCount = 1318,
+  kUndefinedCondition = 1319,
+  kFunctionLacksReturn = 1320,
+  kFunctionEndedWithoutReturn = 1321,
+  kCursorWithInto = 1323,
+  kUndefinedCursor = 1324,
+  kCursorAlreadyOpen = 1325,
+  kCursorNotOpen = 1326,
+  kUndeclaredVariable = 1327,
+  kWrongFetchCount = 1328,
   kNoRowsFetched = 1329,
+  kDuplicateParameter = 1330,
+  kDuplicateVariable = 1331,
+  kDuplicateCondition = 1332,
+  kDuplicateCursor = 1333,
+  kNotAllowedInFunction = 1336,
+  kVariableAfterCursor = 1337,
+  kCursorAfterHandler = 1338,
+  kCaseNotFound = 1339,
   kWrongObjectType = 1347,
   kColumnNotUpdatable = 1348,
   kVariableInDefinition = 1351,
   kViewUsesTemporaryTable = 1352,
   kViewColumnCountMismatch = 1353,
   kViewInvalid = 1356,
+  kNestedRoutineChange = 1357,
+  kTriggerExists = 1359,
   kNoSuchTrigger = 1360,
+  kTriggerOnTemporaryTable = 1361,
+  kTriggerCannotChangeRow = 1362,
+  kTriggerLacksRow = 1363,
   kNoDefaultForColumn = 1364,
   kDivisionByZero = 1365,
   kWrongValueForColumn = 1366,
   kIllegalValueForType = 1367,
   kCheckOptionOnReadOnlyView = 1368,
   kCheckOptionFailed = 1369,
+  kRoutineAccessDenied = 1370,
   kPasswordHashFormat = 1372,
   kTooManyParameters = 1390,
   kKeyPartZero = 1391,
   kCannotDeleteFromJoinView = 1395,
   kUserOperationFailed = 1396,
   kDataTooLong = 1406,
+  kBadSqlState = 1407,
   kWrongValueForFunction = 1411,
   kTableDefinitionChanged = 1412,
+  kDuplicateHandler = 1413,
+  kArgumentNotVariable = 1414,
+  kResultSetInFunction = 1415,
+  kInvalidGeometry = 1416,
+  kCommitInFunction = 1422,
+  kRecursiveFunction = 1424,
   kScaleTooBig = 1425,
   kPrecisionTooBig = 1426,
   kScaleExceedsPrecision = 1427,
+  kTriggerInWrongDatabase = 1435,
   kNestingTooDeep = 1436,
   kDisplayWidthTooBig = 1439,
   kDatetimeOverflow = 1441,
+  kTableUsedByInvoker = 1442,
+  kAutocommitInFunction = 1445,
   kUnknownDefiner = 1449,
   kRowIsReferenced = 1451,
   kNoReferencedRow = 1452,
+  kRecursionDepthExceeded = 1456,
+  kWrongRoutineName = 1458,
   kTooManyPreparedStatements = 1461,
   kViewRecursion = 1462,
   kAutoIncrementReadFailed = 1467,
   kStringTooLong = 1470,
   kNotInsertable = 1471,
   kWrongValue = 1525,
+  kEventExists = 1537,
   kNoSuchEvent = 1539,
+  kWrongEventInterval = 1542,
+  kEventEndsBeforeStart = 1543,
+  kPastEventDisabled = 1544,
+  kSameEventName = 1551,
   kDropIndexUsedByForeignKey = 1553,
   kTransactionInProgress = 1568,
+  kNestedEventBody = 1576,
   kWrongParameterCount = 1582,
   kWrongFunctionParameters = 1583,
+  kPastEventDropped = 1588,
+  kPastEventUnchanged = 1589,
   kCommentTooLong = 1629,
+  kDuplicateSignalItem = 1641,
+  kSignalWarning = 1642,
+  kSignalNotFound = 1643,
+  kSignalException = 1644,
+  kResignalOutsideHandler = 1645,
+  kSignalNeedsSqlState = 1646,
+  kSignalItemTruncated = 1647,
+  kSignalItemTooLong = 1648,
   kUnknownLocale = 1649,
   kValueOutOfRange = 1690,
   kTruncateReferencedTable = 1701,
   kMultiUpdateKeyConflict = 1706,
+  kInvalidConditionNumber = 1758,
   kReadOnlyTransaction = 1792,
   kOnlineLogTooBig = 1799,
   kDuplicateConstraintName = 1826,
@@ -211,6 +274,8 @@ enum class ErrorNumber : std::uint16_t {
   kStatementTimeout = 1969,
   kSubqueryNotAllowed = 1970,
   kCannotConvertCharacter = 1977,
+  kUnsupportedSpatialArgument = 3034,
+  kCoordinateOutOfRange = 3048,
   kInvalidJsonText = 3141,
   kExpressionIndexOnAutoIncrement = 3754,
   kExpressionInPrimaryKey = 3756,
@@ -225,11 +290,14 @@ enum class ErrorNumber : std::uint16_t {
   kWindowFunctionMisplaced = 4015,
   kConstraintFailed = 4025,
   kUninitializedColumnReference = 4029,
+  kAdjacentTriggerMissing = 4031,
   kJsonSyntax = 4038,
   kJsonPathSyntax = 4042,
   kJsonOneOrAll = 4046,
   kJsonPathEmpty = 4051,
+  kWrongCursorArgumentCount = 4059,
   kIllegalOperandTypes = 4078,
+  kIllegalOperandType = 4079,
   kUnknownSequence = 4091,
   kUnknownView = 4092,
   kValuesRowLengthMismatch = 4099,
@@ -237,19 +305,46 @@ enum class ErrorNumber : std::uint16_t {
 
 std::string_view get_sql_state(ErrorNumber number);
 
+inline constexpr std::string_view kNoRowsMessage =
+    "No data - zero rows fetched, selected, or processed";
+
+// What SIGNAL sets and GET DIAGNOSTICS reads. The last two belong to a statement, not a condition.
+enum class DiagnosticsItem : std::uint8_t {
+  kSqlState,
+  kClassOrigin,
+  kSubclassOrigin,
+  kConstraintCatalog,
+  kConstraintSchema,
+  kConstraintName,
+  kCatalogName,
+  kSchemaName,
+  kTableName,
+  kColumnName,
+  kCursorName,
+  kMessageText,
+  kErrorNumber,
+  kConditionCount,
+  kRowCount,
+};
+
+// The items before kMessageText, of a condition that SIGNAL has raised; otherwise it is empty.
+using SignalItems = std::vector<std::string>;
+
 // The only exception that sql/ throws. It is caught at the Session boundary.
 class SqlError : public std::exception {
  public:
-  SqlError(ErrorNumber number, std::string message)
-      : number_(number), message_(std::move(message)) {}
+  SqlError(ErrorNumber number, std::string message, SignalItems signal_items = {})
+      : number_(number), message_(std::move(message)), signal_items_(std::move(signal_items)) {}
 
   ErrorNumber number() const { return number_; }
   const std::string& message() const { return message_; }
+  const SignalItems& get_signal_items() const { return signal_items_; }
   const char* what() const noexcept override { return message_.c_str(); }
 
  private:
   ErrorNumber number_;
   std::string message_;
+  SignalItems signal_items_;
 };
 
 [[noreturn]] void throw_formatted_error(ErrorNumber number, fmt::string_view format,
@@ -267,9 +362,14 @@ template <typename... Arguments>
 enum class Severity : std::uint8_t { kNote, kWarning, kError };
 
 struct Condition {
+  std::string_view get_sql_state() const {
+    return signal_items.empty() ? sql::get_sql_state(number) : signal_items.front();
+  }
+
   Severity severity;
   ErrorNumber number;
   std::string message;
+  SignalItems signal_items;
 };
 
 // The conditions that one statement raised, as SHOW WARNINGS lists them.
@@ -278,8 +378,11 @@ class Diagnostics {
   static constexpr std::size_t kMaxStoredConditions = 64;
 
   void add(Severity severity, ErrorNumber number, std::string message) {
+    add({severity, number, std::move(message)});
+  }
+  void add(Condition condition) {
     if (conditions_.size() < kMaxStoredConditions) {
-      conditions_.push_back({severity, number, std::move(message)});
+      conditions_.push_back(std::move(condition));
     }
     ++count_;
   }

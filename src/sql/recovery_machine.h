@@ -49,6 +49,8 @@
 //    kTransaction  yes   other                kClose, since error 1213 would deny the commit
 //    kNone         yes   ROLLBACK             kRun; a later statement reports lost session state
 //    kNone         yes   other                kReportLoss: roll back and give error 1213
+//
+// A CALL is a series of requests, each of which is a statement to both classes; see CallRunner.
 namespace tenantdb::sql {
 
 // The gateway's part, for one request in all of its attempts.
@@ -66,6 +68,10 @@ class RequestMachine {
     bool is_reply_withdrawn = false;  // It has not committed, but may have changed transactions.
   };
 
+  // The earlier requests of a CALL may have committed.
+  explicit RequestMachine(bool continues_call = false)
+      : state_(continues_call ? State::kMayHaveCommitted : State::kNoEffect) {}
+
   State get_state() const { return state_; }
   bool is_outcome_only() const { return is_outcome_only_; }
   // Whether an owner may have changed the session since the gateway's copy of its state.
@@ -76,7 +82,7 @@ class RequestMachine {
   void record_resumption(bool is_takeover);
 
  private:
-  State state_ = State::kNoEffect;
+  State state_;
   int failed_owner_count_ = 0;
   bool is_outcome_only_ = false;
   bool is_withdrawn_ = false;  // Until the next resumption.

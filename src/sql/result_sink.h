@@ -32,8 +32,11 @@ struct ResultFormat {
   const Collation* collation = nullptr;  // Null when @@character_set_results is NULL.
   const TimeZone* time_zone = nullptr;
   std::string_view default_database;
-  std::uint16_t warning_count = 0;  // The statement's count so far. The session sets it.
+  std::uint16_t warning_count = 0;    // The statement's count so far. The session sets it.
+  bool holds_out_parameters = false;  // Of a prepared CALL.
 };
+
+struct SessionStatus;
 
 // Receives the result set of one statement. Both calls may suspend, and may throw SqlError.
 class ResultSink {
@@ -49,6 +52,15 @@ class ResultSink {
   // argument; see Reply::encoded_rows. Returns false if that is too large.
   virtual bool encode_rows(absl::FunctionRef<void(ResultSink&)> /*send_rows*/,
                            std::string& /*output*/) {
+    return false;
+  }
+  virtual void send_encoded_rows(std::string_view /*encoded_rows*/) {}
+
+  // A CALL sends any number of result sets before its own reply.
+  virtual bool accepts_multiple_results() const { return true; }
+  virtual bool accepts_out_parameters() const { return false; }
+  // Ends the current one, after which send_columns() may follow. Returns false if there is none.
+  virtual bool end_result_set(const SessionStatus& /*status*/, std::uint16_t /*warning_count*/) {
     return false;
   }
 };

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -49,6 +50,7 @@ struct SessionIdentity {
   bool ignores_space = false;       // CLIENT_IGNORE_SPACE
   txn::SessionId session_id{};      // Unlike the 31-bit connection id, it is unique in practice.
   ClientTls tls;
+  bool continues_calls = true;  // Its gateway knows Outcome::kSuspended.
 };
 
 // What the owner has established at a session's login.
@@ -68,6 +70,9 @@ enum class Outcome : std::uint8_t {
   kClosed,   // The session cannot continue. Send the error, if there is one, and disconnect.
   // The statement has had no effect. Run it again with the client's file that `message` names.
   kNeedsFile,
+  // A CALL has sent any number of complete result sets, and has not ended. Export the session, and
+  // call Session::continue_call().
+  kSuspended,
 };
 
 // What session tracking reports to the client.
@@ -87,7 +92,8 @@ struct Reply {
   std::string_view sql_state;
   // The error message, or the info string of an OK packet.
   std::string_view message;
-  // After kSucceeded, the statements that follow the one executed; empty after the last.
+  // After kSucceeded or a first kSuspended, the statements that follow the one executed; empty
+  // after the last.
   std::string_view remaining_text;
   // A result set that the sink has not received, from ResultSink::encode_rows() on a former owner.
   std::string_view encoded_rows;
@@ -116,6 +122,11 @@ struct PreparedStatement {
   std::uint16_t connection_collation_id = 0;
 };
 
+struct ProgramDefinition;
+
+// `outcome` is for Session::set_recovered_outcome().
+using CommitHook = std::function<void(txn::Transaction& transaction, std::string_view outcome)>;
+
 // The SQL state of one client connection on the server that owns its account. One task at a time
 // may use it, except for cancel(). No call throws. The destructor rolls back and releases locks.
 // Its replies may be stale on a replaced owner; see mysql::ConfirmedReply.
@@ -138,6 +149,17 @@ class Session {
 
   // Executes the first statement of `text`. Without `allows_multiple`, a second one is an error.
   virtual const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) = 0;
+
+  // Follows Outcome::kSuspended. To the rest of this interface, each such call is one statement.
+  virtual const Reply& continue_call(ResultSink& sink) = 0;
+  // As execute(), for the body of an event of `database`.
+  virtual const Reply& start_event(std::shared_ptr<const ProgramDefinition> event,
+                                   std::string_view database, ResultSink& sink) = 0;
+  // Each later commit with changes first calls `hook`, whose writes become part of it. An SqlError
+  // from the hook fails the statement.
+  virtual void set_commit_hook(CommitHook hook) = 0;
+  // Ends a CALL that cannot continue. Returns whether it may have committed anything.
+  virtual bool abandon_call() = 0;
 
   // Supplies the file for the next statement only. `contents` must outlive that call.
   virtual void set_local_file(std::string_view contents) = 0;

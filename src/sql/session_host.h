@@ -31,6 +31,13 @@ struct StatementId {
   txn::SessionId session_id{};
   std::uint64_t statement_number = 0;  // See ProcessInfo.
 
+  // The steps of a CALL share its number. Step 0 is the statement itself.
+  StatementId get_step_id(std::uint64_t step_number) const {
+    return statement_number == 0
+               ? *this
+               : StatementId{txn::SessionId{tenantdb::to_number(session_id) + step_number},
+                             statement_number};
+  }
   bool operator==(const StatementId&) const = default;
 };
 
@@ -38,6 +45,7 @@ struct KillRequest {
   std::uint64_t connection_id = 0;
   bool is_query_only = false;
   std::optional<std::string_view> login_name;  // If set, the connection must have it.
+  std::uint64_t step_number = 0;               // Of the KILL; see StatementId.
 };
 
 // What a session needs from its server, limited to the session's own account. Calls may suspend.

@@ -223,6 +223,8 @@ class Account : public RecordExpander {
   virtual Result<std::shared_ptr<TransactionManager>> get_transactions() = 0;
 
   virtual bool is_owner() const = 0;
+  // Whether any database may have a key in kScheduleSpace. Does not open the account.
+  virtual bool has_schedule() const = 0;
   // Call it before an orderly stop; see TransactionManager::release_counter_reservations().
   virtual void release_counter_reservations() = 0;
   // That of the last become_owner().

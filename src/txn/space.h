@@ -13,6 +13,8 @@ namespace tenantdb::txn {
 
 // Holds a database's table definitions; in the system database, the list of databases.
 inline constexpr SpaceId kCatalogSpace{0};
+// In any other database: the timers and unfinished runs of its events.
+inline constexpr SpaceId kScheduleSpace{2};
 // In the system database: the queue positions of table replacements; see ReplacementRecord.
 inline constexpr SpaceId kReplacementSpace{14};
 // In the system database: how far each counter's values may have been issued; see Counters.

@@ -174,6 +174,9 @@ class Store {
   // `handler` runs on a task of its own whenever a copy is quarantined, or gains or loses
   // tolerated damage. Replacing it waits for running calls.
   virtual void set_damage_handler(std::function<void(CopyKey)> handler) = 0;
+  // `handler`, which may be null and must not suspend, is called when a copy that has or had
+  // Account::has_schedule() changes its role, that schedule, or its system database.
+  virtual void set_schedule_handler(std::function<void(CopyKey)> handler) = 0;
 
   // kNoSpace unless the bytes and inodes are usable beyond the headroom for resident accounts.
   virtual Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count,

@@ -12,8 +12,7 @@ from typing import Callable, Iterator
 
 from differential.arbiter import MySqlServer
 from differential.client import Endpoint
-from differential.runner import Report, run_seed
-from differential.scenarios import SCENARIOS
+from differential.runner import SCENARIO_NAMES, Report, run_seed
 from harness import Cluster, MariaDb
 from harness.isolation import IsolationChecker
 
@@ -49,7 +48,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=100, help="number of seeds")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--prepared", action="store_true", help="use the binary protocol")
-    parser.add_argument("--scenario", choices=[scenario.name for scenario in SCENARIOS],
+    parser.add_argument("--scenario", choices=SCENARIO_NAMES,
                         help="generate only this kind of statement")
     parser.add_argument("--show-known", action="store_true", help="print known differences too")
     parser.add_argument("--mysqld", type=Path, help="MySQL's server, to ask about each difference")

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Optional
 
 import pymysql
+from pymysql.constants import CLIENT
 
 from differential.outcome import Outcome, make_error_outcome, run_statement
 from differential.prepared import execute_statement, prepare_statement, run_prepared
@@ -23,7 +24,8 @@ class Endpoint:
 
     def connect(self, database: Optional[str] = None) -> Connection:
         return open_connection(self.port, self.user, self.password, database, conv={},
-                               use_unicode=False, charset="utf8mb4")
+                               use_unicode=False, charset="utf8mb4",
+                               client_flag=CLIENT.PS_MULTI_RESULTS)
 
 
 class Client:

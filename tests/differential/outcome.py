@@ -2,7 +2,7 @@
 
 import math
 import unicodedata
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Optional
 
 import pymysql
@@ -35,6 +35,7 @@ class Outcome:
     type_families: tuple[str, ...] = ()
     metadata: tuple[tuple[int, int, int], ...] = ()  # Type, length and flags.
     rows: tuple[Row, ...] = ()
+    later_results: tuple["Outcome", ...] = ()  # A CALL has several.
 
 
 def get_type_family(field: Any) -> str:
@@ -62,10 +63,23 @@ def make_result_outcome(
 
 def run_statement(connection: Connection, sql: str) -> Outcome:
     """`connection` must return undecoded bytes."""
+    outcomes = []
     try:
         connection.query(sql.encode())
+        outcomes.append(get_current_outcome(connection))
+        while connection._result.has_next:  # type: ignore[attr-defined]
+            connection.next_result()
+            outcomes.append(get_current_outcome(connection))
     except pymysql.Error as error:
-        return make_error_outcome(error)
+        outcomes.append(make_error_outcome(error))
+    return combine_outcomes(outcomes)
+
+
+def combine_outcomes(outcomes: list[Outcome]) -> Outcome:
+    return replace(outcomes[0], later_results=tuple(outcomes[1:]))
+
+
+def get_current_outcome(connection: Connection) -> Outcome:
     result = connection._result  # type: ignore[attr-defined]
     if result.rows is None:
         return Outcome(affected_row_count=result.affected_rows, warning_count=result.warning_count)
@@ -105,8 +119,8 @@ def find_difference(statement: Statement, expected: Outcome, actual: Outcome) ->
         return (f"error {expected.error_number} {expected.error_message} != "
                 f"{actual.error_number} {actual.error_message}")
     # MariaDB counts the rows of an ALTER TABLE only if its algorithm happens to copy them.
-    is_alteration = statement.sql.startswith("ALTER TABLE")
-    if not is_alteration and expected.affected_row_count != actual.affected_row_count:
+    has_exact_count = statement.has_exact_row_count and not statement.sql.startswith("ALTER TABLE")
+    if has_exact_count and expected.affected_row_count != actual.affected_row_count:
         return f"affected rows {expected.affected_row_count} != {actual.affected_row_count}"
     if expected.type_families != actual.type_families:
         return f"types {expected.type_families} != {actual.type_families}"
@@ -119,4 +133,9 @@ def find_difference(statement: Statement, expected: Outcome, actual: Outcome) ->
     for left, right in zip(normalize_rows(expected, statement), normalize_rows(actual, statement)):
         if not are_rows_equal(left, right, expected.type_families, statement.is_aggregated):
             return f"row {left} != {right}"
+    for index, results in enumerate(zip(expected.later_results, actual.later_results), 2):
+        if difference := find_difference(statement, *results):
+            return f"result {index}: {difference}"
+    if len(expected.later_results) != len(actual.later_results):
+        return f"later results {len(expected.later_results)} != {len(actual.later_results)}"
     return None

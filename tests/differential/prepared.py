@@ -5,10 +5,12 @@ import struct
 from typing import Any, Optional
 
 import pymysql
-from pymysql.constants import COMMAND, FIELD_TYPE, FLAG
+from pymysql.constants import COMMAND, FIELD_TYPE, FLAG, SERVER_STATUS
 from pymysql.protocol import FieldDescriptorPacket
 
-from differential.outcome import Outcome, Row, make_error_outcome, make_result_outcome
+from differential.outcome import (
+    Outcome, Row, combine_outcomes, make_error_outcome, make_result_outcome,
+)
 
 LITERAL = r"(?P<literal>'[^'\\]*'|-?\d[\d.e-]*|NULL)(?=[ ,)]|$)"
 # Strings come first, so that nothing inside one is replaced.
@@ -88,16 +90,31 @@ def read_fields(connection: Any, count: int) -> list[Any]:
     return fields
 
 
-def read_result(connection: Any) -> Outcome:
+def read_result(connection: Any) -> tuple[Outcome, int]:
+    """Also returns the status flags."""
     header = connection._read_packet()
     column_count = header.read_length_encoded_integer()
     if column_count == 0:
-        return Outcome(affected_row_count=header.read_length_encoded_integer())
+        outcome = Outcome(affected_row_count=header.read_length_encoded_integer())
+        header.read_length_encoded_integer()
+        return outcome, header.read_uint16()
     fields = read_fields(connection, column_count)
     rows = []
     while not (packet := connection._read_packet()).is_eof_packet():
         rows.append(decode_row(packet, fields))
-    return make_result_outcome(fields, tuple(rows))
+    return make_result_outcome(fields, tuple(rows)), packet.read_struct("<3xH")[0]
+
+
+def read_results(connection: Any) -> Outcome:
+    outcomes = []
+    flags = SERVER_STATUS.SERVER_MORE_RESULTS_EXISTS
+    try:
+        while flags & SERVER_STATUS.SERVER_MORE_RESULTS_EXISTS:
+            outcome, flags = read_result(connection)
+            outcomes.append(outcome)
+    except pymysql.Error as error:
+        outcomes.append(make_error_outcome(error))
+    return combine_outcomes(outcomes)
 
 
 def prepare_statement(connection: Any, sql: str) -> bytes:
@@ -113,7 +130,7 @@ def execute_statement(connection: Any, statement_id: bytes, literals: list[str])
     connection._execute_command(
         COMMAND.COM_STMT_EXECUTE,
         struct.pack("<4sBI", statement_id, 0, 1) + encode_parameters(literals))
-    return read_result(connection)
+    return read_results(connection)
 
 
 def run_prepared(connection: Any, sql: str) -> Outcome:

@@ -9,6 +9,7 @@ from pathlib import Path
 from random import Random
 from typing import Iterator, Optional
 
+from differential import programs
 from differential.arbiter import get_verdict, run_on_copy
 from differential.client import Client, Endpoint
 from differential.dumps import find_dump_differences
@@ -32,6 +33,9 @@ TABLE_COUNT = 3
 STATEMENTS_PER_SEED = 500
 SCENARIO_PROBABILITY = 0.3  # That a template of a scenario follows one of those statements.
 TEMPLATES_PER_SCENARIO_SEED = 150
+SCENARIO_NAMES = (*(scenario.name for scenario in SCENARIOS), programs.NAME)
+
+StatefulGenerator = ScenarioGenerator | programs.ProgramGenerator
 TABLE_REFERENCE = re.compile(r"(FROM|JOIN) \(?(t\d|events)( a\d+)?")
 ZERO_DATE_OPERAND = re.compile(r"\w+\.\w+(?= (=|<=>) '0000-00-00')")
 WITHOUT_REWRITES = (
@@ -82,7 +86,7 @@ class Report:
         self.differences += other.differences
 
 
-def generate_statements(seed: int, scenarios: list[ScenarioGenerator]) -> Iterator[Statement]:
+def generate_statements(seed: int, scenarios: list[StatefulGenerator]) -> Iterator[Statement]:
     """Later statements depend on whether the caller has called each `on_success`."""
     random = Random(seed)
     collation = generate_collation(random)
@@ -108,7 +112,7 @@ def generate_statements(seed: int, scenarios: list[ScenarioGenerator]) -> Iterat
     yield Statement("SET autocommit = 1", "session")
 
 
-def generate_scenario_statements(scenario: ScenarioGenerator) -> Iterator[Statement]:
+def generate_scenario_statements(scenario: StatefulGenerator) -> Iterator[Statement]:
     yield from scenario.generate_setup()
     for _ in range(TEMPLATES_PER_SCENARIO_SEED):
         yield from scenario.generate_statements()
@@ -131,10 +135,12 @@ class SeedRunner:
 
     def run(self, scenario_name: Optional[str] = None) -> None:
         """Runs every kind of statement, or only those of one scenario."""
-        scenarios = [
+        scenarios: list[StatefulGenerator] = [
             ScenarioGenerator(Random(f"{self._seed} {scenario.name}"), scenario,
                               self._oracle.database)
             for scenario in SCENARIOS if scenario_name in (None, scenario.name)]
+        if scenario_name in (None, programs.NAME):
+            scenarios.append(programs.ProgramGenerator(Random(f"{self._seed} {programs.NAME}")))
         if self._compare_statements(generate_scenario_statements(scenarios[0]) if scenario_name
                                     else generate_statements(self._seed, scenarios)):
             self.report.dump_count += 1

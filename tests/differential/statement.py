@@ -33,6 +33,8 @@ class Statement:
     session: str = ""  # Statements with equal values share a connection.
     login: Optional[str] = None  # If set, it runs on a new connection; the password is the name.
     parameters: tuple[str, ...] = ()  # The literals to bind, if it is a prepared statement.
+    calls_program: bool = False  # Even a SELECT may then write.
+    has_exact_row_count: bool = True
 
     def __str__(self) -> str:
         prefix = f"AS {self.login}: " if self.login else ""
@@ -42,4 +44,4 @@ class Statement:
     def is_repeatable(self) -> bool:
         """Whether it is a query of the main login that changes nothing."""
         return (self.sql.startswith(("SELECT", "WITH")) and not self.login
-                and ":=" not in self.sql and " INTO @" not in self.sql)
+                and not self.calls_program and ":=" not in self.sql and " INTO @" not in self.sql)

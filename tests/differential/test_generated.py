@@ -8,8 +8,7 @@ import pytest
 from differential import dumps
 from differential.client import Endpoint
 from differential.outcome import Outcome, find_difference
-from differential.runner import SeedRunner, open_clients, run_seed
-from differential.scenarios import SCENARIOS
+from differential.runner import SCENARIO_NAMES, SeedRunner, open_clients, run_seed
 from differential.statement import Statement
 
 RESULT = Outcome(type_families=("text",), metadata=((253, 80, 0),), rows=((b"a",), (b"b",)))
@@ -26,7 +25,7 @@ def test_seed_with_prepared_statements(oracle: Endpoint, subject: Endpoint, seed
     assert [str(difference) for difference in report.differences] == []
 
 
-@pytest.mark.parametrize("name", [scenario.name for scenario in SCENARIOS])
+@pytest.mark.parametrize("name", SCENARIO_NAMES)
 def test_scenario(oracle: Endpoint, subject: Endpoint, name: str) -> None:
     report = run_seed(oracle, subject, 0, scenario_name=name)
     assert [str(difference) for difference in report.differences] == []
@@ -69,6 +68,7 @@ def test_changed_semantics_are_detected(
     ("engines", r"(ALTER TABLE pages ENGINE) \w+", r"\1 InnoDB"),
     ("cascades", r"AS \(team \*", "AS (id *"),
     ("views", r"^SELECT \* FROM available$", "SELECT * FROM stock WHERE n > 1"),
+    ("programs", r"CONTINUE HANDLER", "EXIT HANDLER"),
     ("grants", r"^GRANT .* ON", "GRANT ALL ON"),
 ])
 def test_scenario_detects_its_fault(

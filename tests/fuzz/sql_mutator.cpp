@@ -81,6 +81,8 @@ constexpr std::string_view kOperands[] = {
     "CONVERT($ USING latin1)",
     "(d + INTERVAL $ MONTH)",
     "(h - INTERVAL $ DAY_MICROSECOND)",
+    "r($)",
+    "x($)",
     "(SELECT $)",
     "(SELECT $ FROM u LIMIT 1)",
     "n IN (SELECT $ FROM u)",

@@ -40,7 +40,12 @@ std::string Cursor::take_last_packet() {
 Result<bool> Cursor::open(std::uint16_t status_flags) {
   const std::string last_packet = take_last_packet();
   PacketWriter& writer = client_.get_writer();
-  if (!last_packet.starts_with(kEofMarker)) {
+  // A CALL sends its result sets before its OK packet. As in MariaDB, it opens no cursor.
+  while (last_packet.starts_with(kOkMarker) && spool_result_ && !spool_.is_at_end()) {
+    TDB_TRY(send_packet());
+  }
+  if (!last_packet.starts_with(kEofMarker) &&
+      (spool_result_ || !last_packet.starts_with(kOkMarker))) {
     writer.begin_packet().append(last_packet);
     writer.end_packet();
     return false;

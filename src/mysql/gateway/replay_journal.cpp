@@ -36,7 +36,8 @@ void ReplayJournal::record_request(const Request& request, const Response& respo
 
 void ReplayJournal::append_request(Request request, const Response& response) {
   std::string first_statement;
-  if (response.completion == Completion::kHasMoreStatements) {
+  if (response.completion == Completion::kHasMoreStatements ||
+      (response.completion == Completion::kSuspended && response.executed_text_bytes != 0)) {
     first_statement = request.text.substr(0, std::min(response.executed_text_bytes, kMaxBytes));
     request.text = first_statement.append(kFollowingStatement);
   }

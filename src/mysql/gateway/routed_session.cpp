@@ -66,6 +66,9 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
     activity_.set_statement(request.get_statement_text(), context_.runtime.now(),
                             request.statement_number);
     Response response = execute_statement(request, channel);
+    if (response.completion == Completion::kSuspended) [[unlikely]] {
+      response = finish_call(request, response, channel);
+    }
     activity_.set_statement({}, context_.runtime.now());
     if (response.completion != Completion::kHasMoreStatements) {
       response.executed_text_bytes = text_bytes - request.text.size();
@@ -81,6 +84,30 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
   }
 }
 
+Response RoutedSession::finish_call(const Request& request, const Response& suspension,
+                                    ReplyChannel& channel) {
+  constexpr std::size_t kMaxListedTextBytes = 1024;
+  const Request continuation{.kind = RequestKind::kContinueCall,
+                             .text = request.get_statement_text().substr(0, kMaxListedTextBytes),
+                             .allows_multiple_statements = suspension.executed_text_bytes != 0,
+                             .has_binary_rows = request.kind == RequestKind::kExecute,
+                             .statement_number = request.statement_number};
+  Response response = suspension;
+  while (response.completion == Completion::kSuspended) {
+    if (client_.is_closed() || (!channel.get_writer().get_bytes().empty() && !channel.flush())) {
+      return kClosedResponse;
+    }
+    yield_if_due();
+    response = execute_statement(continuation, channel);
+  }
+  if (response.completion == Completion::kAnswered && response.error_code == 0 &&
+      continuation.allows_multiple_statements) {
+    response.completion = Completion::kHasMoreStatements;
+    response.executed_text_bytes = suspension.executed_text_bytes;
+  }
+  return response;
+}
+
 Response RoutedSession::execute_statement(Request request, ReplyChannel& channel) {
   if ((is_backend_check_due_ || account_->get_version() != route_version ||
        (backend_ != nullptr && backend_->has_old_known_sequence())) &&
@@ -88,7 +115,8 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
     return kClosedResponse;
   }
   std::string trace;
-  request_machine_ = {};
+  request_machine_ =
+      sql::RequestMachine(/*continues_call=*/request.kind == RequestKind::kContinueCall);
   const bool had_transaction = has_transaction;
   while (true) {
     const Response response = attempt_request(request, channel);

@@ -67,6 +67,8 @@ class RoutedSession final : private HandoverTracker::Session {
                           const Request* next_request = nullptr);
   // Runs one statement, on as many owners as it takes.
   Response execute_statement(Request request, ReplyChannel& channel);
+  // Runs the rest of the CALL that `request` has started with `suspension`.
+  Response finish_call(const Request& request, const Response& suspension, ReplyChannel& channel);
   // Runs `request` once, on a new backend if there is none.
   Response attempt_request(Request& request, ReplyChannel& channel);
   Response run_on_backend(const Request& request, ReplyChannel& channel);

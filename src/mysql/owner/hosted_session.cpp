@@ -165,14 +165,13 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
   handle_.start_request(request.statement_number);
   const PacketWriter::Mark reply_start = channel.get_writer().get_mark();
   channel.set_requested_timeout({});
-  const bool is_statement =
-      request.kind == RequestKind::kQuery || request.kind == RequestKind::kExecute;
   ConfirmedReply confirmed_reply(*transactions_, channel);
   TracedReply reply(request, *session_, confirmed_reply, traces_);
   Response response{.completion = Completion::kNotOwner};
   if (confirmed_reply.begin_request(request, session_.get(), make_summary())) [[likely]] {
-    response = confirmed_reply.finish_request(is_statement ? run_statement(request, reply)
-                                                           : runner_->run_request(request, reply));
+    response = confirmed_reply.finish_request(runs_statement(request.kind)
+                                                  ? run_statement(request, reply)
+                                                  : runner_->run_request(request, reply));
   }
   channel.raise_requested_timeout(session_->get_write_timeout());
   if (response.error_code != 0 && !handle_.wait_for_kill_commit(request.statement_number))
@@ -188,9 +187,12 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
     runner_.reset();
   }
   // A statement that may run again can still be killed. Any reply to a remote gateway can be lost.
-  handle_.get_activity().set_statement(
-      {}, context_.runtime.now(),
-      has_reply(response.completion) && !handle_.is_forwarded() ? 0 : request.statement_number);
+  handle_.get_activity().set_statement({}, context_.runtime.now(),
+                                       has_reply(response.completion) &&
+                                               response.completion != Completion::kSuspended &&
+                                               !handle_.is_forwarded()
+                                           ? 0
+                                           : request.statement_number);
   if (has_reply(response.completion)) {
     if (session_->get_transaction_id() == TransactionId{} || !session_->is_statement_replayable()) {
       return response;

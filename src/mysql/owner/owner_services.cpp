@@ -28,7 +28,7 @@ std::vector<sql::ProcessInfo> OwnerServices::list_processes() {
 
 Result<void> OwnerServices::kill_connection(const sql::KillRequest& request,
                                             absl::FunctionRef<bool()> is_interrupted) {
-  const sql::StatementId statement = get_statement_id();
+  const sql::StatementId statement = get_statement_id().get_step_id(request.step_number);
   const auto origin = statement.statement_number != 0 ? std::optional(statement) : std::nullopt;
   return SessionKiller(context_.runtime, context_.registry, header_.account_id, *transactions_,
                        is_interrupted, origin)

@@ -65,6 +65,9 @@ Result<void> TracedReply::flush() {
 
 void TracedReply::update_trace() {
   std::string_view packets = get_writer().get_bytes().substr(traced_bytes_);
+  if (packets.empty()) {
+    reply_.encode(session_, traces_.back());  // A suspended call has inputs all the same.
+  }
   for (std::size_t piece_count = 1; !packets.empty(); ++piece_count) {
     reply_.take_piece(packets);
     traces_.resize(piece_count);

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "base/log.h"
 #include "mysql/owner/reply_trace.h"
 #include "mysql/protocol/parameters.h"
 
@@ -20,6 +21,8 @@ Response report_failure(const sql::Reply& reply, ReplyChannel& channel) {
     case sql::Outcome::kClosed:
       if (reply.error_code != 0) {
         write_error(channel.get_writer(), {reply.error_code, reply.sql_state}, reply.message);
+      } else if (!reply.message.empty()) {
+        log_info("closed a connection within a CALL: {}", reply.message);
       }
       return {.completion = Completion::kClosed, .error_code = reply.error_code};
     default:
@@ -82,6 +85,8 @@ Response RequestRunner::dispatch_request(const Request& request, ReplyChannel& c
       return run_query(request, channel);
     case RequestKind::kExecute:
       return execute_statement(request, channel);
+    case RequestKind::kContinueCall:
+      return continue_call(request, channel);
     case RequestKind::kPrepare:
       return prepare_statement(request, channel);
     case RequestKind::kUseDatabase:
@@ -108,9 +113,12 @@ Response RequestRunner::run_query(const Request& request, ReplyChannel& channel)
   StreamingSink sink(channel, encoder_, RowFormat::kText, capabilities_, initial_status_flags_);
   const sql::Reply& reply =
       session_.execute(request.text, request.allows_multiple_statements, sink);
-  Response response = finish_statement(reply, sink, channel);
-  if (reply.outcome == sql::Outcome::kSucceeded && !reply.remaining_text.empty()) {
-    response.completion = Completion::kHasMoreStatements;
+  Response response = finish_statement(reply, sink, channel, !reply.remaining_text.empty());
+  if (!reply.remaining_text.empty() &&
+      (reply.outcome == sql::Outcome::kSucceeded || reply.outcome == sql::Outcome::kSuspended)) {
+    if (reply.outcome == sql::Outcome::kSucceeded) {
+      response.completion = Completion::kHasMoreStatements;
+    }
     response.executed_text_bytes = request.text.size() - reply.remaining_text.size();
   }
   return response;
@@ -170,6 +178,14 @@ Response RequestRunner::execute_statement(const Request& request, ReplyChannel& 
                           channel);
 }
 
+Response RequestRunner::continue_call(const Request& request, ReplyChannel& channel) {
+  StreamingSink sink(channel, encoder_,
+                     request.has_binary_rows ? RowFormat::kBinary : RowFormat::kText, capabilities_,
+                     initial_status_flags_);
+  return finish_statement(session_.continue_call(sink), sink, channel,
+                          request.allows_multiple_statements);
+}
+
 Response RequestRunner::list_fields(const Request& request, ReplyChannel& channel) {
   const std::string query =
       fmt::format("SELECT * FROM `{}`",
@@ -203,6 +219,10 @@ Response RequestRunner::abort_transaction(const Request& request, ReplyChannel& 
       ReplyTrace::decode(request.trace, inputs).value_or(ReplyTrace()).ends_inside_packet) {
     return {.completion = Completion::kClosed};  // No error can follow half a packet.
   }
+  if (request.kind == RequestKind::kContinueCall && session_.abandon_call()) {
+    log_info("closed a connection within a CALL: its request cannot be repeated");
+    return {.completion = Completion::kClosed};  // A retry would repeat the call's commits.
+  }
   ColumnCollector sink(capabilities_);
   const sql::Reply& reply = session_.execute("ROLLBACK", false, sink);
   if (reply.outcome == sql::Outcome::kNotOwner) {
@@ -220,7 +240,10 @@ Response RequestRunner::reply_with_ok(ReplyChannel& channel, const sql::SessionC
 }
 
 Response RequestRunner::finish_statement(const sql::Reply& reply, StreamingSink& sink,
-                                         ReplyChannel& channel) {
+                                         ReplyChannel& channel, bool has_more_statements) {
+  if (reply.outcome == sql::Outcome::kSuspended) [[unlikely]] {
+    return {.completion = Completion::kSuspended};
+  }
   if (reply.outcome == sql::Outcome::kNeedsFile) {
     return request_file(reply.message, capabilities_, channel);
   }
@@ -233,7 +256,7 @@ Response RequestRunner::finish_statement(const sql::Reply& reply, StreamingSink&
   if (!reply.encoded_rows.empty()) [[unlikely]] {
     sink.send_encoded_rows(reply.encoded_rows);
   }
-  const std::uint16_t flags = get_flags() | (reply.remaining_text.empty() ? 0 : kStatusMoreResults);
+  const std::uint16_t flags = get_flags() | (has_more_statements ? kStatusMoreResults : 0);
   if (sink.has_columns()) {
     write_end_of_rows(channel.get_writer(), capabilities_, flags, reply.warning_count);
   } else {

@@ -33,10 +33,12 @@ class RequestRunner {
   Response run_query(const Request& request, ReplyChannel& channel);
   Response prepare_statement(const Request& request, ReplyChannel& channel);
   Response execute_statement(const Request& request, ReplyChannel& channel);
+  Response continue_call(const Request& request, ReplyChannel& channel);
   Response list_fields(const Request& request, ReplyChannel& channel);
   Response abort_transaction(const Request& request, ReplyChannel& channel);
   std::uint16_t get_flags() const { return get_status_flags(session_.get_status()); }
-  Response finish_statement(const sql::Reply& reply, StreamingSink& sink, ReplyChannel& channel);
+  Response finish_statement(const sql::Reply& reply, StreamingSink& sink, ReplyChannel& channel,
+                            bool has_more_statements = false);
 
   sql::Session& session_;
   const std::uint32_t capabilities_;

@@ -40,7 +40,8 @@ void StreamingSink::send_columns(std::span<const sql::ResultColumn> columns,
     encoder_.append_column_definition(writer.begin_packet(), index);
     writer.end_packet();
   }
-  write_end_of_columns(writer, capabilities_, status_flags_, format.warning_count);
+  result_flags_ = format.holds_out_parameters ? kStatusOutParameters | kStatusMoreResults : 0;
+  write_end_of_columns(writer, capabilities_, status_flags_ | result_flags_, format.warning_count);
 }
 
 void StreamingSink::send_row(std::span<const sql::Value> row) {
@@ -86,6 +87,24 @@ void StreamingSink::send_encoded_rows(std::string_view encoded_rows) {
   has_columns_ = true;
   channel_.get_writer().append_packets(encoded_rows.substr(0, encoded_rows.size() - 1),
                                        encoded_rows.back());
+}
+
+bool StreamingSink::accepts_multiple_results() const {
+  return (capabilities_ & kClientMultiResults) != 0;
+}
+
+bool StreamingSink::accepts_out_parameters() const {
+  return (capabilities_ & kClientPreparedMultiResults) != 0;
+}
+
+bool StreamingSink::end_result_set(const sql::SessionStatus& status, std::uint16_t warning_count) {
+  if (!std::exchange(has_columns_, false)) {
+    return false;
+  }
+  write_end_of_rows(channel_.get_writer(), capabilities_,
+                    get_status_flags(status) | result_flags_ | kStatusMoreResults, warning_count);
+  unflushed_start_ = channel_.get_writer().get_mark();
+  return true;
 }
 
 bool StreamingSink::discard_output() {

@@ -30,7 +30,10 @@ class StreamingSink final : public sql::ResultSink {
   void send_row(std::span<const sql::Value> row) override;
   bool encode_rows(absl::FunctionRef<void(ResultSink&)> send_rows, std::string& output) override;
   // Requires: the writer has the sequence id that it had for encode_rows().
-  void send_encoded_rows(std::string_view encoded_rows);
+  void send_encoded_rows(std::string_view encoded_rows) override;
+  bool accepts_multiple_results() const override;
+  bool accepts_out_parameters() const override;
+  bool end_result_set(const sql::SessionStatus& status, std::uint16_t warning_count) override;
 
   bool has_columns() const { return has_columns_; }
   // Takes back the packets that have not been flushed. Returns false if others have been.
@@ -44,6 +47,7 @@ class StreamingSink final : public sql::ResultSink {
   const std::uint16_t status_flags_;
   const PacketWriter::Mark start_;
   PacketWriter::Mark unflushed_start_ = start_;
+  std::uint16_t result_flags_ = 0;  // The status flags that describe the current result set.
   bool has_columns_ = false;
   bool has_flushed_ = false;
 };

@@ -43,6 +43,7 @@ enum StatusFlag : std::uint16_t {
   kStatusCursorExists = 1U << 6,
   kStatusLastRowSent = 1U << 7,
   kStatusNoBackslashEscapes = 1U << 9,
+  kStatusOutParameters = 1U << 12,
   kStatusReadOnlyTransaction = 1U << 13,
   kStatusSessionStateChanged = 1U << 14,
   kStatusAnsiQuotes = 1U << 15,

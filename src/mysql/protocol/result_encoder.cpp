@@ -29,10 +29,13 @@ std::uint16_t get_table_flags(const sql::ResultColumn& column) {
 }
 
 // An attribute is its kind (0 for the type's name, 1 for its format) and a length-encoded string.
-std::string_view get_extended_metadata(const sql::ResultColumn& column) {
-  using std::string_view_literals::operator""sv;
-  if (column.type.is_uuid()) return "\0\4uuid"sv;
-  return column.type.is_json() ? "\1\4json"sv : ""sv;
+std::string get_extended_metadata(const sql::ResultColumn& column) {
+  const sql::Type& type = column.type;
+  if (type.is_uuid() || (type.is_geometry() && type.geometry != sql::GeometryKind::kAny)) {
+    const std::string_view name = sql::get_type_name(type);
+    return std::string{'\0', static_cast<char>(name.size())}.append(name);
+  }
+  return type.is_json() ? "\1\4json" : "";
 }
 
 void append_fixed_fields(std::string& output, const sql::ColumnMetadata& metadata) {

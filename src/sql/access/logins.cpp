@@ -325,6 +325,11 @@ const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer
                                : nullptr;
 }
 
+void throw_unknown_definer(std::string_view definer) {
+  throw_error(ErrorNumber::kUnknownDefiner, "The user specified as a definer ('{}') does not exist",
+              definer);
+}
+
 const AccountLimits& get_cached_limits(CatalogCache& catalog) {
   return *catalog.find_entry<AccountLimits>(kLimitsKey, [](txn::Transaction& transaction) {
     return std::make_shared<const AccountLimits>(

@@ -79,6 +79,7 @@ const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
                                std::string_view client_host, const LoginIdentity& identity);
 // `definer` is a qualified name or kMainDefiner.
 const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer);
+[[noreturn]] void throw_unknown_definer(std::string_view definer);
 const AccountLimits& get_cached_limits(CatalogCache& catalog);
 const std::string& get_cached_session_key(CatalogCache& catalog);
 

@@ -18,13 +18,17 @@ class StatementBinder {
       bind_statement(*explain->statement);
     } else if (const auto* select = statement.try_as<ast::SelectStatement>()) {
       SelectPlan body = bind_select_statement(*select->query);
-      body.into_variables.assign(select->into_variables.begin(), select->into_variables.end());
+      for (const ast::VariableTarget& target : select->into_variables) {
+        body.into_variables.emplace_back(target.user_variable);
+      }
+      body.is_assigned = select->is_assigned;
       if (!body.into_variables.empty() &&
           body.into_variables.size() != body.block->columns.size()) {
         throw_error(ErrorNumber::kUnionColumnCountMismatch,
                     "The used SELECT statements have a different number of columns");
       }
-      if (!body.into_variables.empty()) SelectBinder::use_exact_outputs(*body.block);
+      if (!body.into_variables.empty() || body.is_assigned)
+        SelectBinder::use_exact_outputs(*body.block);
       plan_.body = std::move(body);
     } else {
       state_.default_lock = ReadLock::kWriteInput;

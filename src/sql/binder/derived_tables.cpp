@@ -113,7 +113,9 @@ struct RecursiveOperands {
 };
 
 bool is_view_error(ErrorNumber number) {
-  return number == ErrorNumber::kNoSuchTable || number == ErrorNumber::kUnknownColumn;
+  return number == ErrorNumber::kRoutineOrSavepointMissing ||
+         number == ErrorNumber::kRoutineAccessDenied || number == ErrorNumber::kNoSuchTable ||
+         number == ErrorNumber::kUnknownColumn;
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
+#include "sql/executor/program_host.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -41,7 +42,8 @@ bool requires_execution(const ast::Expression& node) {
   if (const auto* variable = node.try_as<ast::UserVariable>())
     return variable->assigned_value != nullptr;
   if (const auto* call = node.try_as<ast::Call>())
-    return !is_deterministic(*call) || call->window != nullptr || is_aggregate_name(call->name);
+    return is_stored_call(*call) || !is_deterministic(*call) || call->window != nullptr ||
+           is_aggregate_name(call->name);
   return node.kind != Kind::kLiteral && node.kind != Kind::kParameter && node.kind != Kind::kCast &&
          node.kind != Kind::kCollate && node.kind != Kind::kRow;
 }
@@ -135,6 +137,10 @@ ExpressionPtr ExpressionBinder::bind(const ast::Expression& expression, Scope& s
       return binders_.constants.bind_user_variable(expression.as<ast::UserVariable>(), scope);
     case ast::ExpressionKind::kSystemVariable:
       return binders_.constants.bind_system_variable(expression.as<ast::SystemVariable>());
+    case ast::ExpressionKind::kProgramVariable: {
+      const std::uint32_t index = expression.as<ast::ProgramVariable>().index;
+      return std::make_shared<ProgramVariableNode>(index, context_.program_variables.types[index]);
+    }
     case ast::ExpressionKind::kCall:
       return bind_call(expression.as<ast::Call>(), scope);
     case ast::ExpressionKind::kCast: {
@@ -207,6 +213,7 @@ ExpressionList ExpressionBinder::bind_row(const ast::Expression& expression, Sco
 }
 
 ExpressionPtr ExpressionBinder::bind_call(const ast::Call& call, Scope& scope) {
+  if (is_stored_call(call)) return bind_stored_call(call, scope);
   if (call.window != nullptr) return binders_.aggregates.bind_window_call(call, scope);
   if (is_aggregate_name(call.name)) return binders_.aggregates.bind_aggregate(call, scope);
   if (ExpressionPtr special = bind_special_call(call, scope)) return special;
@@ -242,6 +249,31 @@ bool ExpressionBinder::needs_decimal_negation(const ast::Expression& syntax,
   const ScopedValue pins_literals(state_.pins_literals, true);
   Scope scope{.clause = Clause::kAssignment};
   return overflows_negation(bind(syntax, scope), context_);
+}
+
+ExpressionPtr ExpressionBinder::bind_stored_call(const ast::Call& call, Scope& scope) {
+  if (state_.text.is_stored && !state_.text.view_scope.is_in_view) {
+    throw_error(ErrorNumber::kExpressionNotAllowed,
+                "Function or expression '{}' cannot be used in a table's definition", call.text);
+  }
+  FunctionReference function{
+      .database = binders_.tables.get_plan_database(call.database.value_or("")),
+      .name = std::string(call.name),
+      .scope = state_.text.view_scope,
+      .state = state_.allocate_state()};
+  const std::string_view database =
+      function.database.empty() ? input_.tables.get_default_database() : function.database;
+  function.signature = context_.programs->get_signature(input_.tables.get_cache(), database,
+                                                        call.name, function.scope);
+  if (function.signature.parameter_count != call.arguments.size()) {
+    throw_error(ErrorNumber::kWrongRoutineArgumentCount,
+                "Incorrect number of arguments for FUNCTION {}.{}; expected {}, got {}", database,
+                call.name, function.signature.parameter_count, call.arguments.size());
+  }
+  ExpressionList arguments = bind_list(call.arguments, scope);
+  plan_.functions.push_back(std::move(function));
+  return std::make_shared<StoredFunctionNode>(
+      plan_.functions.size() - 1, plan_.functions.back().signature, std::move(arguments));
 }
 
 // Returns null for a call that needs nothing more than its bound arguments.

@@ -13,13 +13,13 @@ class FromBinder : public ClauseBinder {
   NamedTable& bind_named_table(const ast::NamedTable& syntax, const JoinContext& join);
   NamedTable& name_table_columns(std::uint32_t reference, Slot first_slot, bool is_nullable);
   Source& add_source(Source source, const JoinContext& join);
+  std::string get_plan_database(std::string_view written_name);
 
  private:
   Relation bind_join(const ast::Join& syntax, const JoinContext& join);
   Relation bind_using(const ast::Join& syntax, const Relation& outer, const Relation& inner,
                       JoinNest& nest);
   void check_unique_aliases(const Relation& left, const Relation& right);
-  std::string get_plan_database(std::string_view written_name);
   std::uint32_t add_table_reference(const ast::TableName& name, std::string_view alias,
                                     std::uint8_t access);
   NamedTable& bind_base_table(std::uint32_t reference, ast::List<ast::IndexHint> hints,

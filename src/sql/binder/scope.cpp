@@ -1,6 +1,7 @@
 #include "sql/binder/scope.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 
 #include "sql/functions/aggregate.h"
@@ -102,7 +103,18 @@ bool is_window_call(const ast::Expression& expression) {
 
 bool is_aggregate_call(const ast::Expression& expression) {
   const auto* call = expression.try_as<ast::Call>();
-  return call != nullptr && call->window == nullptr && is_aggregate_name(call->name);
+  return call != nullptr && call->window == nullptr && !call->database &&
+         is_aggregate_name(call->name);
+}
+
+bool is_stored_call(const ast::Call& call) {
+  // The binder and the parser handle these without the expression factory's function table.
+  constexpr auto kSyntaxNames = std::to_array<std::string_view>(
+      {"case", "case_value", "date_add", "date_sub", "extract", "isfalse", "istrue", "negate",
+       "timestampadd", "timestampdiff", "values"});
+  if (call.database) return !call.database->empty() || !is_builtin_function(call.name);
+  return call.window == nullptr && !is_builtin_function(call.name) &&
+         !is_aggregate_name(call.name) && std::ranges::count(kSyntaxNames, call.name) == 0;
 }
 
 bool is_same_syntax(const ast::Expression& left, const ast::Expression& right) {
@@ -121,10 +133,10 @@ bool is_same_syntax(const ast::Expression& left, const ast::Expression& right) {
     return left.text == right.text;
   }
   const auto& other = right.as<ast::Call>();
-  return call->name == other.name && std::ranges::equal(call->arguments, other.arguments,
-                                                        [](const auto* first, const auto* second) {
-                                                          return is_same_syntax(*first, *second);
-                                                        });
+  return call->name == other.name && call->database == other.database &&
+         std::ranges::equal(
+             call->arguments, other.arguments,
+             [](const auto* first, const auto* second) { return is_same_syntax(*first, *second); });
 }
 
 }  // namespace tenantdb::sql

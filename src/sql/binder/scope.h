@@ -125,6 +125,8 @@ std::string format_column_name(const ast::Column& column);
 // Whether `predicate` holds for any node of the tree, not counting those within subqueries.
 bool contains_node(const ast::Expression& expression, bool (*predicate)(const ast::Expression&));
 bool is_aggregate_call(const ast::Expression& expression);
+// Whether the name is not that of a built-in function, which would hide a stored one.
+bool is_stored_call(const ast::Call& call);
 bool is_window_call(const ast::Expression& expression);
 
 // Whether MariaDB merges a view or derived table with this query, which makes a view updatable.

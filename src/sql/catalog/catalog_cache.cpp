@@ -71,6 +71,16 @@ const Table* CatalogCache::find_table(std::string_view database, std::string_vie
       }));
 }
 
+CatalogCache::Entry CatalogCache::load_entry(absl::FunctionRef<Entry(txn::Transaction&)> load) {
+  // The user of an entry confirms the ownership, as it must for a cached one.
+  const auto transaction =
+      transactions_.begin({.is_single_statement = true, .confirms_reads = false});
+  get_or_throw(transaction->begin_statement({}));
+  Entry entry = load(*transaction);
+  get_or_throw(transaction->rollback());
+  return entry;
+}
+
 const void* CatalogCache::find_untyped_entry(std::string_view scope, std::string_view name,
                                              absl::FunctionRef<Entry(txn::Transaction&)> load) {
   {
@@ -79,14 +89,8 @@ const void* CatalogCache::find_untyped_entry(std::string_view scope, std::string
     if (found != entries_.end()) return found->second.entry.get();
   }
 
-  // The user of an entry confirms the ownership, as it must for a cached one.
-  const auto transaction =
-      transactions_.begin({.is_single_statement = true, .confirms_reads = false});
-  get_or_throw(transaction->begin_statement({}));
-  Entry entry = load(*transaction);
-  get_or_throw(transaction->rollback());
+  Entry entry = load_entry(load);
   if (!entry) return nullptr;
-
   auto key_bytes = std::make_unique<const std::string>(std::string(scope).append(name));
   const std::string_view bytes = *key_bytes;
   const Key key(bytes.substr(0, scope.size()), bytes.substr(scope.size()));

@@ -50,8 +50,11 @@ class CatalogCache {
         {}, key, [&](txn::Transaction& transaction) -> Entry { return load(transaction); }));
   }
 
- private:
+  // Runs `load` as find_entry() does on a miss, and leaves caching the result to the caller.
   using Entry = std::shared_ptr<const void>;
+  Entry load_entry(absl::FunctionRef<Entry(txn::Transaction&)> load);
+
+ private:
   using Key = std::pair<std::string_view, std::string_view>;
 
   struct OwnedEntry {

@@ -163,8 +163,12 @@ void CatalogStore::put_table(const Table& table) {
   const std::string bytes = encode_table(table);
   write_entry(table.database, make_key(kTableKeyPrefix, table.definition->name), bytes);
   if (table.definition->kind == TableKind::kBase) {
-    write_entry(table.database, make_table_version_key(table.row_space, table.version), bytes);
+    Table version = table;
+    version.triggers.clear();  // A retained version only describes rows.
+    write_entry(table.database, make_table_version_key(table.row_space, table.version),
+                encode_table(version));
   }
+  put_trigger_names(table.database, table);
   write_references(table, true);
 }
 
@@ -174,8 +178,50 @@ void CatalogStore::erase_table(const Table& table) {
   const auto stored = get_or_throw(transaction_.get(get_catalog_space(table.database), key, buffer,
                                                     {.lock = txn::LockMode::kExclusive}));
   if (!stored) return;
-  write_references(decode_table(*stored, {table.database_name, table.database}), false);
+  const Table old_table = decode_table(*stored, {table.database_name, table.database});
+  write_references(old_table, false);
+  for (const ProgramDefinitionPtr& trigger : old_table.triggers) {
+    write_entry(table.database, make_key(kTriggerKeyPrefix, trigger->name), std::nullopt);
+  }
   write_entry(table.database, key, std::nullopt);
+}
+
+ProgramDefinitionPtr CatalogStore::find_program(DatabaseId database, ProgramKind kind,
+                                                std::string_view name) {
+  std::string buffer;
+  const auto value = get_or_throw(transaction_.get(
+      get_catalog_space(database), make_program_key(kind, name), buffer, read_options_));
+  return value ? decode_program(*value) : nullptr;
+}
+
+std::vector<ProgramDefinitionPtr> CatalogStore::list_programs(DatabaseId database,
+                                                              ProgramKind kind) {
+  std::vector<ProgramDefinitionPtr> programs;
+  scan_prefix(
+      transaction_, database, make_program_prefix(kind), read_options_,
+      [&](const txn::Cursor& cursor) { programs.push_back(decode_program(cursor.value())); });
+  return programs;
+}
+
+void CatalogStore::put_program(DatabaseId database, const ProgramDefinition& program) {
+  write_entry(database, make_program_key(program.kind, program.name), encode_program(program));
+}
+
+void CatalogStore::erase_program(DatabaseId database, ProgramKind kind, std::string_view name) {
+  write_entry(database, make_program_key(kind, name), std::nullopt);
+}
+
+void CatalogStore::put_trigger_names(DatabaseId database, const Table& table) {
+  for (const ProgramDefinitionPtr& trigger : table.triggers) {
+    write_entry(database, make_key(kTriggerKeyPrefix, trigger->name), table.definition->name);
+  }
+}
+
+std::optional<std::string> CatalogStore::find_trigger_table(DatabaseId database,
+                                                            std::string_view trigger) {
+  std::string buffer;
+  return std::optional<std::string>(get_or_throw(transaction_.get(
+      get_catalog_space(database), make_key(kTriggerKeyPrefix, trigger), buffer, read_options_)));
 }
 
 std::vector<SpaceId> CatalogStore::list_pending_spaces(const Table& table) {

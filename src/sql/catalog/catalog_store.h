@@ -53,6 +53,17 @@ class CatalogStore {
                                                const std::vector<SpaceId>& spaces);
   std::vector<SpaceId> list_pending_spaces(const Table& table);
 
+  // These four are for procedures, functions and events. A trigger is part of its Table.
+  ProgramDefinitionPtr find_program(DatabaseId database, ProgramKind kind,
+                                    std::string_view name);  // Null if absent.
+  std::vector<ProgramDefinitionPtr> list_programs(DatabaseId database, ProgramKind kind);
+  void put_program(DatabaseId database, const ProgramDefinition& program);
+  void erase_program(DatabaseId database, ProgramKind kind, std::string_view name);
+  // Records which table has each of these triggers, as put_table() does.
+  void put_trigger_names(DatabaseId database, const Table& table);
+  // Returns the name of the table that has the trigger.
+  std::optional<std::string> find_trigger_table(DatabaseId database, std::string_view trigger);
+
  private:
   void write_entry(DatabaseId database, std::string_view key,
                    txn::Transaction::OptionalValue value);

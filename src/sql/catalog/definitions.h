@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "sql/catalog/program_definition.h"
 #include "sql/catalog/table_engine.h"
 #include "sql/types/type.h"
 #include "txn/space.h"
@@ -80,6 +81,7 @@ struct IndexDefinition {
   bool is_implicit = false;  // Created for a foreign key.
   // The order, from 1, in which InnoDB would write the indexes, and check their foreign keys.
   std::uint32_t write_position = kNewWritePosition;
+  bool is_spatial = false;  // Declared SPATIAL. It is a plain index on a prefix of the value.
 
   bool is_unique() const { return kind == IndexKind::kPrimary || kind == IndexKind::kUnique; }
 };
@@ -205,6 +207,8 @@ struct Table {
   Sequence valid_after{};
   // The tables whose foreign keys name this one. Filled in when the table is read.
   std::vector<QualifiedName> child_tables;
+  // Those with the same timing and event run in this order.
+  std::vector<ProgramDefinitionPtr> triggers;
 
   bool is_temporary() const { return database == txn::kTemporaryDatabase; }
   txn::Space get_row_space() const { return {database, row_space}; }

@@ -15,8 +15,10 @@ namespace {
 constexpr std::uint32_t kDatabaseFormatVersion = 1;
 // Version 1 is a subset, in which every table's engine is InnoDB.
 constexpr std::uint32_t kTableFormatVersion = 2;
-// Versions 3 and 4 have the same fields. 4 marks TableDefinition::requires_current_expressions.
-constexpr std::uint32_t kCurrentExpressionsFormatVersion = 4;
+// Versions 3 and 4 have the same fields. 4 marks what an earlier reader would ignore: triggers,
+// spatial types and TableDefinition::requires_current_expressions.
+constexpr std::uint32_t kLatestTableFormatVersion = 4;
+constexpr std::uint32_t kProgramFormatVersion = 1;
 
 void require(bool condition, std::string_view subject) {
   if (!condition) {
@@ -103,6 +105,7 @@ void encode_index(const IndexDefinition& index, stored::Index& message) {
   message.set_comment(index.comment);
   message.set_is_implicit(index.is_implicit);
   message.set_write_position(index.write_position);
+  message.set_is_spatial(index.is_spatial);
 }
 
 IndexDefinition decode_index(const stored::Index& message, std::size_t column_count) {
@@ -110,7 +113,8 @@ IndexDefinition decode_index(const stored::Index& message, std::size_t column_co
                         .kind = decode_enumeration(message.kind(), IndexKind::kFulltext),
                         .comment = message.comment(),
                         .is_implicit = message.is_implicit(),
-                        .write_position = message.write_position()};
+                        .write_position = message.write_position(),
+                        .is_spatial = message.is_spatial()};
   for (const stored::KeyPart& part : message.parts()) {
     require(part.column_index() < column_count, "key column");
     index.parts.push_back({part.column_index(), part.prefix_length(), part.is_descending()});
@@ -251,6 +255,14 @@ DefinitionPool& get_definition_pool() {
   return pool;
 }
 
+std::uint32_t select_format_version(const Table& table) {
+  const auto is_spatial = [](const ColumnDefinition& column) { return column.type.is_geometry(); };
+  return table.definition->requires_current_expressions || !table.triggers.empty() ||
+                 std::ranges::any_of(table.definition->columns, is_spatial)
+             ? kLatestTableFormatVersion
+             : kTableFormatVersion;
+}
+
 }  // namespace
 
 TableDefinitionPtr intern_definition(const TableDefinition& definition) {
@@ -319,23 +331,21 @@ Database decode_database(std::string_view bytes) {
 
 std::string encode_table(const Table& table) {
   stored::Table message;
-  message.set_format_version(table.definition->requires_current_expressions
-                                 ? kCurrentExpressionsFormatVersion
-                                 : kTableFormatVersion);
+  message.set_format_version(select_format_version(table));
   message.set_definition(encode_definition(*table.definition));
   message.set_row_space(to_number(table.row_space));
   for (const SpaceId space : table.index_spaces) message.add_index_spaces(to_number(space));
   message.set_version(table.version);
   message.set_creation_time(table.creation_time);
   message.set_valid_after(to_number(table.valid_after));
+  for (const auto& trigger : table.triggers) message.add_triggers(encode_program(*trigger));
   return message.SerializeAsString();
 }
 
 Table decode_table(std::string_view bytes, const Database& database) {
   const auto message = parse_message<stored::Table>(bytes);
-  require(
-      message.format_version() >= 1 && message.format_version() <= kCurrentExpressionsFormatVersion,
-      "format version");
+  require(message.format_version() >= 1 && message.format_version() <= kLatestTableFormatVersion,
+          "format version");
   Table table{.definition = get_definition_pool().intern(message.definition()),
               .database_name = database.name,
               .database = database.id,
@@ -347,7 +357,95 @@ Table decode_table(std::string_view bytes, const Database& database) {
     table.index_spaces.push_back(SpaceId{space});
   }
   require(table.index_spaces.size() == table.definition->indexes.size(), "index space count");
+  for (const std::string& trigger : message.triggers()) {
+    table.triggers.push_back(decode_program(trigger));
+  }
   return table;
+}
+
+std::string make_program_prefix(ProgramKind kind) {
+  return std::string(kProgramKeyPrefix) + static_cast<char>(kind);
+}
+
+std::string make_program_key(ProgramKind kind, std::string_view name) {
+  return make_program_prefix(kind) + make_name_key(name);
+}
+
+std::string encode_program(const ProgramDefinition& program) {
+  stored::Program message;
+  message.set_format_version(kProgramFormatVersion);
+  message.set_kind(static_cast<std::uint32_t>(program.kind));
+  message.set_data_access(static_cast<std::uint32_t>(program.data_access));
+  message.set_timing(static_cast<std::uint32_t>(program.timing));
+  message.set_event(static_cast<std::uint32_t>(program.event));
+  message.set_name(program.name);
+  message.set_parameters(program.parameters);
+  message.set_body(program.body);
+  message.set_definer(program.definer);
+  message.set_has_invoker_rights(program.has_invoker_rights);
+  message.set_allows_missing_definer(program.allows_missing_definer);
+  message.set_comment(program.comment);
+  message.set_creation_time(program.creation_time);
+  message.set_modification_time(program.modification_time);
+  message.set_is_deterministic(program.is_deterministic);
+  message.set_sql_mode(program.sql_mode.flags);
+  message.set_client_collation_id(get_default_collation(program.client_charset).id);
+  message.set_connection_collation_id(program.connection_collation->id);
+  message.set_database_collation_id(program.database_collation->id);
+  if (program.kind == ProgramKind::kFunction) {
+    append_type(*message.mutable_return_type(), program.return_type);
+  }
+  if (program.kind == ProgramKind::kEvent) {
+    stored::Schedule& schedule = *message.mutable_schedule();
+    schedule.set_time_zone(program.schedule.time_zone);
+    schedule.set_start_time(program.schedule.start_time);
+    schedule.set_interval_seconds(program.schedule.interval_seconds);
+    schedule.set_interval_months(program.schedule.interval_months);
+    schedule.set_interval_unit(program.schedule.interval_unit);
+    schedule.set_is_preserved(program.schedule.is_preserved);
+    schedule.set_last_execution_time(program.schedule.last_execution_time);
+    if (program.schedule.end_time) schedule.set_end_time(*program.schedule.end_time);
+    schedule.set_status(static_cast<std::uint32_t>(program.schedule.status));
+  }
+  return message.SerializeAsString();
+}
+
+ProgramDefinitionPtr decode_program(std::string_view bytes) {
+  const auto message = parse_message<stored::Program>(bytes);
+  require(message.format_version() == kProgramFormatVersion, "format version");
+  ProgramDefinition program;
+  program.kind = decode_enumeration(message.kind(), ProgramKind::kAnonymous);
+  program.data_access = decode_enumeration(message.data_access(), DataAccess::kModifiesData);
+  program.timing = decode_enumeration(message.timing(), TriggerTiming::kAfter);
+  program.event = decode_enumeration(message.event(), TriggerEvent::kDelete);
+  program.name = message.name();
+  program.parameters = message.parameters();
+  program.body = message.body();
+  program.definer = message.definer();
+  program.has_invoker_rights = message.has_invoker_rights();
+  program.allows_missing_definer = message.allows_missing_definer();
+  program.comment = message.comment();
+  program.creation_time = message.creation_time();
+  program.modification_time = message.modification_time();
+  program.is_deterministic = message.is_deterministic();
+  program.sql_mode = {message.sql_mode()};
+  program.client_charset = decode_collation(message.client_collation_id())->charset;
+  program.connection_collation = decode_collation(message.connection_collation_id());
+  program.database_collation = decode_collation(message.database_collation_id());
+  if (std::string_view type = message.return_type(); program.kind == ProgramKind::kFunction) {
+    program.return_type = read_type(type).with_nullable(true);
+  }
+  const stored::Schedule& schedule = message.schedule();
+  program.schedule.time_zone = schedule.time_zone();
+  program.schedule.start_time = schedule.start_time();
+  program.schedule.interval_seconds = schedule.interval_seconds();
+  program.schedule.interval_months = schedule.interval_months();
+  program.schedule.interval_unit = schedule.interval_unit();
+  program.schedule.is_preserved = schedule.is_preserved();
+  program.schedule.last_execution_time = schedule.last_execution_time();
+  if (schedule.has_end_time()) program.schedule.end_time = schedule.end_time();
+  program.schedule.status = decode_enumeration(schedule.status(), EventStatus::kDisabledOnReplica);
+  return std::make_shared<const ProgramDefinition>(std::move(program));
 }
 
 }  // namespace tenantdb::sql

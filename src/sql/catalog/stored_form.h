@@ -20,6 +20,10 @@ inline constexpr std::string_view kTableVersionKeyPrefix = "v";
 inline constexpr std::string_view kPrunedSequenceKey = "w";
 // In each other database: a row space follows.
 inline constexpr std::string_view kPendingSpacesKeyPrefix = "p";
+// In each other database: procedures, functions and events, under make_program_key().
+inline constexpr std::string_view kProgramKeyPrefix = "f";
+// In each other database: a trigger's name follows, and the value is the name of its table.
+inline constexpr std::string_view kTriggerKeyPrefix = "g";
 // In every database: the references to parent tables, described below.
 inline constexpr std::string_view kChildKeyPrefix = "r";
 
@@ -47,5 +51,10 @@ Database decode_database(std::string_view bytes);
 // Omits the database and the child tables. The decoded definition is interned.
 std::string encode_table(const Table& table);
 Table decode_table(std::string_view bytes, const Database& database);
+
+std::string make_program_prefix(ProgramKind kind);
+std::string make_program_key(ProgramKind kind, std::string_view name);
+std::string encode_program(const ProgramDefinition& program);
+ProgramDefinitionPtr decode_program(std::string_view bytes);
 
 }  // namespace tenantdb::sql

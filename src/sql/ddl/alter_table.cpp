@@ -110,6 +110,9 @@ class TableAlteration {
     if (table_.is_temporary() ? change_.find_temporary_table(name) : change_.lock_name(name)) {
       throw_error(ErrorNumber::kTableExists, "Table '{}' already exists", name.name);
     }
+    if (!table_.triggers.empty() && database.id != table_.database) {
+      throw_error(ErrorNumber::kTriggerInWrongDatabase, "Trigger in wrong schema");
+    }
     table_.database_name = database.name;
     table_.database = table_.is_temporary() ? table_.database : database.id;
     return name;

@@ -121,6 +121,10 @@ Type make_type(const ast::DataType& syntax, const Collation& table_collation) {
     default:
       break;
   }
+  if (syntax.name >= TypeName::kPoint) {
+    return make_geometry_type(static_cast<GeometryKind>(static_cast<int>(syntax.name) -
+                                                        static_cast<int>(TypeName::kPoint) + 1));
+  }
   if (syntax.name >= TypeName::kTinyBlob) {
     return make_large_type(syntax, TypeName::kTinyBlob, binary);
   }
@@ -268,6 +272,13 @@ const ColumnDefinition* find_source_column(SessionContext& context, const Result
 
 }  // namespace
 
+Type make_declared_type(const ast::DataType& syntax, const Collation& default_collation,
+                        std::string_view name) {
+  Type type = make_type(syntax, default_collation);
+  validate_column_type(type, name);
+  return type;
+}
+
 const Collation& resolve_character_set_clause(const ast::CharacterSetClause& clause,
                                               const Collation& current, const Collation& parent) {
   const Collation& inherited =
@@ -288,7 +299,7 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
     }
     const bool has_side_effect =
         call->name.ends_with("_lock") || call->name == "release_all_locks" || call->name == "sleep";
-    if (has_side_effect || (must_be_deterministic && !is_deterministic(*call))) {
+    if (has_side_effect || call->database || (must_be_deterministic && !is_deterministic(*call))) {
       throw_error(ErrorNumber::kExpressionNotAllowed,
                   "Function or expression '{}' cannot be used in a table's definition", node.text);
     }
@@ -458,7 +469,7 @@ bool is_widening(const Type& old_type, const Type& new_type) {
     return true;
   }
   if (old_type.collation != new_type.collation || old_type.is_unsigned != new_type.is_unsigned ||
-      new_type.id < old_type.id) {
+      new_type.id < old_type.id || new_type.is_geometry()) {
     return false;
   }
   if (old_type.is_integer()) {

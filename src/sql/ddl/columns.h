@@ -11,6 +11,9 @@ class SessionContext;
 
 ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinition& syntax,
                              const Collation& table_collation);
+// For a variable, a parameter or the result of a stored program.
+Type make_declared_type(const ast::DataType& syntax, const Collation& default_collation,
+                        std::string_view name);
 // For CREATE TABLE ... SELECT.
 ColumnDefinition make_column(SessionContext& context, const ResultColumn& result_column);
 

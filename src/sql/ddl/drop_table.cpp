@@ -1,4 +1,4 @@
-// DROP of tables, views and stored programs, and TRUNCATE.
+// DROP of tables and views, and TRUNCATE.
 
 #include <fmt/format.h>
 
@@ -71,25 +71,6 @@ void drop_tables(SessionContext& context, const ast::DropTable& statement) {
   }
   const StorageExemption exemption(context.get_transactions());
   change.commit();
-}
-
-void drop_program(SessionContext& context, const ast::DropProgram& statement) {
-  using ProgramType = ast::DropProgram::Type;
-  const QualifiedName name = context.resolve_table(statement.name);
-  context.get_transactions().isolate_statement();
-  ErrorNumber number = ErrorNumber::kRoutineOrSavepointMissing;
-  if (statement.type == ProgramType::kTrigger) {
-    number = ErrorNumber::kNoSuchTrigger;
-  } else if (statement.type == ProgramType::kSequence) {
-    number = ErrorNumber::kUnknownSequence;
-  } else if (statement.type == ProgramType::kEvent && !statement.if_exists) {
-    number = ErrorNumber::kNoSuchEvent;
-  }
-  context.report_failure(
-      statement.if_exists, number,
-      fmt::format("{} {}.{} does not exist",
-                  ast::DropProgram::kKeywords[static_cast<std::size_t>(statement.type)],
-                  name.database, name.name));
 }
 
 void truncate_table(SessionContext& context, const ast::TruncateTable& statement) {

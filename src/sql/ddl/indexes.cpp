@@ -4,6 +4,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/session/session_context.h"
+#include "sql/types/geometry.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -37,6 +38,19 @@ void validate_fulltext_index(const TableDefinition& definition, IndexDefinition&
   }
 }
 
+void validate_spatial_index(const TableDefinition& definition, IndexDefinition& index) {
+  constexpr std::uint32_t kPrefixBytes = 32;  // MariaDB reports this length.
+  const Type& type = definition.columns[index.parts.front().column_index].type;
+  if (index.parts.size() != 1 || !type.is_geometry()) {
+    throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to SPATIAL INDEX");
+  }
+  if (type.is_nullable) {
+    throw_error(ErrorNumber::kSpatialIndexNullable,
+                "All parts of a SPATIAL index must be NOT NULL");
+  }
+  index.parts.front().prefix_length = kPrefixBytes;
+}
+
 // Returns the part's size in bytes.
 std::uint64_t normalize_prefix(const Type& type, KeyPart& part) {
   if (!type.is_string() || (!type.is_large_object() && part.prefix_length >= type.length)) {
@@ -58,6 +72,9 @@ void validate_key_length(SessionContext& context, const TableDefinition& definit
     if (index.kind == IndexKind::kPlain && column.type.id == TypeId::kTinyText &&
         part.prefix_length == 0) {
       part.prefix_length = column.type.get_display_length();
+    }
+    if (column.type.geometry == GeometryKind::kPoint && part.prefix_length == 0) {
+      part.prefix_length = kPointValueBytes;
     }
     key_bytes += normalize_prefix(column.type, part);
     if (index.kind == IndexKind::kPrimary && column.type.is_large_object() &&
@@ -180,6 +197,8 @@ void normalize_indexes(SessionContext& context, TableDefinition& definition,
     validate_parts(definition, index);
     if (index.kind == IndexKind::kFulltext) {
       validate_fulltext_index(definition, index);
+    } else if (index.is_spatial) {
+      validate_spatial_index(definition, index);
     } else {
       validate_key_length(context, definition, index);
     }

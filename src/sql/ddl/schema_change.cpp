@@ -6,6 +6,7 @@
 #include "sql/catalog/lock_space.h"
 #include "sql/catalog/stored_form.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/executor/execution.h"
 #include "sql/scoped_value.h"
 #include "sql/storage_error.h"
 
@@ -306,6 +307,7 @@ void SchemaChange::schedule_pruning(const Table& new_version) {
 
 void SchemaChange::erase_table(const Table& table) {
   if (table.is_temporary()) {
+    require_table_unused(table, context_.get_frame().invoker);
     std::erase(temporary_tables_, find_temporary_table(get_qualified_name(table)));
     changes_session_ = true;
     return;
@@ -365,6 +367,9 @@ void SchemaChange::commit(const ExecutionResult& result) {
   const ScopedValue describe_result(context_.get_commit_description().result, &result);
   context_.get_transactions().finish_statement();
   if (changes_session_) {
+    if (context_.get_transactions().is_nested()) {
+      context_.get_settings_store().save_nested_settings();
+    }
     SessionSettings& settings = context_.change_settings();
     settings.temporary_tables = std::move(temporary_tables_);
     settings.table_locks = std::move(table_locks_);

@@ -32,7 +32,7 @@ void rename_tables(SessionContext& context, const ast::RenameTable& statement);
 
 // drop_table.cpp
 void drop_tables(SessionContext& context, const ast::DropTable& statement);
-void drop_program(SessionContext& context, const ast::DropProgram& statement);
+
 void truncate_table(SessionContext& context, const ast::TruncateTable& statement);
 
 // maintenance.cpp

@@ -37,12 +37,12 @@ void validate_index_name(std::string_view name) {
   }
 }
 
-void validate_prefix(const ast::KeyPart& part, const Type& type) {
+void validate_prefix(const ast::KeyPart& part, const Type& type, bool is_spatial) {
   if (part.prefix_length == 0) {
     throw_error(ErrorNumber::kKeyPartZero, "Key part '{}' length cannot be 0", part.column_name);
   }
-  if (part.prefix_length && !type.is_large_object() &&
-      (!type.is_string() || type.is_uuid() || *part.prefix_length > type.length)) {
+  if (part.prefix_length && (is_spatial || !type.is_string() || type.is_uuid() ||
+                             (!type.is_large_object() && *part.prefix_length > type.length))) {
     throw_error(ErrorNumber::kWrongPrefixKey,
                 "Incorrect prefix key; the used key part isn't a string, or the used length is "
                 "longer than the key part");
@@ -104,12 +104,16 @@ std::uint32_t TableEditor::get_key_column(std::string_view name) const {
 
 void TableEditor::add_index(const Change& change) {
   const ast::IndexDefinition& syntax = *change.index;
-  IndexDefinition index{std::string(syntax.name), static_cast<IndexKind>(syntax.type)};
+  const bool is_spatial = syntax.type == ast::IndexDefinition::Type::kSpatial;
+  IndexDefinition index{
+      .name = std::string(syntax.name),
+      .kind = is_spatial ? IndexKind::kPlain : static_cast<IndexKind>(syntax.type),
+      .is_spatial = is_spatial};
   for (const ast::KeyPart& part : syntax.parts) {
     const std::uint32_t column = part.expression != nullptr
                                      ? add_index_expression(*part.expression, index.kind)
                                      : get_key_column(part.column_name);
-    validate_prefix(part, definition_.columns[column].type);
+    validate_prefix(part, definition_.columns[column].type, is_spatial);
     index.parts.push_back({column, part.prefix_length.value_or(0), part.is_descending});
   }
   if (index.kind == IndexKind::kPrimary) {

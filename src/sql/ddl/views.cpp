@@ -6,13 +6,13 @@
 
 #include "sql/binder/scope.h"
 #include "sql/catalog/definition_size.h"
+#include "sql/ddl/definers.h"
 #include "sql/ddl/names.h"
 #include "sql/ddl/schema_change.h"
 #include "sql/functions/aggregate.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/storage_error.h"
-#include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -47,34 +47,18 @@ const ast::Query& make_view_query(const QualifiedName& view, Arena& arena) {
                      arena);
 }
 
-// The view never gets more privileges than its creator has, or than the stated definer has. The
-// administrator of a dump's source server corresponds to the account's main login.
 void assign_definer(SessionContext& context, const ast::UserName& stated, ViewDefinition& view) {
-  const Login& creator = context.get_session_login().get_login();
-  view.definer = creator.is_main ? std::string(kMainDefiner) : creator.get_qualified_name();
-  const std::string stated_name = fmt::format("{}@{}", stated.name, ascii::to_lower(stated.host));
-  const Login* login = find_cached_definer(context.get_catalog(), stated_name);
-  const Login* main_login = find_cached_definer(context.get_catalog(), kMainDefiner);
-  if (stated.name.empty() || stated_name == creator.get_qualified_name() ||
-      (login == nullptr && stated.name == "root") ||
-      (main_login != nullptr && stated.name == main_login->name)) {
-    return;
-  }
-  if (!creator.is_main) {
+  const Definer definer = resolve_definer(context, stated);
+  view.definer = definer.name;
+  view.allows_missing_definer = definer.is_missing;
+  if (definer.is_refused) {
     // The creator may not use another login's privileges, so each reader needs its own.
     view.has_invoker_rights = true;
-    return context.add_note(
+    context.add_note(
         ErrorNumber::kPrivilegeRequired,
         fmt::format(
             "Only the main login can name the definer '{}'@'{}'; the view has SQL SECURITY INVOKER",
             stated.name, stated.host));
-  }
-  view.definer = stated_name;
-  view.allows_missing_definer = login == nullptr;
-  if (login == nullptr) {
-    context.add_note(ErrorNumber::kUnknownDefiner,
-                     fmt::format("The user specified as a definer ('{}'@'{}') does not exist",
-                                 stated.name, stated.host));
   }
 }
 
@@ -141,7 +125,8 @@ TableDefinition make_view_definition(SessionContext& context, const ast::CreateV
   const PrintOptions options{.literal_charset = context.get_dialect().charset,
                              .own_database = name.database,
                              .default_database = context.get_default_database(),
-                             .resolved_names = &description.names};
+                             .resolved_names = &description.names,
+                             .is_stored_call = is_stored_call};
   definition.view = {.query_text = print_query(*statement.query, column_names, options),
                      .has_invoker_rights = statement.has_invoker_rights,
                      .has_qualified_columns = true,

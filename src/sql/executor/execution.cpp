@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/executor/fulltext/result.h"
+#include "sql/executor/program_host.h"
 #include "sql/executor/statistics.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/planner/optimizer.h"
@@ -36,6 +37,18 @@ txn::LockMode get_lock_mode(const TableReference& reference, const StatementCont
   return statement.locks_plain_reads ? txn::LockMode::kShared : txn::LockMode::kNone;
 }
 
+void require_table_unused(const Table& table, const Execution* invoker) {
+  if (invoker == nullptr || !invoker->uses_table(table)) return;
+  if (table.is_temporary()) {
+    throw_error(ErrorNumber::kCannotReopenTable, "Can't reopen table: '{}'",
+                table.definition->name);
+  }
+  throw_error(ErrorNumber::kTableUsedByInvoker,
+              "Can't update table '{}' in stored function/trigger because it is already used by "
+              "statement which invoked this stored function/trigger",
+              table.definition->name);
+}
+
 txn::Space get_index_space(const Table& table, const IndexOption& index) {
   return index.is_row_space ? table.get_row_space() : table.get_index_space(*index.index);
 }
@@ -59,6 +72,8 @@ Execution::Execution(const Plan& plan, std::span<const Table* const> tables,
   start_time = statement.start_time;
   session = &statement.session;
   parameters = parameter_values;
+  program_variables = statement.program_variables.values;
+  are_warnings_errors = statement.are_warnings_errors;
   // From the row arena, so that rewinding it after a row never releases its first block.
   slots = arena->create_array<Value>(plan.slot_count + 1);
   states_ = statement_arena->create_array<void*>(plan.state_count);
@@ -104,6 +119,27 @@ void Execution::adjust_memory(std::ptrdiff_t byte_count) {
 
 Value Execution::evaluate_subquery(const Subquery& subquery) {
   return get_state<SubqueryRunner>(subquery.state, subquery, *this).evaluate();
+}
+
+Value Execution::call_function(std::size_t function, const ExpressionList& arguments) {
+  const FunctionReference& reference = plan_.functions[function];
+  auto& caller = get_state<std::unique_ptr<FunctionCaller>>(reference.state);
+  if (!caller) caller = statement_.programs->open_function(reference, *this);
+  return caller->call_function(arguments);
+}
+
+bool Execution::uses_table(const Table& table) const {
+  const auto is_same = [&](const Table* other) {
+    return other->get_row_space() == table.get_row_space();
+  };
+  return std::ranges::any_of(tables_, is_same) ||
+         (statement_.invoker != nullptr && statement_.invoker->uses_table(table));
+}
+
+bool Execution::is_part_of_write() const {
+  return std::holds_alternative<InsertPlan>(plan_.body) ||
+         std::holds_alternative<ModifyPlan>(plan_.body) ||
+         (statement_.invoker != nullptr && statement_.invoker->is_part_of_write());
 }
 
 void Execution::materialize_subquery(const Subquery& subquery) {

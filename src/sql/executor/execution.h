@@ -36,6 +36,10 @@ class Execution final : public PlanContext {
   txn::ReadOptions get_read_options(std::uint32_t reference) const;
   // True for every statement that writes.
   bool has_locking_reads() const { return has_locking_reads_; }
+  // Whether this statement, or one that has invoked it, names `table`.
+  bool uses_table(const Table& table) const;
+  // Whether this statement, or one that has invoked it, changes rows.
+  bool is_part_of_write() const;
   std::string& acquire_buffer() { return workspace_.acquire_buffer(); }
 
   // Returns an operator's state, which is constructed from `arguments` on first use.
@@ -76,6 +80,7 @@ class Execution final : public PlanContext {
   StatementHost& get_host() override { return statement_.host; }
   Value evaluate_subquery(const Subquery& subquery) override;
   Value evaluate_match(const FulltextSearch& search) override;
+  Value call_function(std::size_t function, const ExpressionList& arguments) override;
   void materialize_subquery(const Subquery& subquery) override;
   std::optional<std::span<const Value>> find_subquery_values(const Subquery& subquery) override;
   const JoinOrder& get_estimated_order(const Join& join) override;
@@ -121,6 +126,8 @@ class RowScope {
   const Arena::Mark mark_;
 };
 
+// A function or a trigger cannot change a table that its `invoker`, which may be null, uses.
+void require_table_unused(const Table& table, const Execution* invoker);
 txn::LockMode get_lock_mode(const TableReference& reference, const StatementContext& statement);
 txn::Space get_index_space(const Table& table, const IndexOption& index);
 

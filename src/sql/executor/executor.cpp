@@ -80,6 +80,28 @@ struct Executor::Preparation {
     return resolve_tables(*plan, context, resolver, tables) ? plan : nullptr;
   }
 
+  // As open(), through the plan cache. `get_syntax` is called on a miss.
+  PlanPtr open_cached(const NormalizedStatement& statement,
+                      absl::FunctionRef<const ast::Statement*(Arena&)> get_syntax) {
+    return open([&]() -> PlanPtr {
+      for (PlanPtr& cached :
+           PlanCache::get_for_thread().find_plans(statement, parameters, context)) {
+        if (resolve_tables(*cached, context, resolver, tables)) return std::move(cached);
+      }
+      PlanPtr bound = bind_plan([&](Plan& new_plan) {
+        Arena syntax_arena;
+        BindInput input = make_bind_input(statement.text);
+        input.literals = statement.literals;
+        bind_statement(*get_syntax(syntax_arena), input, new_plan);
+      });
+      // Binding may have continued on another thread.
+      if (bound && bound->is_cacheable) {
+        PlanCache::get_for_thread().add_plan(statement, context, bound);
+      }
+      return bound;
+    });
+  }
+
   Execution start(const Plan& plan) {
     return {plan, tables, parameters, context, resolver, *workspace};
   }
@@ -125,9 +147,19 @@ void select_into_variables(const SelectPlan& select, Execution& execution,
         return true;
       }).found_rows;
   if (result.affected_rows == 0) {
-    execution.warn(ErrorNumber::kNoRowsFetched,
-                   "No data - zero rows fetched, selected, or processed");
+    execution.warn(ErrorNumber::kNoRowsFetched, std::string(kNoRowsMessage));
   }
+}
+
+bool calls_function_with_effects(const Plan& plan, const StatementContext& context) {
+  return std::ranges::any_of(plan.functions, [&](const FunctionReference& function) {
+    return function.signature.has_side_effects || context.locks_plain_reads;
+  });
+}
+
+bool is_assigned(const Plan& plan) {
+  const auto* select = std::get_if<SelectPlan>(&plan.body);
+  return select != nullptr && select->is_assigned;
 }
 
 void run_body(Execution& execution, RowConsumer consume, ExecutionResult& result) {
@@ -155,27 +187,18 @@ const ExecutionResult& Executor::execute(const NormalizedStatement& statement,
                                          std::span<const Value> parameters,
                                          const StatementContext& context, ResultSink& sink) {
   Preparation preparation(context, parameters, statement.literals, statement.database);
-  const PlanPtr plan = preparation.open([&]() -> PlanPtr {
-    // Binding can continue on another thread, so no reference to the cache is kept.
-    for (PlanPtr& cached :
-         PlanCache::get_for_thread().find_plans(statement, preparation.parameters, context)) {
-      if (resolve_tables(*cached, context, preparation.resolver, preparation.tables)) {
-        return std::move(cached);
-      }
-    }
-    PlanPtr bound = preparation.bind_plan([&](Plan& new_plan) {
-      Arena syntax_arena;
-      const ast::Statement& syntax = parse_statement(statement.text, context.dialect, syntax_arena);
-
-      BindInput input = preparation.make_bind_input(statement.text);
-      input.literals = statement.literals;
-      bind_statement(syntax, input, new_plan);
-    });
-    if (bound && bound->is_cacheable)
-      PlanCache::get_for_thread().add_plan(statement, context, bound);
-    return bound;
+  const PlanPtr plan = preparation.open_cached(statement, [&](Arena& arena) {
+    return &parse_statement(statement.text, context.dialect, arena);
   });
   return run_plan(plan, preparation, sink);
+}
+
+const ExecutionResult& Executor::execute(const ast::Statement& statement,
+                                         const NormalizedStatement& key,
+                                         const StatementContext& context, ResultSink& sink) {
+  Preparation preparation(context, {});
+  return run_plan(preparation.open_cached(key, [&](Arena&) { return &statement; }), preparation,
+                  sink);
 }
 
 const ExecutionResult& Executor::execute(const ast::Statement& statement,
@@ -195,10 +218,12 @@ const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& prep
   const StatementContext& context = preparation.context;
   const std::span<const ResultColumn> columns = get_result_columns(*plan);
   Execution execution = preparation.start(*plan);
+  const bool takes_locks =
+      execution.has_locking_reads() || calls_function_with_effects(*plan, context);
   result_.info.clear();
   result_ = {.has_result_set = !columns.empty(),
-             .has_deferred_rows =
-                 !columns.empty() && (execution.has_locking_reads() || plan->changes_named_locks),
+             .has_deferred_rows = !columns.empty() && (takes_locks || plan->changes_named_locks) &&
+                                  !is_assigned(*plan),
              .info = std::move(result_.info)};
   const ResultFormat format{context.result_collation, context.time_zone,
                             preparation.resolver.get_default_database()};

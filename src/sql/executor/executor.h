@@ -42,7 +42,7 @@ struct TableScan {
 // Runs one session's queries and data changes. It locks the tables that a statement uses, and
 // leaves ending, committing or rolling back the statement to the caller. Every method throws
 // SqlError, and StorageError (sql/storage_error.h) for errors of the transaction.
-// Cheap to construct. Calls must not nest.
+// Cheap to construct. Calls must not nest: each StatementFrame has an executor of its own.
 class Executor {
  public:
   Executor();
@@ -56,6 +56,10 @@ class Executor {
                                  ResultSink& sink);
   // Runs SELECT, INSERT, UPDATE, DELETE or EXPLAIN without the cache.
   const ExecutionResult& execute(const ast::Statement& statement, std::span<const Value> parameters,
+                                 const StatementContext& context, ResultSink& sink);
+
+  // Runs a statement of a stored program. The plan cache has it under `key`, which has no literals.
+  const ExecutionResult& execute(const ast::Statement& statement, const NormalizedStatement& key,
                                  const StatementContext& context, ResultSink& sink);
 
   // Sends the result set of a locking read or of RETURNING. Call it once the statement has ended

@@ -26,6 +26,8 @@ class InsertRunner {
         result_(result),
         editor_(plan.target, execution),
         columns_(editor_.writer().table().definition->columns) {
+    editor_.enable_triggers();
+    has_before_triggers_ = editor_.has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert);
     if (const auto column = plan.target.auto_increment_column) {
       auto_increment_.emplace(editor_, *column, plan.row_count, execution);
       is_counter_omitted_ = std::ranges::count(plan.columns, *column) == 0;
@@ -43,16 +45,8 @@ class InsertRunner {
   }
 
   void run() {
-    // Reports columns without a default once, however many rows there are. As in MariaDB, those
-    // that ON DUPLICATE KEY UPDATE assigns are exempt, and LOAD DATA only warns.
-    for (const std::uint32_t column : plan_.omitted_columns) {
-      const ScopedValue strictness(execution_.are_warnings_errors,
-                                   execution_.are_warnings_errors && !plan_.file);
-      if (columns_[column].default_kind == DefaultKind::kNone &&
-          std::ranges::count(plan_.on_duplicate_key, column, &ColumnAssignment::column) == 0) {
-        editor_.assign_default(column);
-      }
-    }
+    // Without triggers, this is reported once, however many rows there are.
+    if (!has_before_triggers_) report_missing_defaults({});
     if (plan_.file) return load_file(*plan_.file);
     if (plan_.query) {
       insert_query_rows();
@@ -97,6 +91,31 @@ class InsertRunner {
     const Subquery& subquery = static_cast<const SubqueryNode&>(expression).subquery();
     if (subquery.outer_slots.empty() && is_constant_lookup(*subquery.query))
       expression.evaluate(execution_);
+  }
+
+  // As in MariaDB, the columns that ON DUPLICATE KEY UPDATE assigns are exempt, and LOAD DATA only
+  // warns.
+  void report_missing_defaults(std::span<const std::uint32_t> assigned_columns) {
+    const ScopedValue strictness(execution_.are_warnings_errors,
+                                 execution_.are_warnings_errors && !plan_.file);
+    for (const std::uint32_t column : plan_.omitted_columns) {
+      if (columns_[column].default_kind == DefaultKind::kNone &&
+          std::ranges::count(assigned_columns, column) == 0 &&
+          std::ranges::count(plan_.on_duplicate_key, column, &ColumnAssignment::column) == 0) {
+        editor_.assign_default(column);
+      }
+    }
+  }
+
+  // Returns whether the auto-increment column has yet to get a value. Triggers read 0 in that case.
+  bool run_before_triggers() {
+    const std::optional<std::uint32_t> counter = plan_.target.auto_increment_column;
+    const bool lacks_counter =
+        counter && (is_counter_omitted_ || editor_.row()[*counter].is_null());
+    if (lacks_counter) editor_.row()[*counter] = get_implicit_default(columns_[*counter].type);
+    const TriggerRows rows = editor_.run_before_triggers(TriggerEvent::kInsert, {});
+    report_missing_defaults(rows.assigned_columns);
+    return lacks_counter && std::ranges::count(rows.assigned_columns, *counter) == 0;
   }
 
   // Subqueries keep their first result, which must not include this statement's rows.
@@ -277,12 +296,13 @@ class InsertRunner {
     ++record_count_;
     editor_.begin_row();
     editor_.reset_row();
+    editor_.prepare_for_event(TriggerEvent::kInsert);
   }
 
   std::optional<TableWriter::Conflict> generate_deferred_id() {
     if (!defers_id_) return std::nullopt;
     const auto conflict = auto_increment_->find_early_conflict(is_counter_omitted_);
-    if (!conflict) generated_id_ = auto_increment_->fill_row(is_counter_omitted_);
+    if (!conflict) generated_id_ = auto_increment_->fill_row(lacks_counter_);
     return conflict;
   }
 
@@ -290,15 +310,17 @@ class InsertRunner {
     for (const std::uint32_t column : plan_.omitted_columns) {
       if (columns_[column].default_kind > DefaultKind::kValue) editor_.assign_default(column);
     }
+    lacks_counter_ = has_before_triggers_ ? run_before_triggers() : is_counter_omitted_;
     if (!editor_.complete_row()) return;
-    generated_id_ = auto_increment_ && !defers_id_ ? auto_increment_->fill_row(is_counter_omitted_)
-                                                   : std::nullopt;
+    generated_id_ =
+        auto_increment_ && !defers_id_ ? auto_increment_->fill_row(lacks_counter_) : std::nullopt;
     if (!insert_or_resolve_conflict()) return;
     if (auto_increment_) auto_increment_->skip_row_value();
     if (auto_increment_ && !generated_id_) editor_.raise_auto_increment();
     if (result_.generated_id == 0) result_.generated_id = generated_id_.value_or(0);
     ++result_.affected_rows;
     count_written_row();
+    editor_.run_after_triggers(TriggerEvent::kInsert, {});
     emit_returning(plan_.returning, execution_, consume_);
   }
 
@@ -358,17 +380,21 @@ class InsertRunner {
                                     std::ranges::any_of(index.parts, is_null));
     };
     return table.definition->engine == TableEngine::kInnoDb && table.child_tables.empty() &&
+           !editor_.has_triggers(TriggerTiming::kBefore, TriggerEvent::kDelete) &&
+           !editor_.has_triggers(TriggerTiming::kAfter, TriggerEvent::kDelete) &&
            std::none_of(indexes.begin() + conflict.index + 1, indexes.end(), may_conflict);
   }
 
   void update_existing_row(const StoredRow& existing) {
     std::ranges::copy(editor_.row(), &execution_.slots[plan_.first_inserted_slot]);
     std::ranges::copy(existing.values, editor_.row().begin());
+    editor_.prepare_for_event(TriggerEvent::kUpdate);
     if (plan_.query) editor_.reject_nulls(!execution_.plan().is_ignore);
     editor_.apply_assignments(plan_.on_duplicate_key);
     if (plan_.query) editor_.reject_nulls(false);
     const RowEditor::UpdateOutcome outcome = editor_.update_row(existing, plan_.on_duplicate_key);
     if (outcome == RowEditor::UpdateOutcome::kSkipped) return;
+    editor_.run_after_triggers(TriggerEvent::kUpdate, existing.values);
     if (outcome == RowEditor::UpdateOutcome::kChanged) {
       const auto column = plan_.target.auto_increment_column;
       if (column && !are_identical(existing.values[*column], editor_.row()[*column]))
@@ -409,6 +435,8 @@ class InsertRunner {
   bool is_counter_omitted_ = false;
   std::optional<std::uint64_t> generated_id_;  // Of the current row.
   bool defers_id_ = false;  // A row gets its id only once its other unique keys are free.
+  bool has_before_triggers_ = false;
+  bool lacks_counter_ = false;  // The current row has no value for the auto-increment column.
   std::uint64_t record_count_ = 0;
   std::uint64_t written_count_ = 0;
   std::uint64_t duplicate_count_ = 0;

@@ -43,6 +43,7 @@ class ModifyRunner {
     if (plan_.is_delete || path.method != AccessPath::Method::kRanges) return false;
     const ModifyPlan::Target& entry = plan_.targets.front();
     const TableDefinition& definition = *execution_.get_table(entry.target.table).definition;
+    if (!execution_.get_table(entry.target.table).triggers.empty()) return true;
     return std::ranges::any_of(path.index->parts, [&](const KeyPart& part) {
       const ColumnDefinition& column = definition.columns[part.column_index];
       return column.is_generated() || column.updates_to_current_timestamp ||
@@ -72,6 +73,7 @@ class ModifyRunner {
   void modify_scanned_rows() {
     const ModifyPlan::Target& entry = plan_.targets.front();
     RowEditor editor(entry.target, execution_);
+    editor.enable_triggers();
     // A cascade may have changed a row since the scan or the sort has read it.
     const bool may_be_stale = !editor.writer().table().child_tables.empty();
     const std::span<Value> old_values = execution_.arena->create_array<Value>(editor.row().size());
@@ -91,6 +93,7 @@ class ModifyRunner {
       return true;
     });
     RowEditor editor(plan_.targets.front().target, execution_);
+    editor.enable_triggers();
     replay_rows(row_keys, execution_, [&](std::span<const Value> found) {
       return modify_row_by_key(plan_.targets.front(), editor, found[0].as_string(), {});
     });
@@ -188,7 +191,9 @@ class ModifyRunner {
     }
     const Cascade cause{.moved_rows = plan_.targets.size() > 1 ? &moved_rows : nullptr};
     std::optional<RowEditor> immediate_editor;
-    if (immediate != nullptr) immediate_editor.emplace(immediate->target, execution_, true, cause);
+    if (immediate != nullptr) {
+      immediate_editor.emplace(immediate->target, execution_, true, cause).enable_triggers();
+    }
     run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
       std::vector<Value> joined_values;  // The join continues with the row as it has read it.
       if (immediate != nullptr) {
@@ -221,6 +226,7 @@ class ModifyRunner {
           });
       if (entry == plan_.targets.end()) continue;
       RowEditor editor(entry->target, execution_, true, cause);
+      editor.enable_triggers();
       replay_rows(pending[entry - plan_.targets.begin()].rows, execution_,
                   [&](std::span<const Value> row) {
                     const std::string_view row_key =
@@ -249,6 +255,7 @@ class ModifyRunner {
       emit_returning(plan_.returning, execution_, consume_);
       return;
     }
+    editor.prepare_for_event(TriggerEvent::kUpdate);
     if (new_values.empty()) editor.apply_assignments(entry.assignments);
     for (std::size_t index = 0; !new_values.empty() && index < entry.assignments.size(); ++index) {
       const ColumnAssignment& assignment = entry.assignments[index];
@@ -258,8 +265,10 @@ class ModifyRunner {
         editor.assign_value(assignment.column, new_values[index], assignment.value->type());
       }
     }
-    if (editor.update_row(row, entry.assignments) == RowEditor::UpdateOutcome::kChanged) {
-      ++changed_count_;
+    const RowEditor::UpdateOutcome outcome = editor.update_row(row, entry.assignments);
+    if (outcome == RowEditor::UpdateOutcome::kChanged) ++changed_count_;
+    if (outcome != RowEditor::UpdateOutcome::kSkipped) {
+      editor.run_after_triggers(TriggerEvent::kUpdate, row.values);
     }
   }
 

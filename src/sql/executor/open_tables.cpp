@@ -5,6 +5,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/lock_space.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/program_host.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -22,6 +23,12 @@ txn::SpaceLockMode get_space_lock_mode(txn::LockMode row_lock) {
   return row_lock == txn::LockMode::kExclusive ? txn::SpaceLockMode::kIntentionExclusive
          : row_lock == txn::LockMode::kShared  ? txn::SpaceLockMode::kIntentionShared
                                                : txn::SpaceLockMode::kMetadata;
+}
+
+TableAccess get_access(TriggerEvent event) {
+  return event == TriggerEvent::kInsert   ? kAccessInsert
+         : event == TriggerEvent::kUpdate ? kAccessUpdate
+                                          : kAccessDelete;
 }
 
 // The table as the snapshot has it, under any name, or null.
@@ -72,7 +79,12 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
     if (table == nullptr || table->definition != reference.definition) return false;
     tables.push_back(table);
   }
-  return true;
+  return std::ranges::all_of(plan.functions, [&](const FunctionReference& function) {
+    return function.signature ==
+           context.programs->get_signature(resolver.get_cache(),
+                                           resolver.resolve_database(function.database),
+                                           function.name, function.scope);
+  });
 }
 
 // As in MariaDB, a transaction that has done nothing yet gives way to DDL instead of failing.
@@ -94,6 +106,35 @@ bool TableLocker::lock_space(txn::Space space, txn::SpaceLockMode mode, txn::Loc
   return false;
 }
 
+bool TableLocker::lock_program_tables(const Plan& plan, const TableList& tables) {
+  bool has_locks = true;
+  const auto lock_table = [&](const ProgramTable& used) {
+    const Table* table =
+        has_locks ? resolver_.get_cache().find_table(used.name.database, used.name.name) : nullptr;
+    if (table != nullptr) {
+      const bool is_written = used.is_written && is_shared_base_table(*table);
+      has_locks = lock_space(
+          get_lock_space(*table),
+          is_written ? txn::SpaceLockMode::kIntentionExclusive : txn::SpaceLockMode::kMetadata,
+          txn::LockWait::kWait);
+    }
+  };
+  for (const FunctionReference& function : plan.functions) {
+    context_.programs->visit_function_tables(resolver_.get_cache(),
+                                             resolver_.resolve_database(function.database),
+                                             function.name, lock_table);
+  }
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    for (const ProgramDefinitionPtr& trigger : tables[index]->triggers) {
+      if (context_.runs_triggers && (plan.tables[index].access & get_access(trigger->event)) != 0) {
+        context_.programs->visit_trigger_tables(resolver_.get_cache(), *tables[index], trigger,
+                                                lock_table);
+      }
+    }
+  }
+  return has_locks;
+}
+
 bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
   if (plan.lock_timeout_seconds) context_.host.set_lock_timeout(*plan.lock_timeout_seconds);
   bool has_base_table = false;
@@ -109,6 +150,8 @@ bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
     has_base_table |= is_base_table;
     locks_rows |= row_lock != txn::LockMode::kNone;
   }
+  if (context_.invoker == nullptr && !plan.is_explain && !lock_program_tables(plan, tables))
+    return false;
   if (!resolver_.is_current()) return false;
   if (locks_rows) {
     serialize_statement(plan, tables, *transaction_);

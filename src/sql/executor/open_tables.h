@@ -10,8 +10,8 @@ namespace tenantdb::sql {
 // One entry for each of Plan::tables.
 using TableList = absl::InlinedVector<const Table*, 8>;
 
-// Looks up the plan's tables and checks the session's access to them. Returns false if one is
-// missing or has another definition than the plan was bound to.
+// Looks up the plan's tables and functions, and checks the session's access to them. Returns false
+// if one is missing or has another definition than the plan was bound to.
 bool resolve_tables(const Plan& plan, const StatementContext& context, TableResolver& resolver,
                     TableList& tables);
 
@@ -26,6 +26,9 @@ class TableLocker {
   bool lock_tables(const Plan& plan, const TableList& tables);
 
  private:
+  // As in MariaDB, a statement locks the tables of its functions and triggers before it starts, so
+  // that it can still give way to a schema change.
+  bool lock_program_tables(const Plan& plan, const TableList& tables);
   // Returns false if it has released the locks to resolve a deadlock.
   bool lock_space(txn::Space space, txn::SpaceLockMode mode, txn::LockWait wait);
 

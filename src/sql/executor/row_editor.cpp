@@ -11,6 +11,10 @@
 namespace tenantdb::sql {
 namespace {
 
+bool is_invalid_null(Value value, const ColumnDefinition& column) {
+  return value.is_null() && !column.type.is_nullable && !column.is_auto_increment;
+}
+
 bool is_foreign_key_error(const SqlError& error) {
   return error.number() == ErrorNumber::kRowIsReferenced ||
          error.number() == ErrorNumber::kNoReferencedRow ||
@@ -30,6 +34,42 @@ RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool check
       moved_rows_(cascade.moved_rows) {
   if (checks_foreign_keys && ForeignKeyEnforcer::is_needed(table_, execution.statement())) {
     foreign_keys_ = std::make_unique<ForeignKeyEnforcer>(table_, execution, cascade);
+  }
+}
+
+void RowEditor::enable_triggers() {
+  require_table_unused(table_, execution_.statement().invoker);
+  if (!table_.triggers.empty() && execution_.statement().runs_triggers)
+    triggers_ = std::make_unique<TableTriggers>(table_, execution_);
+}
+
+TriggerRows RowEditor::run_triggers(TriggerTiming timing, TriggerEvent event,
+                                    std::span<const Value> old_row) {
+  TriggerRows rows{old_row, event == TriggerEvent::kDelete ? std::span<Value>() : row_};
+  triggers_->run_triggers(timing, event, rows);
+  return rows;
+}
+
+TriggerRows RowEditor::run_before_triggers(TriggerEvent event, std::span<const Value> old_row) {
+  if (triggers_->reads_generated_columns(TriggerTiming::kBefore, event))
+    compute_generated_columns();
+  TriggerRows rows = run_triggers(TriggerTiming::kBefore, event, old_row);
+  const ScopedValue checks_nulls(defers_nulls_, false);
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const ColumnDefinition& column = columns_[index];
+    if (is_invalid_null(row_[index], column) && !column.is_generated()) {
+      row_[index] = replace_null(column);
+    }
+  }
+  return rows;
+}
+
+void RowEditor::update_timestamps(std::span<const ColumnAssignment> assignments) {
+  for (std::uint32_t column = 0; column < columns_.size(); ++column) {
+    if (columns_[column].updates_to_current_timestamp &&
+        std::ranges::count(assignments, column, &ColumnAssignment::column) == 0) {
+      row_[column] = get_current_timestamp(columns_[column].type);
+    }
   }
 }
 
@@ -56,13 +96,12 @@ void RowEditor::assign_value(std::uint32_t index, Value value, const Type& type)
     value =
         convert_for_assignment(value, type, column.type, {column.name, row_number_}, execution_);
   }
-  const bool is_invalid_null =
-      value.is_null() && !column.type.is_nullable && !column.is_auto_increment;
-  row_[index] = is_invalid_null ? replace_null(column) : value;
+  row_[index] = is_invalid_null(value, column) ? replace_null(column) : value;
 }
 
 Value RowEditor::replace_null(const ColumnDefinition& column) {
   if (column.type.id == TypeId::kTimestamp) return get_current_timestamp(column.type);
+  if (defers_nulls_) return {};
   std::string message = fmt::format("Column '{}' cannot be null", column.name);
   if (rejects_nulls_) throw SqlError(ErrorNumber::kColumnCannotBeNull, std::move(message));
   execution_.warn(ErrorNumber::kColumnCannotBeNull, std::move(message));
@@ -245,6 +284,12 @@ RowEditor::InsertOutcome RowEditor::insert_row(
 
 RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
                                                std::span<const ColumnAssignment> assignments) {
+  const bool has_before_triggers = has_triggers(TriggerTiming::kBefore, TriggerEvent::kUpdate);
+  TriggerRows trigger_rows;
+  if (has_before_triggers) [[unlikely]] {
+    update_timestamps(assignments);
+    trigger_rows = run_before_triggers(TriggerEvent::kUpdate, old_row.values);
+  }
   const std::optional<std::uint32_t> counter_column = target_.auto_increment_column;
   if (counter_column && row_[*counter_column].is_null() &&
       !columns_[*counter_column].type.is_nullable) {
@@ -253,7 +298,8 @@ RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
   const auto is_changed = [&](std::uint32_t column) {
     return !are_identical(old_row.values[column], row_[column]);
   };
-  if (std::ranges::none_of(assignments, is_changed, &ColumnAssignment::column)) {
+  if (std::ranges::none_of(assignments, is_changed, &ColumnAssignment::column) &&
+      std::ranges::none_of(trigger_rows.assigned_columns, is_changed)) {
     for (const CheckRule& check : target_.checks) {
       if (!check.is_of_view || !is_violated(check)) continue;
       report_violation(check);
@@ -261,12 +307,7 @@ RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
     }
     return UpdateOutcome::kUnchanged;
   }
-  for (std::uint32_t column = 0; column < columns_.size(); ++column) {
-    if (columns_[column].updates_to_current_timestamp &&
-        std::ranges::count(assignments, column, &ColumnAssignment::column) == 0) {
-      row_[column] = get_current_timestamp(columns_[column].type);
-    }
-  }
+  if (!has_before_triggers) update_timestamps(assignments);
   if (!replace_row(old_row)) return UpdateOutcome::kSkipped;
   if (counter_column && is_changed(*counter_column)) raise_auto_increment();
   return UpdateOutcome::kChanged;
@@ -292,23 +333,36 @@ bool RowEditor::delete_row(const StoredRow& row) {
     writer_.delete_row(row);
     return true;
   };
-  return write_with_foreign_keys(write, row.values, {});
+  if (triggers_) run_triggers(TriggerTiming::kBefore, TriggerEvent::kDelete, row.values);
+  if (!write_with_foreign_keys(write, row.values, {})) return false;
+  run_after_triggers(TriggerEvent::kDelete, row.values);
+  return true;
 }
 
 bool RowEditor::write_with_foreign_keys(absl::FunctionRef<bool()> write,
                                         std::span<const Value> old_row,
                                         std::span<const Value> new_row) {
-  if (!foreign_keys_) return write();
+  const Execution* const invoker = execution_.statement().invoker;
+  if (!foreign_keys_ && invoker == nullptr) return write();
+  require_table_unused(table_, invoker);
   const bool is_ignore = execution_.plan().is_ignore;
   txn::Transaction& transaction = writer_.transaction();
   const std::uint64_t mark = transaction.get_write_mark();
   const std::size_t move_count = moved_rows_ != nullptr ? moved_rows_->get_move_count() : 0;
-  const bool is_written = write();
+  bool is_written = false;
   std::optional<SqlError> violation;
   try {
-    if (is_written) foreign_keys_->enforce(old_row, new_row, writer_.get_row_key());
+    is_written = write();
+    if (is_written && foreign_keys_)
+      foreign_keys_->enforce(old_row, new_row, writer_.get_row_key());
   } catch (const SqlError& error) {
-    if (!is_ignore || !is_foreign_key_error(error)) throw;
+    if (!is_ignore || !is_foreign_key_error(error)) {
+      // A handler may let the invoker continue. As in MariaDB, the earlier rows then stay.
+      if (invoker != nullptr && dynamic_cast<const StorageError*>(&error) == nullptr) {
+        get_or_throw(transaction.undo_writes(mark));
+      }
+      throw;
+    }
     violation = error;
   }
   if (violation) {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "sql/executor/foreign_keys.h"
+#include "sql/executor/table_triggers.h"
 #include "sql/executor/table_writer.h"
 
 namespace tenantdb::sql {
@@ -27,6 +28,22 @@ class RowEditor {
 
   std::span<Value> row() { return row_; }
   TableWriter& writer() { return writer_; }
+  // Call it for a table that the statement names. Cascades and table copies run no triggers.
+  void enable_triggers();
+  bool has_triggers(TriggerTiming timing, TriggerEvent event) const {
+    return triggers_ && triggers_->has_triggers(timing, event);
+  }
+  // Returns the columns that they have assigned. Requires: has_triggers().
+  TriggerRows run_before_triggers(TriggerEvent event, std::span<const Value> old_row);
+  void run_after_triggers(TriggerEvent event, std::span<const Value> old_row) {
+    if (triggers_) [[unlikely]]
+      run_triggers(TriggerTiming::kAfter, event, old_row);
+  }
+  // Makes assignments keep NULL in a NOT NULL column if a BEFORE trigger could still replace it.
+  void prepare_for_event(TriggerEvent event) {
+    defers_nulls_ = has_triggers(TriggerTiming::kBefore, event);
+  }
+
   // Counts a row, for messages.
   void begin_row() { ++row_number_; }
   void begin_row(std::uint64_t row_number) { row_number_ = row_number; }
@@ -60,11 +77,13 @@ class RowEditor {
   }
   // `prepare` runs first, as a part of the insert, and ends it if it returns a conflict.
   InsertOutcome insert_row(absl::FunctionRef<std::optional<TableWriter::Conflict>()> prepare);
-  // Replaces `old_row` by the row in the slots, in which `assignments` have been made.
+  // Replaces `old_row` by the row in the slots, in which `assignments` have been made. It runs
+  // the BEFORE triggers, and leaves the AFTER triggers to the caller.
   UpdateOutcome update_row(const StoredRow& old_row, std::span<const ColumnAssignment> assignments);
   // As update_row(), but leaves ON UPDATE CURRENT_TIMESTAMP columns alone, as a cascade does.
   // Returns false if IGNORE skips the row.
   bool replace_row(const StoredRow& old_row);
+  // Also runs the triggers.
   bool delete_row(const StoredRow& row);
 
   std::optional<StoredRow> read_row(std::string_view row_key) {
@@ -76,6 +95,10 @@ class RowEditor {
   void raise_auto_increment();
 
  private:
+  TriggerRows run_triggers(TriggerTiming timing, TriggerEvent event,
+                           std::span<const Value> old_row);
+  // Sets the ON UPDATE CURRENT_TIMESTAMP columns that `assignments` lacks.
+  void update_timestamps(std::span<const ColumnAssignment> assignments);
   Value get_current_timestamp(const Type& type) const;
   // As complete_row(). A row that an earlier release stored with other function results stays
   // updatable, unless the update changes an input of the expression that now rejects it.
@@ -98,7 +121,9 @@ class RowEditor {
   TableWriter writer_;
   MovedRows* const moved_rows_;
   std::unique_ptr<ForeignKeyEnforcer> foreign_keys_;
+  std::unique_ptr<TableTriggers> triggers_;  // Null unless there are some to run.
   std::uint64_t row_number_ = 0;
+  bool defers_nulls_ = false;
   bool rejects_nulls_ = false;
   bool rejects_failed_checks_ = false;
   bool validates_virtual_columns_ = false;

@@ -77,6 +77,15 @@ class StatementHost {
                                          Arena& arena) = 0;
 };
 
+class Execution;
+class ProgramHost;
+
+// The variables of the stored program that a statement is part of.
+struct ProgramVariables {
+  const Type* types = nullptr;
+  const OwnedValue* values = nullptr;
+};
+
 struct StatementContext {
   txn::TransactionManager& transactions;
   StatementHost& host;
@@ -99,10 +108,16 @@ struct StatementContext {
   bool locks_plain_reads = false;   // SERIALIZABLE outside autocommit.
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
   bool checks_foreign_keys = true;
+  bool runs_triggers = true;
   std::uint64_t auto_increment_increment = 1;
   std::uint64_t auto_increment_offset = 1;
   std::uint64_t select_limit = std::numeric_limits<std::uint64_t>::max();  // @@sql_select_limit
   MemoryLimit memory_limit{std::size_t{256} << 20};
+  ProgramHost* programs = nullptr;
+  ProgramVariables program_variables;
+  // The statement whose function or trigger this one is part of, or null.
+  const Execution* invoker = nullptr;
+  bool are_warnings_errors = false;  // For a query; statements that write decide that themselves.
 };
 
 }  // namespace tenantdb::sql

@@ -80,6 +80,7 @@ struct EvaluationContext : ConversionContext {
   TickObserver ticks;
   std::span<Value> slots;  // The current rows' columns, as the binder numbered them.
   std::span<const Value> parameters;
+  const OwnedValue* program_variables = nullptr;  // Of the running stored program.
   SessionAccess* session = nullptr;
   SpilledSets* spilled_sets = nullptr;  // Set while rows are grouped.
   // Lives until the execution ends, and is not `arena` if that is rewound earlier.

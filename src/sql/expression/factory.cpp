@@ -32,13 +32,12 @@ class LiteralExpression final : public Expression {
 constexpr std::string_view kUnsupportedFunctions =
     " add_months benchmark chr compress crc32c decode des_decrypt des_encrypt"
     " encode encrypt extractvalue is_ipv4_compat is_ipv4_mapped json_normalize"
-    " lastval load_file name_const natural_sort_key nextval old_password point setval"
+    " lastval load_file name_const natural_sort_key nextval old_password setval"
     " sformat sys_guid to_char uncompress uncompressed_length updatexml uuid_short"
     " weight_string ";
 
 [[noreturn]] void throw_unknown_function(const std::string& name) {
-  if (name.starts_with("st_") || name.starts_with("column_") ||
-      kUnsupportedFunctions.find(" " + name + " ") != std::string_view::npos) {
+  if (is_unsupported_function(name)) {
     throw_not_supported("function " + name);
   }
   throw_error(ErrorNumber::kRoutineOrSavepointMissing, "FUNCTION {} does not exist", name);
@@ -49,17 +48,26 @@ using FunctionIndex = absl::flat_hash_map<std::string, const FunctionDefinition*
 FunctionIndex build_function_index() {
   FunctionIndex index;
   for (const FunctionTable table :
-       {get_arithmetic_operators(), get_comparison_operators(), get_logical_operators(),
-        get_control_flow_functions(), get_numeric_functions(), get_string_functions(),
-        get_string_search_functions(), get_encoding_functions(), get_hash_functions(),
-        get_regexp_functions(), get_date_part_functions(), get_date_arithmetic_functions(),
-        get_date_format_functions(), get_clock_functions(), get_json_query_functions(),
-        get_json_update_functions(), get_json_format_functions(), get_session_functions()}) {
+       {get_arithmetic_operators(),    get_comparison_operators(),
+        get_logical_operators(),       get_control_flow_functions(),
+        get_numeric_functions(),       get_string_functions(),
+        get_string_search_functions(), get_encoding_functions(),
+        get_hash_functions(),          get_regexp_functions(),
+        get_date_part_functions(),     get_date_arithmetic_functions(),
+        get_date_format_functions(),   get_clock_functions(),
+        get_json_query_functions(),    get_json_update_functions(),
+        get_json_format_functions(),   get_session_functions(),
+        get_spatial_functions(),       get_spatial_measure_functions()}) {
     for (const FunctionDefinition& definition : table) {
       const std::vector<std::string> names = absl::StrSplit(std::string(definition.names), ',');
       for (const std::string& name : names) index.emplace(name, &definition);
     }
   }
+  return index;
+}
+
+const FunctionIndex& get_function_index() {
+  static const FunctionIndex index = build_function_index();
   return index;
 }
 
@@ -88,8 +96,19 @@ ExpressionPtr ExpressionFactory::make_temporal_literal(TypeId id, std::string_vi
                       get_temporal_result(id, parsed->scale));
 }
 
+bool is_unsupported_function(const std::string& name) {
+  return name.starts_with("st_") || name.starts_with("mbr") || name.starts_with("column_") ||
+         kUnsupportedFunctions.find(" " + name + " ") != std::string_view::npos;
+}
+
+bool is_builtin_function(std::string_view name) {
+  const std::string key(name);
+  return get_function_index().contains(key) ||
+         kUnsupportedFunctions.find(" " + key + " ") != std::string_view::npos;
+}
+
 ExpressionPtr ExpressionFactory::make_call(std::string_view name, ExpressionList arguments) const {
-  static const FunctionIndex index = build_function_index();
+  const FunctionIndex& index = get_function_index();
   const auto entry = index.find(ascii::to_lower(name));
   if (entry == index.end()) throw_unknown_function(ascii::to_lower(name));
   const FunctionDefinition& definition = *entry->second;

@@ -19,6 +19,11 @@ struct TypingOptions {
   bool is_table_expression = false;        // Its value must not depend on the table's indexes.
 };
 
+// Whether the lower-case `name` is an operator or a built-in scalar function, supported or not.
+bool is_builtin_function(std::string_view name);
+// Also covers whole families of names, which a stored function may use all the same.
+bool is_unsupported_function(const std::string& name);
+
 // Builds expression nodes: derives each result type as MariaDB does and inserts the implicit
 // conversions. Nothing is evaluated while building, so a tree is valid for any parameter values
 // of the same types, except those read through Expression::inspect_constant.

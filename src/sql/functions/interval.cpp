@@ -7,7 +7,6 @@
 #include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
-namespace {
 
 // Any non-digits separate the fields. Missing fields are the leading ones.
 std::optional<__int128> parse_compound_interval(std::string_view text,
@@ -30,8 +29,6 @@ std::optional<__int128> parse_compound_interval(std::string_view text,
   }
   return is_negative ? -amount : amount;
 }
-
-}  // namespace
 
 std::int64_t IntervalFields::get_size(int field) {
   static constexpr std::int64_t kSizes[] = {12,

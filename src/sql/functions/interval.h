@@ -22,6 +22,10 @@ struct IntervalFields {
 
 IntervalFields get_interval_fields(IntervalUnit unit);
 
+// Returns the months or microseconds in the text of a unit with several fields.
+std::optional<__int128> parse_compound_interval(std::string_view text,
+                                                const IntervalFields& fields);
+
 // The months or microseconds in the argument at `index`; nullopt when it has too many fields.
 std::optional<__int128> read_interval(const Arguments& arguments, std::size_t index,
                                       IntervalUnit unit);

@@ -198,6 +198,7 @@ class RestoreAttempt {
                                                         : create_table(*table.source, database));
       }
     }
+    restore_programs(pair, database.id);
     const txn::Space row_id_space{pair.source->id, kRowIdCounterSpace};
     counters_.emplace_back(txn::Space{database.id, kRowIdCounterSpace},
                            std::max(source_.get_counter(row_id_space),
@@ -221,8 +222,33 @@ class RestoreAttempt {
                    DroppedDatabase{database.name, store_.list_table_versions(
                                                       database, kMaxDroppedDefinitionBytes)});
     store_.erase_database(database);
+    restore_programs(pair, database.id);
     replace_keys({database.id, txn::kCatalogSpace}, nullptr, kTableVersionKeyPrefix);
     replace_keys({database.id, txn::kCatalogSpace}, nullptr, kPrunedSequenceKey);
+  }
+
+  // Call it after the tables, since a trigger may have moved between two of them.
+  void restore_programs(const DatabasePair& pair, DatabaseId database) {
+    for (const auto& [name, table] : pair.tables) {
+      if (table.has_same_definition()) {
+        Table restored = *table.live;
+        restored.triggers = table.source->triggers;
+        if (encode_table(restored) != encode_table(*table.live)) {
+          store_.put_table(restored);
+        }
+      }
+    }
+    for (const auto& [name, table] : pair.tables) {
+      if (table.source) {
+        store_.put_trigger_names(database, *table.source);
+      }
+    }
+    for (const auto& [space, prefix] : {std::pair(txn::kCatalogSpace, kProgramKeyPrefix),
+                                        std::pair(txn::kScheduleSpace, std::string_view())}) {
+      const auto source =
+          pair.source ? open_cursor(source_.snapshot, {pair.source->id, space}, prefix) : nullptr;
+      replace_keys({database, space}, source.get(), prefix);
+    }
   }
 
   Table create_table(const Table& source, const Database& database) {

@@ -178,6 +178,8 @@ ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace) {
     index.type = ast::IndexDefinition::Type::kUnique;
   } else if (tokens.accept("FULLTEXT")) {
     index.type = ast::IndexDefinition::Type::kFulltext;
+  } else if (tokens.accept("SPATIAL")) {
+    index.type = ast::IndexDefinition::Type::kSpatial;
   }
   tokens.expect("INDEX");
   const bool is_conditional = accept_if_not_exists(tokens);

@@ -7,5 +7,6 @@
 #include "sql/parser/ast_command.h"
 #include "sql/parser/ast_ddl.h"
 #include "sql/parser/ast_expression.h"
+#include "sql/parser/ast_program.h"
 #include "sql/parser/ast_query.h"
 #include "sql/parser/ast_statement.h"

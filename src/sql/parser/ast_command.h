@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "sql/parser/ast_ddl.h"
+#include "sql/program_attributes.h"
 
 namespace tenantdb::sql::ast {
 
@@ -19,6 +20,7 @@ struct Use : NodeOf<Statement, StatementKind::kUse> {
 struct VariableAssignment {
   enum class Type : std::uint8_t {
     kUserVariable,
+    kProgramVariable,  // `variable_index` is as in ProgramVariable.
     kSystemVariable,
     kNextTransaction,  // SET TRANSACTION without a scope.
     kNames,            // `name` is the character set; empty for DEFAULT, as for the next one.
@@ -30,6 +32,7 @@ struct VariableAssignment {
   // Null for DEFAULT. A bare word assigned to a system variable is a string literal.
   const Expression* value = nullptr;
   std::string_view collation;
+  std::uint32_t variable_index = 0;
 };
 
 struct Set : NodeOf<Statement, StatementKind::kSet> {
@@ -52,6 +55,7 @@ struct Show : NodeOf<Statement, StatementKind::kShow> {
     kCollations,
     kColumns,
     kCreateDatabase,
+    kCreateProgram,
     kCreateTable,
     kCreateUser,
     kCreateView,
@@ -79,6 +83,7 @@ struct Show : NodeOf<Statement, StatementKind::kShow> {
   VariableScope scope = VariableScope::kUnspecified;
   TableName table;  // Statements about a database set only `table.database`.
   UserName user;
+  std::optional<ProgramKind> program_kind;  // It is absent for packages, which cannot exist.
   std::optional<std::string_view> like_pattern;
   const Expression* where = nullptr;
   Limit limit;

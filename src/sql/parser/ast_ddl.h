@@ -56,7 +56,7 @@ struct KeyPart {
 };
 
 struct IndexDefinition {
-  enum class Type : std::uint8_t { kPrimary, kUnique, kPlain, kFulltext };
+  enum class Type : std::uint8_t { kPrimary, kUnique, kPlain, kFulltext, kSpatial };
   Type type = Type::kPlain;
   std::string_view name;
   List<KeyPart> parts;
@@ -156,16 +156,6 @@ struct DropTable : NodeOf<Statement, StatementKind::kDropTable> {
   List<TableName> names;
   bool is_view = false;
   bool is_temporary = false;
-  bool if_exists = false;
-};
-
-// Drops an object of a type that cannot be created, and which is therefore always missing.
-struct DropProgram : NodeOf<Statement, StatementKind::kDropProgram> {
-  enum class Type : std::uint8_t { kTrigger, kProcedure, kFunction, kEvent, kSequence };
-  static constexpr std::string_view kKeywords[] = {"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT",
-                                                   "SEQUENCE"};
-  Type type = Type::kTrigger;
-  TableName name;
   bool if_exists = false;
 };
 

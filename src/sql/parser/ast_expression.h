@@ -42,6 +42,15 @@ enum class TypeName : std::uint8_t {
   kSet,
   kJson,
   kUuid,
+  // In the order of GeometryKind.
+  kPoint,
+  kLineString,
+  kPolygon,
+  kMultiPoint,
+  kMultiLineString,
+  kMultiPolygon,
+  kGeometryCollection,
+  kGeometry,
 };
 
 // A column type or a cast target. As a cast target, SIGNED and UNSIGNED are kBigInt, CHAR is
@@ -69,6 +78,7 @@ enum class ExpressionKind : std::uint8_t {
   kDefault,
   kUserVariable,
   kSystemVariable,
+  kProgramVariable,
   kCall,
   kCast,
   kCollate,
@@ -144,6 +154,17 @@ struct SystemVariable : NodeOf<Expression, ExpressionKind::kSystemVariable> {
   std::string_view name;  // Lower case.
 };
 
+// A parameter or a local variable of a stored program, or a column of a trigger's row.
+struct ProgramVariable : NodeOf<Expression, ExpressionKind::kProgramVariable> {
+  std::uint32_t index = 0;  // Into Program::variables.
+};
+
+// What INTO, FETCH or GET DIAGNOSTICS assigns: a user variable, unless `index` is set.
+struct VariableTarget {
+  std::string_view user_variable;
+  std::optional<std::uint32_t> index;  // As in ProgramVariable.
+};
+
 struct OrderItem {
   const Expression* expression = nullptr;
   bool is_descending = false;
@@ -194,6 +215,8 @@ struct Window {
 //   COUNT(*)                              "count"()
 struct Call : NodeOf<Expression, ExpressionKind::kCall> {
   std::string_view name;
+  // It is set if the name is qualified or quoted, and is empty in the second case.
+  std::optional<std::string_view> database;
   ExpressionList arguments;
   bool is_distinct = false;
   // GROUP_CONCAT and JSON_ARRAYAGG.

@@ -123,8 +123,8 @@ struct Values : NodeOf<Query, QueryKind::kValues> {
 
 struct SelectStatement : NodeOf<Statement, StatementKind::kSelect> {
   const Query* query = nullptr;
-  // INTO @a, @b. The session assigns them from the result; the executor ignores them.
-  List<std::string_view> into_variables;
+  List<VariableTarget> into_variables;  // Outside a stored program, these are user variables.
+  bool is_assigned = false;             // A stored program assigns its rows to variables.
 };
 
 struct Assignment {

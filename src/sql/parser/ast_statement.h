@@ -53,7 +53,6 @@ enum class StatementKind : std::uint8_t {
   kCreateTable,
   kAlterTable,
   kDropTable,
-  kDropProgram,
   kRenameTable,
   kTruncateTable,
   kCreateView,
@@ -79,6 +78,10 @@ enum class StatementKind : std::uint8_t {
   kAlterUser,
   kDropUser,
   kGrant,
+  // ast_program.h
+  kAnonymousProgram,
+  kDefineProgram,
+  kDropProgram,
 };
 
 struct Statement : Node<StatementKind> {

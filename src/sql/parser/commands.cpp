@@ -2,6 +2,7 @@
 
 #include "sql/error.h"
 #include "sql/parser/grammar.h"
+#include "sql/parser/program_builder.h"
 
 namespace tenantdb::sql::grammar {
 namespace {
@@ -71,8 +72,28 @@ bool is_transaction_characteristic(std::string_view name) {
          name == "transaction_read_only";
 }
 
+std::optional<Assignment> try_parse_program_assignment(TokenStream& tokens) {
+  if (tokens.get_program() == nullptr || !tokens.is_at_identifier()) {
+    return std::nullopt;
+  }
+  TokenStream lookahead = tokens;
+  const std::optional<std::uint32_t> index =
+      tokens.get_program()->find_variable(*parse_column(lookahead));
+  if (!index || !lookahead.is_at_any({"=", ":="})) {
+    return std::nullopt;
+  }
+  parse_column(tokens);
+  tokens.advance();
+  return Assignment{.type = Assignment::Type::kProgramVariable,
+                    .value = parse_expression(tokens),
+                    .variable_index = *index};
+}
+
 // A scope keyword also applies to the assignments after it, so `scope` is updated.
 Assignment parse_assignment(TokenStream& tokens, ast::VariableScope& scope) {
+  if (const std::optional<Assignment> assignment = try_parse_program_assignment(tokens)) {
+    return *assignment;
+  }
   Assignment assignment;
   const bool is_names = !tokens.is_at("NAMES", "=") && tokens.accept("NAMES");
   if (is_names || accept_character_set_keyword(tokens)) {
@@ -220,9 +241,6 @@ ast::Statement& parse_flush(TokenStream& tokens) {
 
 ast::Statement* try_parse_transaction_command(TokenStream& tokens) {
   if (tokens.accept("BEGIN")) {
-    if (tokens.is_at("NOT", "ATOMIC")) {
-      throw_not_supported("compound statements");
-    }
     tokens.accept("WORK");
     return &tokens.create<ast::Begin>();
   }

@@ -130,7 +130,7 @@ ast::Statement& parse_load_data(TokenStream& tokens) {
   insert.is_ignore = !insert.is_replace;  // LOCAL implies it.
   if (insert.is_ignore) tokens.accept("IGNORE");
   tokens.expect("INTO", "TABLE");
-  insert.table = tokens.read_table_name();
+  insert.table = read_used_table(tokens);
   tokens.reject_any({"PARTITION"});
   if (accept_character_set_keyword(tokens)) file.character_set = tokens.read_name();
   file.format = parse_file_format(tokens);
@@ -148,7 +148,7 @@ ast::Statement& parse_insert(TokenStream& tokens, bool is_replace) {
   tokens.accept_any({"LOW_PRIORITY", "HIGH_PRIORITY", "DELAYED"});
   insert.is_ignore = !is_replace && tokens.accept("IGNORE");
   tokens.accept("INTO");
-  insert.table = tokens.read_table_name();
+  insert.table = read_used_table(tokens);
   tokens.reject_any({"PARTITION"});
   parse_insert_source(tokens, insert);
   if (!is_replace && tokens.accept("ON")) {
@@ -195,6 +195,7 @@ ast::Statement& parse_delete(TokenStream& tokens) {
   tokens.reject_any({"PARTITION"});
   auto& table = tokens.create<ast::NamedTable>();
   table.name = targets.front();
+  record_used_table(tokens, table.name);
   deletion.tables = &table;
   deletion.where = parse_where(tokens);
   deletion.order_by = parse_order_by(tokens);

@@ -62,6 +62,15 @@ constexpr auto kTypeKeywords = std::to_array<TypeKeyword>({
     {"SET", TypeName::kSet},
     {"JSON", TypeName::kJson},
     {"UUID", TypeName::kUuid},
+    {"POINT", TypeName::kPoint},
+    {"LINESTRING", TypeName::kLineString},
+    {"POLYGON", TypeName::kPolygon},
+    {"MULTIPOINT", TypeName::kMultiPoint},
+    {"MULTILINESTRING", TypeName::kMultiLineString},
+    {"MULTIPOLYGON", TypeName::kMultiPolygon},
+    {"GEOMETRYCOLLECTION", TypeName::kGeometryCollection},
+    {"GEOMETRY", TypeName::kGeometry},
+    {"GEOMCOLLECTION", TypeName::kGeometryCollection},
 });
 
 // FLOAT(p) with more significant bits than this is DOUBLE.
@@ -105,13 +114,14 @@ TypeName parse_type_name(TokenStream& tokens) {
       return is_varying ? TypeName::kVarChar : keyword.name;
     }
   }
-  tokens.reject_any({"GEOMETRY", "POINT", "LINESTRING", "POLYGON", "MULTIPOINT", "MULTILINESTRING",
-                     "MULTIPOLYGON", "GEOMETRYCOLLECTION", "INET4", "INET6", "VECTOR"},
-                    "type ");
+  tokens.reject_any({"INET4", "INET6", "VECTOR"}, "type ");
   tokens.throw_syntax_error();
 }
 
 void parse_length_and_scale(TokenStream& tokens, ast::DataType& type) {
+  if (type.name >= TypeName::kPoint && tokens.accept("REF_SYSTEM_ID", "=")) {
+    tokens.read_unsigned();  // MariaDB does not enforce it either.
+  }
   if (!has_length(type.name) || !tokens.accept("(")) {
     return;
   }

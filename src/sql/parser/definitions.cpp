@@ -11,9 +11,7 @@ ast::List<ast::TableName> parse_table_names(TokenStream& tokens) {
 }
 
 [[noreturn]] void reject_object_type(TokenStream& tokens, std::string_view verb) {
-  tokens.reject_any({"TRIGGER", "PROCEDURE", "FUNCTION", "AGGREGATE", "EVENT", "PACKAGE",
-                     "SEQUENCE", "ROLE", "SERVER", "TABLESPACE", "SPATIAL"},
-                    verb);
+  tokens.reject_any({"AGGREGATE", "PACKAGE", "SEQUENCE", "ROLE", "SERVER", "TABLESPACE"}, verb);
   tokens.throw_syntax_error();
 }
 
@@ -132,11 +130,15 @@ ast::Statement& parse_create(TokenStream& tokens) {
   if (tokens.accept_any({"DATABASE", "SCHEMA"})) {
     return parse_create_database(tokens, or_replace);
   }
-  if (tokens.is_at_any({"INDEX", "UNIQUE", "FULLTEXT"})) {
+  if (tokens.is_at_any({"INDEX", "UNIQUE", "FULLTEXT", "SPATIAL"})) {
     return parse_create_index(tokens, or_replace);
   }
   if (tokens.accept("USER")) {
     return parse_create_user(tokens, or_replace);
+  }
+  if (ast::DefineProgram* program = try_parse_program_definition(tokens, false)) {
+    program->or_replace = or_replace;
+    return *program;
   }
   ast::CreateView& view = parse_view(tokens, "CREATE ");
   view.or_replace = or_replace;
@@ -158,6 +160,9 @@ ast::Statement& parse_alter(TokenStream& tokens) {
   if (tokens.accept("USER")) {
     return parse_alter_user(tokens);
   }
+  if (ast::DefineProgram* program = try_parse_program_definition(tokens, true)) {
+    return *program;
+  }
   ast::CreateView& view = parse_view(tokens, "ALTER ");
   view.or_replace = true;
   view.must_exist = true;
@@ -177,14 +182,8 @@ ast::Statement& parse_drop(TokenStream& tokens) {
   if (tokens.accept("USER")) {
     return parse_drop_user(tokens);
   }
-  for (std::size_t index = 0; index < std::size(ast::DropProgram::kKeywords); ++index) {
-    if (tokens.accept(ast::DropProgram::kKeywords[index])) {
-      auto& drop = tokens.create<ast::DropProgram>();
-      drop.type = static_cast<ast::DropProgram::Type>(index);
-      drop.if_exists = accept_if_exists(tokens);
-      drop.name = tokens.read_table_name();
-      return drop;
-    }
+  if (ast::Statement* drop = try_parse_drop_program(tokens)) {
+    return *drop;
   }
   auto& drop = tokens.create<ast::DropTable>();
   drop.is_temporary = tokens.accept("TEMPORARY");

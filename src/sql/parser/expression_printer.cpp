@@ -136,6 +136,7 @@ void TreePrinter::write_node(const ast::Expression& expression) {
       return;
     }
     case Kind::kParameter:
+    case Kind::kProgramVariable:
     case Kind::kUserVariable:
     case Kind::kSystemVariable:
       throw_error(ErrorNumber::kVariableInDefinition,
@@ -303,6 +304,12 @@ bool TreePrinter::try_write_keyword_call(const ast::Call& call) {
 }
 
 void TreePrinter::write_call(const ast::Call& call) {
+  if (call.database || (options_.is_stored_call && options_.is_stored_call(call))) {
+    const std::string_view database = call.database.value_or("");
+    write_qualifier({database.empty() ? options_.default_database : database, {}});
+    text_ += quote_identifier(call.name);
+    return write_expressions(call.arguments);
+  }
   if (call.name == "case" || call.name == "case_value") {
     return write_case(call);
   }

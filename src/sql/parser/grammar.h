@@ -51,6 +51,8 @@ const ast::Expression* parse_primary(TokenStream& tokens);
 const ast::Expression* try_parse_literal(TokenStream& tokens);
 const ast::Expression* make_literal(TokenStream& tokens, const char* start, ast::LiteralType type,
                                     std::string_view value);
+const ast::Expression* make_program_variable(TokenStream& tokens, const char* start,
+                                             std::uint32_t index);
 const ast::Column* parse_column(TokenStream& tokens);
 const ast::Expression* parse_value_or_default(TokenStream& tokens);
 // After "@@".
@@ -128,7 +130,7 @@ ast::Statement& parse_maintenance(TokenStream& tokens, ast::MaintainTable::Opera
 
 // alterations.cpp
 ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore);
-// From [UNIQUE | FULLTEXT] INDEX.
+// From [UNIQUE | FULLTEXT | SPATIAL] INDEX.
 ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace);
 ast::Statement& parse_drop_index(TokenStream& tokens);
 
@@ -147,6 +149,31 @@ ast::Statement& parse_describe(TokenStream& tokens);
 // commands.cpp
 // From its first token. Returns null if that does not start a session or transaction command.
 ast::Statement* try_parse_command(TokenStream& tokens);
+
+// programs.cpp. Each returns null or nullopt, having consumed nothing, if it does not apply.
+
+std::optional<ProgramKind> accept_program_keyword(TokenStream& tokens);
+ast::DefineProgram* try_parse_program_definition(TokenStream& tokens, bool is_alter);
+ast::Statement* try_parse_drop_program(TokenStream& tokens);
+// From its first token.
+ast::Statement* try_parse_anonymous_program(TokenStream& tokens);
+
+// compound_statements.cpp
+
+// Adds the next statement's instructions to tokens.get_program().
+void parse_program_statement(TokenStream& tokens);
+ast::VariableDeclaration parse_variable_type(TokenStream& tokens);
+
+// program_statements.cpp
+
+// As parse_program_statement(), for a statement that contains no other.
+void parse_simple_statement(TokenStream& tokens);
+// An error number, or SQLSTATE and its value.
+ast::HandlerCondition parse_condition_value(TokenStream& tokens);
+// Both add the table to those of the program that is being parsed, if there is one.
+void record_used_table(TokenStream& tokens, const ast::TableName& name);
+ast::TableName read_used_table(TokenStream& tokens);
+ast::VariableTarget parse_variable_target(TokenStream& tokens);
 
 // parser.cpp
 // From its first token.

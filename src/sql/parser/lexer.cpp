@@ -282,6 +282,10 @@ TokenType Lexer::scan_token(Token& token) {
     return scan_quoted(token);
   }
   if (byte == '.') {
+    if (peek_byte(1) == '.') {
+      position_ += 2;
+      return TokenType::kSymbol;
+    }
     if (position_ != identifier_end_ && has_class(peek_byte(1), kDigit)) {
       return scan_number();
     }
@@ -312,7 +316,7 @@ TokenType Lexer::scan_number() {
     return is_hexadecimal ? TokenType::kHexNumber : TokenType::kBitString;
   }
   skip_bytes_of_class(kDigit);
-  const bool has_fraction = peek_byte() == '.';
+  const bool has_fraction = peek_byte() == '.' && peek_byte(1) != '.';
   if (has_fraction) {
     ++position_;
     skip_bytes_of_class(kDigit);

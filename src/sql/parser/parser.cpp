@@ -68,10 +68,9 @@ ast::Statement& parse_schema_statement(TokenStream& tokens) {
   if (ast::Statement* statement = try_parse_maintenance(tokens)) {
     return *statement;
   }
-  tokens.reject_any(
-      {"CALL", "LOAD", "HANDLER", "XA", "SIGNAL", "RESIGNAL", "GET", "HELP", "CHANGE", "STOP",
-       "RESET", "PURGE", "INSTALL", "UNINSTALL", "SHUTDOWN", "BACKUP", "BINLOG", "CACHE"},
-      "statement ");
+  tokens.reject_any({"LOAD", "HANDLER", "XA", "HELP", "CHANGE", "STOP", "RESET", "PURGE", "INSTALL",
+                     "UNINSTALL", "SHUTDOWN", "BACKUP", "BINLOG", "CACHE"},
+                    "statement ");
   tokens.throw_syntax_error();
 }
 
@@ -89,6 +88,9 @@ ast::Statement& parse_any_statement(TokenStream& tokens) {
   const TokenStream::Level level(tokens);
   const char* const start = tokens.get_position();
   ast::Statement* statement = try_parse_data_statement(tokens);
+  if (statement == nullptr) {
+    statement = try_parse_anonymous_program(tokens);
+  }
   if (statement == nullptr) {
     statement = try_parse_command(tokens);
   }

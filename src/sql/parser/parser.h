@@ -24,4 +24,13 @@ const ast::Statement& parse_statement(std::string_view text, Dialect dialect, Ar
 const ast::Query& parse_query(std::string_view text, Arena& arena);
 const ast::Expression& parse_expression(std::string_view text, Arena& arena);
 
+struct ProgramText {
+  ProgramKind kind;
+  std::string_view parameters;
+  std::string_view body;
+  std::size_t marker_count = 0;  // Only an anonymous program can have `?` markers.
+};
+
+const ast::Program& parse_program(const ProgramText& text, Dialect dialect, Arena& arena);
+
 }  // namespace tenantdb::sql

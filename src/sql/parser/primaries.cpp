@@ -6,6 +6,7 @@
 
 #include "sql/error.h"
 #include "sql/parser/grammar.h"
+#include "sql/parser/program_builder.h"
 
 namespace tenantdb::sql::grammar {
 namespace {
@@ -50,7 +51,8 @@ ast::Literal* try_parse_token_literal(TokenStream& tokens) {
   ast::Literal* literal = nullptr;
   if (token.is_plain_literal()) {
     literal = &read_literal(tokens, token.get_literal_type());
-    literal->literal_index = token.literal_index;
+    literal->literal_index =
+        tokens.get_program() == nullptr ? token.literal_index : ast::kNoLiteralIndex;
   } else if (token.type == TokenType::kNationalString) {
     literal = &read_literal(tokens, LiteralType::kString);
     literal->character_set = "utf8mb3";
@@ -168,9 +170,41 @@ const Expression* parse_leading_interval(TokenStream& tokens, const char* start)
   return make_call(tokens, start, is_negated ? "date_sub" : "date_add", {date, amount, unit});
 }
 
+const Expression* record_function_call(TokenStream& tokens, const Expression* expression) {
+  if (const auto* call = expression->try_as<ast::Call>(); call && tokens.get_program()) {
+    tokens.get_program()->add_function_call(*call);
+  }
+  return expression;
+}
+
+// Starts after the "(" that follows a qualified or quoted name.
+const Expression* parse_qualified_call(TokenStream& tokens, const ast::Column& name) {
+  auto& call = tokens.create<ast::Call>();
+  call.name = tokens.to_lower_case(name.name);
+  call.database = name.table.name;
+  if (!tokens.is_at(")")) {
+    call.arguments = tokens.read_list(parse_expression);
+  }
+  tokens.expect(")");
+  return record_function_call(tokens, finish_expression(tokens, call, name.text.data()));
+}
+
+const Expression* parse_name(TokenStream& tokens) {
+  const ast::Column* column = parse_column(tokens);
+  if (column->table.database.empty() && tokens.accept("(")) {
+    return parse_qualified_call(tokens, *column);
+  }
+  if (tokens.get_program() != nullptr) {
+    if (const auto index = tokens.get_program()->find_variable(*column)) {
+      return make_program_variable(tokens, column->text.data(), *index);
+    }
+  }
+  return column;
+}
+
 const Expression* parse_column_or_path(TokenStream& tokens) {
   const char* const start = tokens.get_position();
-  const Expression* column = parse_column(tokens);
+  const Expression* column = parse_name(tokens);
   const bool unquotes = tokens.accept("->>");
   if (!unquotes && !tokens.accept("->")) {
     return column;
@@ -210,6 +244,14 @@ const Expression* try_parse_literal(TokenStream& tokens) {
   }
   return is_introducer(tokens.get_token()) ? parse_introduced_literal(tokens)
                                            : try_parse_temporal_literal(tokens);
+}
+
+const Expression* make_program_variable(TokenStream& tokens, const char* start,
+                                        std::uint32_t index) {
+  auto& variable = tokens.create<ast::ProgramVariable>();
+  variable.index = index;
+  variable.text = tokens.get_text_since(start);
+  return &variable;
 }
 
 const ast::Column* parse_column(TokenStream& tokens) {
@@ -273,6 +315,9 @@ const Expression* parse_primary(TokenStream& tokens) {
     return parse_parenthesized(tokens, start);
   }
   if (tokens.accept("?")) {
+    if (tokens.get_program() != nullptr) {
+      return make_program_variable(tokens, start, tokens.allocate_parameter());
+    }
     auto& parameter = tokens.create<ast::Parameter>();
     parameter.index = tokens.allocate_parameter();
     parameter.text = tokens.get_text_since(start);
@@ -294,13 +339,9 @@ const Expression* parse_primary(TokenStream& tokens) {
     return parse_leading_interval(tokens, start);
   }
   if (const Expression* call = try_parse_function(tokens)) {
-    return call;
+    return record_function_call(tokens, call);
   }
-  const Expression* column = parse_column_or_path(tokens);
-  if (tokens.is_at("(")) {
-    throw_not_supported("stored functions");
-  }
-  return column;
+  return parse_column_or_path(tokens);
 }
 
 }  // namespace tenantdb::sql::grammar

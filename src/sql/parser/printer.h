@@ -33,6 +33,8 @@ struct PrintOptions {
   // If set, is written in each cast to CHAR that names no character set.
   std::optional<Charset> cast_charset;
   bool has_binary_casts = false;  // Such a cast also gets the attribute BINARY.
+  // Tells which calls are of stored functions, whose names are qualified as those of tables are.
+  bool (*is_stored_call)(const ast::Call&) = nullptr;
 };
 
 std::string print_expression(const ast::Expression& expression, const PrintOptions& options = {});

@@ -5,6 +5,7 @@
 
 #include "sql/error.h"
 #include "sql/parser/grammar.h"
+#include "sql/parser/program_builder.h"
 
 namespace tenantdb::sql::grammar {
 namespace {
@@ -16,14 +17,14 @@ using ast::Query;
 constexpr std::size_t kQueryHeight = 4;
 
 // Receives INTO, which only the outermost query of a SELECT statement may have.
-using IntoVariables = ast::List<std::string_view>;
+using IntoVariables = ast::List<ast::VariableTarget>;
 
 void parse_into(TokenStream& tokens, IntoVariables* into) {
   if (into == nullptr || !into->empty() || !tokens.accept("INTO")) {
     return;
   }
   tokens.reject_any({"OUTFILE", "DUMPFILE"}, "SELECT INTO ");
-  *into = tokens.read_list([](TokenStream& stream) { return stream.read_user_variable(); });
+  *into = tokens.read_list(parse_variable_target);
 }
 
 const Expression* try_parse_star(TokenStream& tokens) {
@@ -73,6 +74,9 @@ ast::OrderItem parse_order_item(TokenStream& tokens) {
 }
 
 const Expression* parse_limit_operand(TokenStream& tokens) {
+  if (const char* const start = tokens.get_position(); tokens.is_at_identifier()) {
+    return make_program_variable(tokens, start, *parse_variable_target(tokens).index);
+  }
   if (tokens.get_token().type != TokenType::kInteger && !tokens.is_at("?")) {
     tokens.throw_syntax_error();
   }
@@ -137,6 +141,9 @@ void parse_lock_clause(TokenStream& tokens, Query* query) {
     lock.mode = ast::RowLock::kShared;
   } else {
     return;
+  }
+  if (tokens.get_program() != nullptr) {
+    tokens.get_program()->get_program().has_side_effects = true;
   }
   tokens.reject_any({"OF"}, "FOR UPDATE ");
   lock.skips_locked_rows = tokens.accept("SKIP", "LOCKED");

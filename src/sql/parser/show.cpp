@@ -23,9 +23,12 @@ void parse_show_create(TokenStream& tokens, ast::Show& show) {
   } else if (tokens.accept("USER")) {
     show.type = Type::kCreateUser;
     show.user = tokens.is_at_end() ? ast::UserName() : parse_user_name(tokens);
+  } else if (const std::optional<ProgramKind> kind = accept_program_keyword(tokens)) {
+    show.type = Type::kCreateProgram;
+    show.program_kind = kind;
+    show.table = tokens.read_table_name();
   } else {
-    tokens.reject_any({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "PACKAGE", "SEQUENCE"},
-                      "SHOW CREATE ");
+    tokens.reject_any({"PACKAGE", "SEQUENCE"}, "SHOW CREATE ");
     show.type = tokens.is_at("VIEW") ? Type::kCreateView : Type::kCreateTable;
     tokens.expect_any({"TABLE", "VIEW"});
     show.table = tokens.read_table_name();
@@ -114,6 +117,9 @@ ast::Statement& parse_show(TokenStream& tokens) {
   }
   if (try_parse_unfiltered_form(tokens, show)) {
     return show;
+  }
+  if (tokens.is_at_any({"FUNCTION", "PROCEDURE"})) {
+    show.program_kind = tokens.is_at("FUNCTION") ? ProgramKind::kFunction : ProgramKind::kProcedure;
   }
   show.type = parse_filtered_type(tokens);
   if (show.type == Type::kColumns || show.type == Type::kIndexes) {

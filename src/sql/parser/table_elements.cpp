@@ -213,12 +213,12 @@ Change parse_foreign_key(TokenStream& tokens, std::string_view name) {
 }
 
 std::optional<IndexType> try_parse_index_type(TokenStream& tokens) {
-  tokens.reject_any({"SPATIAL"}, "index type ");
   if (tokens.accept("PRIMARY", "KEY")) {
     return IndexType::kPrimary;
   }
   const IndexType type = tokens.accept("UNIQUE")     ? IndexType::kUnique
                          : tokens.accept("FULLTEXT") ? IndexType::kFulltext
+                         : tokens.accept("SPATIAL")  ? IndexType::kSpatial
                                                      : IndexType::kPlain;
   const bool has_keyword = tokens.accept_any({"KEY", "INDEX"});
   return has_keyword || type != IndexType::kPlain ? std::optional(type) : std::nullopt;

@@ -40,7 +40,7 @@ const TableReference* parse_named_table(TokenStream& tokens) {
     throw_not_supported("JSON_TABLE");
   }
   auto& table = tokens.create<ast::NamedTable>();
-  table.name = tokens.read_table_name();
+  table.name = read_used_table(tokens);
   tokens.reject_any({"PARTITION"});
   if (tokens.is_at("FOR", "SYSTEM_TIME")) {
     throw_not_supported("FOR SYSTEM_TIME");

@@ -15,6 +15,8 @@
 
 namespace tenantdb::sql::grammar {
 
+class ProgramBuilder;
+
 template <typename T>
 using ListBuilder = absl::InlinedVector<T, 4>;
 
@@ -112,6 +114,10 @@ class TokenStream {
     return copy_list(items);
   }
 
+  // Null outside a stored program.
+  ProgramBuilder* get_program() const { return program_; }
+  void set_program(ProgramBuilder* program) { program_ = program; }
+
   std::uint32_t allocate_parameter() { return parameter_count_++; }
   std::uint32_t get_parameter_count() const { return parameter_count_; }
 
@@ -145,6 +151,7 @@ class TokenStream {
   Lexer lexer_;
   Token token_;
   const char* consumed_end_;
+  ProgramBuilder* program_ = nullptr;
   std::uint32_t token_count_ = 0;
   std::uint32_t parameter_count_ = 0;
   std::uint16_t depth_ = 0;

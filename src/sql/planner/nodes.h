@@ -37,6 +37,8 @@ class PlanContext : public EvaluationContext {
   virtual StatementHost& get_host() = 0;
   virtual Value evaluate_subquery(const Subquery& subquery) = 0;
   virtual Value evaluate_match(const FulltextSearch& search) = 0;
+  // `function` is an index into Plan::functions.
+  virtual Value call_function(std::size_t function, const ExpressionList& arguments) = 0;
 
   // Runs an uncorrelated IN subquery of one column, unless it has run already.
   virtual void materialize_subquery(const Subquery& subquery) = 0;
@@ -166,6 +168,38 @@ class ZeroDateNode final : public Expression {
 // Reads a slot whose decimal has not been rounded to its type, as a column's would be. Only the
 // node's precise form has the last `guard_digit_count` digits.
 ExpressionPtr make_quotient_node(const ExpressionPtr& slot, int guard_digit_count = 0);
+
+class ProgramVariableNode final : public Expression {
+ public:
+  ProgramVariableNode(std::uint32_t index, Type type)
+      : Expression(ExpressionKind::kOther, std::move(type)), index_(index) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    context.poll_tick();
+    return context.program_variables[index_].get();
+  }
+
+ private:
+  std::uint32_t index_;
+};
+
+class StoredFunctionNode final : public Expression {
+ public:
+  StoredFunctionNode(std::size_t function, const FunctionSignature& signature,
+                     ExpressionList arguments)
+      : Expression(ExpressionKind::kOther, signature.return_type, std::move(arguments),
+                   signature.is_deterministic && !signature.has_side_effects
+                       ? Volatility::kPerStatement
+                       : Volatility::kPerCall),
+        function_(function) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    return static_cast<PlanContext&>(context).call_function(function_, arguments());
+  }
+
+ private:
+  std::size_t function_;
+};
 
 // The slot that `expression` is, if it is nothing more.
 inline std::optional<Slot> get_slot(const Expression& expression) {

@@ -33,6 +33,29 @@ struct TableReference {
   bool is_in_materialized_table = false;  // By the rules of MariaDB.
 };
 
+// What a plan assumes about a stored function.
+struct FunctionSignature {
+  bool operator==(const FunctionSignature& other) const {
+    return have_same_definition(return_type, other.return_type) &&
+           parameter_count == other.parameter_count && is_deterministic == other.is_deterministic &&
+           has_side_effects == other.has_side_effects;
+  }
+
+  Type return_type;
+  std::size_t parameter_count = 0;
+  bool is_deterministic = false;
+  bool has_side_effects = false;  // It may write or lock, also through other routines.
+};
+
+// One call of a stored function. It is named and not identified, as a table is.
+struct FunctionReference {
+  std::string database;
+  std::string name;
+  ViewScope scope;
+  FunctionSignature signature;
+  StateId state = 0;
+};
+
 // What a `?` marker or a literal of the statement must be for a cached plan to apply.
 struct ParameterRule {
   OwnedValue value;          // While binding, and afterwards if pinned.
@@ -86,6 +109,7 @@ struct Returning {
 struct SelectPlan {
   std::shared_ptr<QueryBlock> block;
   std::vector<std::string> into_variables;
+  bool is_assigned = false;  // As in ast::SelectStatement.
 };
 
 struct InsertPlan {
@@ -163,7 +187,8 @@ struct Plan {
   std::optional<std::uint32_t> lock_timeout_seconds;  // FOR UPDATE WAIT n
   // Unless empty, the plan applies only to sessions in this database.
   std::string session_database;
-  std::vector<TableReference> tables;     // A view precedes the tables that it reads.
+  std::vector<TableReference> tables;  // A view precedes the tables that it reads.
+  std::vector<FunctionReference> functions;
   std::vector<ParameterRule> parameters;  // The markers, then the literals.
   std::size_t marker_count = 0;
   std::vector<std::shared_ptr<QueryBlock>> blocks;  // Outermost first.

@@ -13,14 +13,19 @@ namespace {
 // All of an account's sessions need these, and their text cannot be the cause of a crash.
 bool delimits_transaction(std::string_view text) {
   static constexpr std::string_view kKeywords[] = {"begin", "start", "commit", "rollback"};
-  return std::ranges::any_of(kKeywords, [&](std::string_view keyword) {
+  constexpr std::size_t kMaxPrefixBytes = 64;
+  const bool is_compound =
+      ascii::to_lower(text.substr(0, kMaxPrefixBytes)).find("atomic") != std::string::npos;
+  return !is_compound && std::ranges::any_of(kKeywords, [&](std::string_view keyword) {
     return ascii::equals_ignoring_case(ascii::skip_spaces(text).substr(0, keyword.size()), keyword);
   });
 }
 
 }  // namespace
 
-CrashGuard::CrashGuard(std::string_view text) : meter_(SessionMeter::get_current()) {
+CrashGuard::CrashGuard(std::string_view text)
+    : meter_(SessionMeter::get_current()),
+      outer_text_(meter_ != nullptr ? meter_->get_statement() : "") {
   set_statement(text);
 }
 
@@ -39,7 +44,7 @@ void CrashGuard::set_statement(std::string_view text) {
 }
 
 CrashGuard::~CrashGuard() {
-  if (meter_ != nullptr) meter_->set_statement({});
+  if (meter_ != nullptr) meter_->set_statement(outer_text_);
 }
 
 }  // namespace tenantdb::sql

@@ -22,6 +22,7 @@ class CrashGuard {
 
  private:
   SessionMeter* const meter_;
+  const std::string_view outer_text_;
 };
 
 }  // namespace tenantdb::sql

@@ -3,9 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "sql/access/access_statements.h"
+#include "sql/binder/binder.h"
+#include "sql/binder/scope.h"
+#include "sql/ddl/programs.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/parser.h"
+#include "sql/scoped_value.h"
 #include "sql/session/commands.h"
 #include "sql/session/crash_guard.h"
 #include "sql/show/show.h"
@@ -45,6 +49,22 @@ bool is_table_command(const ast::Statement& statement) {
   return std::ranges::count(kKinds, statement.kind) != 0;
 }
 
+// Whether the statement ends in one commit whose outcome holds all that its stored functions
+// change.
+bool allows_function_effects(const ast::Statement& statement) {
+  return statement.kind == Kind::kSet || statement.kind == Kind::kDo;
+}
+
+void reject_stored_calls(const ast::Expression& expression) {
+  if (contains_node(expression, [](const ast::Expression& node) {
+        const auto* call = node.try_as<ast::Call>();
+        return call != nullptr && is_stored_call(*call);
+      })) {
+    throw_error(ErrorNumber::kSubqueryNotAllowed,
+                "PREPARE and EXECUTE do not support stored functions");
+  }
+}
+
 // A schema change is a transaction of its own, so a deadlock's victim can start again. The locks of
 // LOCK TABLES and changes to temporary tables would outlast the rollback. `change_schema` may clear
 // `is_repeatable`.
@@ -61,7 +81,8 @@ void retry_after_deadlock(SessionContext& context, absl::FunctionRef<void()> cha
       return change_schema();
     } catch (const StorageError& error) {
       if (error.cause().code != ErrorCode::kDeadlock || !is_repeatable ||
-          attempt == kMaxAttemptCount || context.get_transactions().is_multi_statement()) {
+          attempt == kMaxAttemptCount || context.get_transactions().is_nested() ||
+          context.get_transactions().is_multi_statement()) {
         throw;
       }
     }
@@ -157,8 +178,8 @@ PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSin
           std::string(context_.get_default_database()),
           context_.get_sql_mode().flags,
           statement.parameter_count,
-          get_default_collation(context_.get_variables().client_charset).id,
-          context_.get_variables().connection_collation->id};
+          get_default_collation(context_.get_client_charset()).id,
+          context_.get_connection_collation().id};
 }
 
 const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement,
@@ -182,6 +203,11 @@ const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement
     return run_named(*execute, sink);
   }
   result_ = {};
+  std::string_view& restriction = context_.get_frame().effect_restriction;
+  const ScopedValue restricts_effects(
+      restriction, allows_function_effects(statement) || context_.get_transactions().is_nested()
+                       ? restriction
+                       : "this statement");
   run_command(statement, parameters, sink);
   return result_;
 }
@@ -222,6 +248,7 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
       result_ = maintain_tables(context_, statement.as<ast::MaintainTable>(), sink);
       return;
     case Kind::kCreateTable:
+      context_.require_effects_allowed();
       return retry_after_deadlock(
           context_,
           [&] {
@@ -229,6 +256,8 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
                 create_table(context_, statement.as<ast::CreateTable>(), parameters, is_repeatable);
           },
           is_repeatable);
+    case Kind::kAnonymousProgram:
+      return request_anonymous_program(statement, parameters);
     case Kind::kPrepare:
       return prepare_named(statement.as<ast::Prepare>());
     case Kind::kDeallocate: {
@@ -246,10 +275,35 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
   }
 }
 
+void Dispatcher::request_anonymous_program(const ast::Statement& statement,
+                                           std::span<const Value> parameters) {
+  ProgramDefinition definition{
+      .database_collation = &context_.get_statement_host().get_database_collation(),
+      .has_invoker_rights = true};
+  set_program_body(context_, definition, statement.text);
+  ProgramRequest request{
+      {.definition = std::make_shared<const ProgramDefinition>(std::move(definition)),
+       .database = std::string(context_.get_default_database()),
+       .marker_variables = std::vector<std::string>(parameters.size()),
+       .sends_out_parameters = true}};
+  for (Value value : parameters) {
+    if (value.kind() == ValueKind::kString && !value.is_blob()) {
+      value = Value::from_string(convert_client_text(
+          value.as_string(), context_.make_statement_context(), context_.get_arena()));
+    }
+    request.marker_values.emplace_back(value);
+    request.source.variable_types.push_back(
+        get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
+                                                : context_.get_connection_collation()));
+  }
+  request_program(std::move(request));
+}
+
 void Dispatcher::run_schema_change(const ast::Statement& statement) {
   if (statement.parameter_count != 0) {
     throw_not_supported("parameters in this statement");
   }
+  context_.require_effects_allowed();
   context_.get_timer().lift_account_time_limit();
   switch (statement.kind) {
     case Kind::kCreateDatabase:
@@ -266,6 +320,8 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
       return;
     case Kind::kDropTable:
       return drop_tables(context_, statement.as<ast::DropTable>());
+    case Kind::kDefineProgram:
+      return define_program(context_, statement.as<ast::DefineProgram>());
     case Kind::kDropProgram:
       return drop_program(context_, statement.as<ast::DropProgram>());
     case Kind::kRenameTable:
@@ -303,6 +359,13 @@ const ExecutionResult& Dispatcher::run_with_variables(const ast::SetStatement& s
       throw_not_supported("this assignment in SET STATEMENT");
     }
   }
+  if (context_.get_transactions().is_nested()) {
+    context_.get_settings_store().save_nested_settings();
+  }
+  SqlMode unused_mode;
+  ProgramEnvironment* const program = context_.get_frame().program;
+  const ScopedValue restores_mode(program != nullptr ? program->sql_mode : unused_mode,
+                                  context_.get_sql_mode());
   SystemVariables variables = context_.get_variables();
   assign_variables(context_, statement.assignments, parameters, /*is_prefix=*/true);
   const absl::Cleanup restore_variables = [&, prefixed = context_.get_variables()] {
@@ -310,17 +373,24 @@ const ExecutionResult& Dispatcher::run_with_variables(const ast::SetStatement& s
     context_.change_settings().variables = std::move(variables);
   };
   context_.apply_limits();
-  return run_statement(*statement.statement, parameters, sink);
+  const ExecutionResult& result = run_statement(*statement.statement, parameters, sink);
+  if (take_program_request()) {
+    throw_not_supported("SET STATEMENT for CALL or a compound statement");
+  }
+  return result;
 }
 
 PreparedStatement Dispatcher::prepare_source(const ast::Expression& source) {
+  reject_stored_calls(source);
+  const ScopedValue restricts_effects(context_.get_frame().effect_restriction,
+                                      std::string_view("PREPARE"));
   const TypedValue value = context_.evaluate(source);
   if (value.value.is_null()) {
     return prepare_statement("NULL", nullptr);
   }
   std::string_view text = to_text(value.value, value.type, context_.make_conversion_context());
   if (const Charset charset = value.type.get_charset(); charset != Charset::kBinary) {
-    const Charset client_charset = context_.get_variables().client_charset;
+    const Charset client_charset = context_.get_client_charset();
     text = convert_charset(text, charset, client_charset, context_.get_arena()).text;
   }
   CrashGuard::set_statement(text);
@@ -359,6 +429,9 @@ const ExecutionResult& Dispatcher::run_named(const ast::Execute& statement, Resu
           : get_named(statement.name, "EXECUTE");
   std::vector<Value> parameters;
   for (const ast::Expression* argument : statement.arguments) {
+    reject_stored_calls(*argument);
+    const ScopedValue restricts_effects(context_.get_frame().effect_restriction,
+                                        std::string_view("EXECUTE"));
     auto [value, type] = context_.evaluate(*argument);
     if (value.kind() == ValueKind::kDatetime) {
       const std::int64_t local = *to_datetime(value, type, context_.make_conversion_context());
@@ -368,7 +441,7 @@ const ExecutionResult& Dispatcher::run_named(const ast::Execute& statement, Resu
     } else if (!value.is_null() && type.has_collation()) {
       // A parameter has no collation of its own: its text is in the client's character set.
       const std::string_view text = to_text(value, type, context_.make_conversion_context());
-      const Charset client_charset = context_.get_variables().client_charset;
+      const Charset client_charset = context_.get_client_charset();
       value = type.get_charset() == Charset::kBinary
                   ? Value::from_blob(text)
                   : Value::from_string(
@@ -380,7 +453,17 @@ const ExecutionResult& Dispatcher::run_named(const ast::Execute& statement, Resu
     parameters.push_back(value);
   }
   CrashGuard::set_statement(prepared.text);  // Its name may stand for any statement.
-  return run_prepared(prepared, parameters, sink);
+  const ExecutionResult& result = run_prepared(prepared, parameters, sink);
+  if (program_request_) {
+    ProgramSource& source = program_request_->source;
+    source.sends_out_parameters = false;
+    std::ranges::transform(statement.arguments, source.marker_variables.begin(),
+                           [](const ast::Expression* argument) {
+                             const auto* variable = argument->try_as<ast::UserVariable>();
+                             return variable != nullptr ? variable->name : "";
+                           });
+  }
+  return result;
 }
 
 }  // namespace tenantdb::sql

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "sql/parser/normalizer.h"
+#include "sql/session/program_source.h"
 #include "sql/session/session_context.h"
 
 namespace tenantdb::sql {
@@ -19,17 +20,24 @@ class Dispatcher {
                                   std::string_view* remaining_text, ResultSink& sink);
   const ExecutionResult& run_prepared(const PreparedStatement& statement,
                                       std::span<const Value> parameters, ResultSink& sink);
+  const ExecutionResult& run_statement(const ast::Statement& statement,
+                                       std::span<const Value> parameters, ResultSink& sink);
+  // A statement such as CALL only leaves a request. The caller runs it after the statement's end.
+  void request_program(ProgramRequest program) {
+    program_request_ = std::make_unique<ProgramRequest>(std::move(program));
+  }
+  std::unique_ptr<ProgramRequest> take_program_request() { return std::move(program_request_); }
   // Sends the result's columns to `sink`, unless that is null.
   PreparedStatement prepare_statement(std::string_view text, ResultSink* sink);
 
  private:
-  const ExecutionResult& run_statement(const ast::Statement& statement,
-                                       std::span<const Value> parameters, ResultSink& sink);
   const ExecutionResult& run_with_variables(const ast::SetStatement& statement,
                                             std::span<const Value> parameters, ResultSink& sink);
   const ExecutionResult& run_named(const ast::Execute& statement, ResultSink& sink);
   void run_command(const ast::Statement& statement, std::span<const Value> parameters,
                    ResultSink& sink);
+  void request_anonymous_program(const ast::Statement& statement,
+                                 std::span<const Value> parameters);
   void run_schema_change(const ast::Statement& statement);
   void prepare_named(const ast::Prepare& statement);
   PreparedStatement prepare_source(const ast::Expression& source);
@@ -38,6 +46,7 @@ class Dispatcher {
   SessionContext& context_;
   NormalizedStatement normalized_;
   ExecutionResult result_;
+  std::unique_ptr<ProgramRequest> program_request_;
 };
 
 }  // namespace tenantdb::sql

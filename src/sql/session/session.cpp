@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "sql/inspect/catch_errors.h"
+#include "sql/programs/call_runner.h"
+#include "sql/programs/nested_programs.h"
 #include "sql/session/account_defaults.h"
 #include "sql/session/commands.h"
 #include "sql/session/crash_guard.h"
@@ -20,7 +22,9 @@ class LocalSession final : public Session {
   LocalSession(Dependencies dependencies, SessionIdentity identity)
       : context_(std::move(dependencies), std::move(identity)),
         dispatcher_(context_),
-        runner_(context_) {}
+        runner_(context_) {
+    context_.set_program_host(nested_programs_);
+  }
 
   void set_authentication(Authentication authentication) override {
     context_.set_authentication(std::move(authentication));
@@ -31,12 +35,29 @@ class LocalSession final : public Session {
   }
 
   const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) override {
-    return runner_.run_statement(&sink, text, [&] {
+    return run_statement(sink, text, [&] {
       return &dispatcher_.run_text(text, {},
                                    allows_multiple ? &runner_.get_reply().remaining_text : nullptr,
                                    runner_.get_sink());
     });
   }
+
+  const Reply& continue_call(ResultSink& sink) override { return calls_.continue_call(sink); }
+
+  const Reply& start_event(ProgramDefinitionPtr event, std::string_view database,
+                           ResultSink& sink) override {
+    return run_statement(sink, event->name, [&]() -> const ExecutionResult* {
+      assign_variable(context_.change_settings().variables, get_variable_definition("time_zone"),
+                      event->schedule.time_zone);
+      dispatcher_.request_program({{event, std::string(database)}});
+      return nullptr;
+    });
+  }
+
+  void set_commit_hook(CommitHook hook) override {
+    context_.get_transactions().set_commit_hook(std::move(hook));
+  }
+  bool abandon_call() override { return calls_.abandon_call(); }
 
   void set_local_file(std::string_view contents) override {
     context_.get_frame().local_file = contents;
@@ -44,13 +65,14 @@ class LocalSession final : public Session {
 
   const Reply& execute_prepared(const PreparedStatement& statement,
                                 std::span<const Value> parameters, ResultSink& sink) override {
-    return runner_.run_statement(&sink, statement.text, [&] {
+    return run_statement(sink, statement.text, [&] {
       return &dispatcher_.run_prepared(statement, parameters, runner_.get_sink());
     });
   }
 
   const Reply& prepare(std::string_view text, PreparedStatement& statement,
                        ResultSink& sink) override {
+    calls_.forget_call();
     return runner_.run_statement(&sink, std::nullopt, [&]() -> const ExecutionResult* {
       context_.get_transactions().avoid_implicit_begin();
       const CrashGuard guard(text);
@@ -60,6 +82,7 @@ class LocalSession final : public Session {
   }
 
   const Reply& use_database(std::string_view name) override {
+    calls_.forget_call();
     return runner_.run_statement(nullptr, std::nullopt, [&]() -> const ExecutionResult* {
       sql::use_database(context_,
                         convert_code_page_to_utf8(name, context_.get_variables().client_charset,
@@ -78,27 +101,24 @@ class LocalSession final : public Session {
     });
   }
 
-  void reset() override { context_.reset(); }
+  void reset() override {
+    calls_.forget_call();
+    context_.reset();
+  }
+
   void cancel() override { context_.get_timer().cancel(); }
   void cancel_all_statements() override { context_.get_timer().cancel_all_statements(); }
   bool is_waiting() const override { return context_.get_timer().is_waiting(); }
 
   Duration get_interrupted_duration() const override {
+    if (const std::optional<SuspendedCall>& call = context_.get_progress().call) {
+      return call->duration.total;
+    }
     const auto& statement = context_.get_progress().recovery.get_state().interrupted_statement;
     return statement ? statement->elapsed : Duration::zero();
   }
 
-  SessionStatus get_status() const override {
-    const TransactionControl& transactions = context_.get_transactions();
-    const SystemVariables& variables = context_.get_variables();
-    return {transactions.is_in_transaction(),
-            transactions.is_in_transaction() && transactions.is_read_only(),
-            variables.is_autocommit,
-            variables.sql_mode.has(SqlMode::kNoBackslashEscapes),
-            variables.sql_mode.has(SqlMode::kAnsiQuotes),
-            transactions.has_session_transaction(),
-            transactions.has_writes()};
-  }
+  SessionStatus get_status() const override { return context_.get_status(); }
 
   std::string_view get_database() const override { return context_.get_settings().database; }
   Charset get_client_charset() const override { return context_.get_variables().client_charset; }
@@ -135,6 +155,7 @@ class LocalSession final : public Session {
                             bool may_be_outdated) override {
     replaced_recovery_state_ = get_recovery().get_state();
     try {
+      calls_.forget_call();
       context_.clear_state();
       const auto message = parse_exported<exported::Settings>(settings);
       decode_settings(message, context_.change_settings());
@@ -171,33 +192,39 @@ class LocalSession final : public Session {
   }
 
   void export_inputs(std::string& output) const override {
-    context_.get_inputs().export_inputs(output);
+    calls_.has_continued_call() ? calls_.get_step_log().export_inputs(output)
+                                : context_.get_inputs().export_inputs(output);
   }
 
   bool is_statement_replayable() const override {
-    return !context_.get_transactions().has_external_effect() &&
+    return !(calls_.has_continued_call() ? calls_.get_step_log().has_external_effect()
+                                         : context_.get_transactions().has_external_effect()) &&
            !context_.get_progress().recovery.get_state().has_lost_transaction;
   }
 
   bool repeat_with_inputs(std::string_view inputs, bool is_replay) override {
+    const RepetitionOptions options{is_replay, is_replay && is_replay_undone_};
     try {
-      context_.get_inputs().import_inputs(inputs);
+      if (!calls_.get_step_log().try_import_inputs(inputs, options)) {
+        context_.repeat_with_inputs(inputs, options);
+      }
     } catch (const SqlError&) {
       return false;
     }
-    context_.get_inputs().get_transaction_inputs().has_interrupted_locks =
-        !is_replay && get_recovery().get_state().has_interrupted_locks;
-    context_.get_inputs().get_transaction_inputs().is_undone = is_replay && is_replay_undone_;
     context_.set_replaying(is_replay);
     return true;
   }
 
   void discard_inputs() override {
     context_.get_inputs().discard_import();
+    calls_.get_step_log().discard_import();
     context_.set_replaying(false);
   }
 
-  bool has_same_effects() const override { return context_.get_inputs().has_same_effects(); }
+  bool has_same_effects() const override {
+    return calls_.has_continued_call() ? calls_.get_step_log().has_same_effects()
+                                       : context_.get_inputs().has_same_effects();
+  }
 
   bool needs_replay() const override {
     return context_.get_progress().recovery.needs_replay(
@@ -210,7 +237,9 @@ class LocalSession final : public Session {
   void set_replay_undone(bool is_undone) override { is_replay_undone_ = is_undone; }
 
   bool needs_continuous_locks() const override {
-    return context_.get_inputs().get_transaction_inputs().needs_continuous_locks;
+    return calls_.has_continued_call()
+               ? calls_.get_step_log().needs_continuous_locks()
+               : context_.get_inputs().get_transaction_inputs().needs_continuous_locks;
   }
 
   Result<void> end_replay(const txn::ReplayedTransaction& replay) override {
@@ -221,6 +250,23 @@ class LocalSession final : public Session {
 
  private:
   RecoveryMachine& get_recovery() { return context_.get_progress().recovery; }
+
+  // Runs a client's statement, and starts the program that it may request.
+  const Reply& run_statement(ResultSink& sink, std::string_view text, StatementRunner::Body body) {
+    calls_.forget_call();
+    bool has_call = false;
+    const Reply& reply = runner_.run_statement(&sink, text, [&]() -> const ExecutionResult* {
+      const ExecutionResult* const result = body();
+      if (const std::unique_ptr<ProgramRequest> program = dispatcher_.take_program_request())
+          [[unlikely]] {
+        calls_.prepare_call(std::move(*program));
+        has_call = true;
+        return nullptr;
+      }
+      return result;
+    });
+    return has_call && reply.outcome == Outcome::kSucceeded ? calls_.start_call(sink) : reply;
+  }
 
   Result<void> import_progress(const exported::Progress& message, bool may_be_outdated) {
     context_.get_progress() = decode_progress(message);
@@ -242,6 +288,8 @@ class LocalSession final : public Session {
   SessionContext context_;
   Dispatcher dispatcher_;
   StatementRunner runner_;
+  NestedPrograms nested_programs_{context_};
+  CallRunner calls_{context_, runner_};
   bool is_replay_undone_ = false;
   RecoveryState replaced_recovery_state_;  // From before the last import_state().
 };

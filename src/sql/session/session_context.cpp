@@ -68,12 +68,10 @@ void SessionContext::set_authentication(Authentication authentication) {
 
 void SessionContext::start_statement() {
   timer_.start_statement();
-  // A commit can no longer be cancelled.
-  if (host_.is_statement_killed() && !progress_.recovery.has_commit()) [[unlikely]] {
-    timer_.cancel();
-  }
+  apply_pending_kill();
   frame_->diagnostics.clear();
   frame_->has_used_table = false;
+  frame_->stack_base = static_cast<const char*>(__builtin_frame_address(0));
   initial_counts_ = progress_.counts;
   commit_description_ = {};
   transactions_.start_statement(inputs_.get_transaction_inputs());
@@ -90,6 +88,35 @@ void SessionContext::start_statement() {
   apply_limits();
   memory_.apply_limits();
   if (timer_.is_cancelled()) [[unlikely]] {
+    timer_.check_interrupt();
+  }
+}
+
+void SessionContext::apply_pending_kill() {
+  // A commit can no longer be cancelled.
+  if (host_.is_statement_killed() && !progress_.recovery.has_commit()) [[unlikely]] {
+    timer_.cancel();
+  }
+}
+
+void SessionContext::repeat_with_inputs(std::string_view inputs, RepetitionOptions options) {
+  inputs_.import_inputs(inputs);
+  txn::StatementInputs& transaction_inputs = inputs_.get_transaction_inputs();
+  transaction_inputs.has_interrupted_locks =
+      !options.is_replay && progress_.recovery.get_state().has_interrupted_locks;
+  transaction_inputs.is_undone = options.is_undone;
+}
+
+void SessionContext::continue_call() {
+  apply_pending_kill();
+  if (!login_.has_current_catalog()) {
+    load_catalog();
+  }
+  frame_->stack_base = static_cast<const char*>(__builtin_frame_address(0));
+  frame_->arena.set_limit(memory_.get_memory_limit());
+  apply_limits();
+  memory_.apply_limits();
+  if (!progress_.recovery.has_commit()) {
     timer_.check_interrupt();
   }
 }
@@ -133,8 +160,29 @@ void SessionContext::record_session_effects() {
     encode_user_variable(name, variable, message);
     inputs_.record_effect(message.SerializeAsString());
   });
+  for (const auto& [definition, text] : settings_.list_nested_assignments()) {
+    inputs_.record_effect(fmt::format("{}={}", definition->name, text));
+  }
   if (has_assigned_last_insert_id()) {
     inputs_.record_effect(std::to_string(progress_.counts.last_insert_id));
+  }
+}
+
+void SessionContext::publish_conditions() {
+  if (frame_->diagnostics.count() != 0 ||
+      (frame_->has_used_table && progress_.diagnostics.count() != 0)) {
+    progress_.diagnostics = frame_->diagnostics;
+  }
+}
+
+void SessionContext::record_counts(const ExecutionResult& result) {
+  RowCounts& counts = progress_.counts;
+  counts.affected_rows =
+      result.has_result_set ? -1 : static_cast<std::int64_t>(result.affected_rows);
+  counts.call_affected_rows += result.affected_rows;
+  counts.found_rows = result.found_rows.value_or(counts.found_rows);
+  if (result.generated_id != 0) {
+    counts.last_insert_id = result.generated_id;
   }
 }
 
@@ -146,10 +194,7 @@ void SessionContext::end_statement() {
   if (transactions_.is_in_transaction() && !transactions_.is_statement_abandoned()) {
     record_session_effects();
   }
-  if (frame_->diagnostics.count() != 0 ||
-      (frame_->has_used_table && progress_.diagnostics.count() != 0)) {
-    progress_.diagnostics = frame_->diagnostics;
-  }
+  publish_conditions();
   // An abandoned statement may have been granted a lock that the move has carried. Its session
   // transaction stays, so that the repeated statement keeps that lock.
   if (transactions_.has_session_transaction() && !transactions_.is_statement_abandoned() &&
@@ -176,24 +221,37 @@ void SessionContext::report_failure(bool is_tolerated, ErrorNumber number, std::
 }
 
 Dialect SessionContext::get_dialect() const {
-  const SqlMode mode = get_sql_mode();
-  return {.ansi_quotes = mode.has(SqlMode::kAnsiQuotes),
-          .no_backslash_escapes = mode.has(SqlMode::kNoBackslashEscapes),
-          .pipes_as_concat = mode.has(SqlMode::kPipesAsConcat),
-          .high_not_precedence = mode.has(SqlMode::kHighNotPrecedence),
-          .real_as_float = mode.has(SqlMode::kRealAsFloat),
-          .charset = frame_->client_collation_override ? frame_->client_collation_override->charset
-                                                       : get_variables().client_charset};
+  const Collation* collation = frame_->client_collation_override;
+  return make_dialect(get_sql_mode(),
+                      collation != nullptr ? collation->charset : get_client_charset());
 }
 
-StatementContext SessionContext::make_statement_context() {
+SessionStatus SessionContext::get_status() const {
+  const SystemVariables& variables = get_variables();
+  return {transactions_.is_in_transaction(),
+          transactions_.is_in_transaction() && transactions_.is_read_only(),
+          variables.is_autocommit,
+          variables.sql_mode.has(SqlMode::kNoBackslashEscapes),
+          variables.sql_mode.has(SqlMode::kAnsiQuotes),
+          transactions_.has_session_transaction(),
+          transactions_.has_writes()};
+}
+
+StatementContext SessionContext::make_statement_context(ProgramEnvironment& program) {
+  StatementFrame frame;
+  frame.program = &program;
+  const ScopedValue use_frame(frame_, &frame);
+  return make_statement_context(outermost_frame_.diagnostics);
+}
+
+StatementContext SessionContext::make_statement_context(Diagnostics& diagnostics) {
   const SystemVariables& variables = get_variables();
   const IsolationLevel isolation = transactions_.get_isolation();
   return {
       .transactions = transactions_.get_manager(),
       .host = statement_host_,
       .session = session_access_,
-      .diagnostics = frame_->diagnostics,
+      .diagnostics = diagnostics,
       .time_zone = &variables.time_zone,
       .database = get_default_database(),
       .typing = {&get_connection_collation(), get_sql_mode(),
@@ -201,20 +259,26 @@ StatementContext SessionContext::make_statement_context() {
                  variables.time_zone.has_transitions()},
       .dialect = get_dialect(),
       .client_charset = get_dialect().charset,
-      .parameter_charset = variables.client_charset,
-      .parameter_collation = variables.connection_collation,
+      .parameter_charset = get_client_charset(),
+      .parameter_collation = frame_->program ? frame_->program->definition->connection_collation
+                                             : variables.connection_collation,
       .result_collation = variables.result_collation,
       .start_time = start_time_,
       .isolation = isolation >= IsolationLevel::kRepeatableRead ? txn::Isolation::kRepeatableRead
                                                                 : txn::Isolation::kReadCommitted,
       .locks_plain_reads =
-          isolation == IsolationLevel::kSerializable && transactions_.is_multi_statement(),
+          frame_->is_part_of_write ||
+          (isolation == IsolationLevel::kSerializable && transactions_.is_multi_statement()),
       .reports_found_rows = identity_.reports_found_rows,
       .checks_foreign_keys = variables.checks_foreign_keys,
+      .runs_triggers = variables.runs_triggers,
       .auto_increment_increment = variables.auto_increment_increment,
       .auto_increment_offset = variables.auto_increment_offset,
-      .select_limit = variables.select_limit,
+      .select_limit = frame_->program ? UINT64_MAX : variables.select_limit,
       .memory_limit = memory_.get_memory_limit(),
+      .programs = programs_,
+      .program_variables = frame_->program ? frame_->program->variables : ProgramVariables(),
+      .invoker = frame_->invoker,
   };
 }
 
@@ -256,6 +320,13 @@ TablePtr SessionContext::find_temporary_table(std::string_view database,
     }
   }
   return nullptr;
+}
+
+void SessionContext::require_effects_allowed() const {
+  if (frame_->parent != nullptr && !frame_->effect_restriction.empty()) [[unlikely]] {
+    throw_not_supported(
+        fmt::format("a stored function that changes data in {}", frame_->effect_restriction));
+  }
 }
 
 txn::Transaction& SessionContext::begin_schema_change() {

@@ -29,6 +29,7 @@ class SessionContext final {
     bool drops_default_database = false;
     std::vector<std::string> dropped_login_names;  // To be released in the directory.
     bool is_repeatable = false;  // Running it again does no harm, so it needs no outcome.
+    std::string step_results;    // Of a step of a CALL.
   };
 
   SessionContext(Session::Dependencies dependencies, SessionIdentity identity);
@@ -60,6 +61,14 @@ class SessionContext final {
   MemoryLimits& get_memory_limits() { return memory_; }
   StatementHost& get_statement_host() { return statement_host_; }
   StatementFrame& get_frame() { return *frame_; }
+  // For the statements of a function or a trigger; see NestedScope.
+  void set_frame(StatementFrame& frame) {
+    frame_ = &frame;
+    transactions_.set_nested(frame.parent != nullptr);
+  }
+  void set_program_host(ProgramHost& programs) { programs_ = &programs; }
+  SessionAccess& get_session_access() { return session_access_; }
+  SessionStatus get_status() const;
   Executor& get_executor() { return frame_->executor; }
   StatementRecord& get_inputs() { return inputs_; }
   const StatementRecord& get_inputs() const { return inputs_; }
@@ -74,12 +83,26 @@ class SessionContext final {
   // The life of a statement.
 
   void start_statement();
+  // Makes the next statement use `inputs`; see Session::repeat_with_inputs().
+  void repeat_with_inputs(std::string_view inputs, RepetitionOptions options);
+  // Applies the limits, and any KILL, to the instructions that precede the next step of a CALL.
+  void continue_call();
+  // Tells apart the steps of a CALL, which share a statement number. 0 for any other statement.
+  void set_step_number(std::uint64_t number) { step_number_ = number; }
+  std::uint64_t get_step_number() const { return step_number_; }
+  StatementId get_statement_id() const {
+    return host_.get_statement_id().get_step_id(step_number_);
+  }
   // Computes the deadline and the lock timeout. Call it again after their variables have changed.
   void apply_limits();
   // Parses and resolves names as the session did when it prepared `statement`.
   void adopt_environment(const PreparedStatement& statement);
   // Restores what the statement has changed in the session, so that it can run again elsewhere.
   void abandon_statement();
+  // Makes the statement's conditions those that SHOW WARNINGS lists, if it replaces the last ones.
+  void publish_conditions();
+  // Sets ROW_COUNT(), FOUND_ROWS() and LAST_INSERT_ID().
+  void record_counts(const ExecutionResult& result);
   // Publishes the statement's conditions and releases its memory.
   void end_statement();
 
@@ -88,6 +111,9 @@ class SessionContext final {
   CommitDescription& get_commit_description() { return commit_description_; }
   bool has_assigned_last_insert_id() const {
     return progress_.counts.last_insert_id != initial_counts_.last_insert_id;
+  }
+  std::uint64_t count_function_affected_rows() const {
+    return progress_.counts.call_affected_rows - initial_counts_.call_affected_rows;
   }
   // Makes SLEEP() return at once, in statements that are replayed.
   void set_replaying(bool is_replaying) { is_replaying_ = is_replaying; }
@@ -102,16 +128,25 @@ class SessionContext final {
   // In microseconds since 1970.
   std::int64_t get_start_time() const { return start_time_; }
   const Collation& get_connection_collation() const {
-    return frame_->connection_collation_override ? *frame_->connection_collation_override
-                                                 : *get_variables().connection_collation;
+    if (frame_->connection_collation_override != nullptr) {
+      return *frame_->connection_collation_override;
+    }
+    return frame_->program ? *frame_->program->definition->connection_collation
+                           : *get_variables().connection_collation;
+  }
+  Charset get_client_charset() const {
+    return frame_->program ? frame_->program->definition->client_charset
+                           : get_variables().client_charset;
   }
   SqlMode get_sql_mode() const {
-    const SqlMode mode = get_variables().sql_mode;
+    const SqlMode mode = frame_->program ? frame_->program->sql_mode : get_variables().sql_mode;
     return {(frame_->sql_mode_override.value_or(mode).flags & SqlMode::kSyntaxFlags) |
             (mode.flags & ~SqlMode::kSyntaxFlags)};
   }
   Dialect get_dialect() const;
-  StatementContext make_statement_context();
+  StatementContext make_statement_context() { return make_statement_context(frame_->diagnostics); }
+  // For binding the expressions of a program that is not running.
+  StatementContext make_statement_context(ProgramEnvironment& program);
   ConversionContext make_conversion_context();
   TypedValue evaluate(const ast::Expression& expression, std::span<const Value> parameters = {});
   // `collation` replaces @@collation_connection.
@@ -119,7 +154,8 @@ class SessionContext final {
 
   // Empty if none is selected.
   std::string_view get_default_database() const {
-    return frame_->database_override.value_or(get_settings().database);
+    return frame_->database_override.value_or(
+        frame_->program ? frame_->program->database : std::string_view(get_settings().database));
   }
   // Returns `name`, or the default database for an empty one; error 1046 if there is none.
   std::string_view resolve_database(std::string_view name) const;
@@ -128,11 +164,15 @@ class SessionContext final {
   CatalogCache& get_catalog() { return login_.get_catalog(); }
   txn::Transaction& get_catalog_transaction() { return transactions_.get_catalog_transaction(); }
   TablePtr find_temporary_table(std::string_view database, std::string_view name) const;
+  // Call it before a change of rows or temporary tables; see StatementFrame::effect_restriction.
+  void require_effects_allowed() const;
   // Commits the open transaction, and returns one that commits when the statement ends.
   txn::Transaction& begin_schema_change();
 
  private:
   void apply_handshake_options();
+  StatementContext make_statement_context(Diagnostics& diagnostics);
+  void apply_pending_kill();
   void load_catalog();
   void record_session_effects();
 
@@ -140,7 +180,8 @@ class SessionContext final {
   const SqlOptions& options_;
   SessionHost& host_;
   const SessionIdentity identity_;
-  SessionLogin login_{identity_};
+  ProgramHost* programs_ = nullptr;
+  SessionLogin login_{identity_, frame_};
   SettingsStore settings_{login_, memory_};
   SessionProgress progress_;
   TransactionControl transactions_;
@@ -155,6 +196,7 @@ class SessionContext final {
   StatementRecord inputs_{runtime_};
   CommitDescription commit_description_;
   bool is_replaying_ = false;
+  std::uint64_t step_number_ = 0;
   std::int64_t start_time_ = 0;
   bool has_assigned_database_ = false;
   std::map<const VariableDefinition*, std::string> prefix_values_;

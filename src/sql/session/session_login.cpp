@@ -21,10 +21,18 @@ std::string SessionLogin::get_user() const {
 }
 
 std::string SessionLogin::get_current_user() const {
-  return login_ != nullptr ? login_->get_qualified_name() : get_user();
+  return login_ != nullptr || !get_definer().empty() ? get_login().get_qualified_name()
+                                                     : get_user();
 }
 
-const Login& SessionLogin::get_login() {
+const Login& SessionLogin::get_login(std::string_view definer) const {
+  if (!definer.empty()) [[unlikely]] {
+    const Login* login = find_cached_definer(*catalog_, definer);
+    if (login == nullptr) {
+      throw_unknown_definer(definer);
+    }
+    return *login;
+  }
   if (login_ == nullptr) [[unlikely]] {
     throw_error(ErrorNumber::kAccessDenied, "Access denied for user '{}'@'{}': it has been dropped",
                 identity_.login_name, identity_.client_host);
@@ -55,20 +63,21 @@ void SessionLogin::require_database_privilege(std::string_view database, Privile
   }
 }
 
-void SessionLogin::require_table_privileges(std::string_view database, std::string_view name,
-                                            Privileges privileges) {
+void SessionLogin::require_table_privileges(std::string_view definer, std::string_view database,
+                                            std::string_view name, Privileges privileges) {
   if (is_information_schema(database)) [[unlikely]] {
     if ((privileges & ~kSelectPrivilege) != 0) {
       throw_database_access_denied(database);
     }
     return;
   }
-  const Privileges missing = privileges & ~get_login().get_privileges(database);
+  const Login& login = get_login(definer);
+  const Privileges missing = privileges & ~login.get_privileges(database);
   if (missing != 0) [[unlikely]] {
     throw_error(ErrorNumber::kTableAccessDenied,
                 "{} command denied to user '{}'@'{}' for table `{}`.`{}`",
-                format_privileges(missing, kAccountPrivileges), identity_.login_name,
-                identity_.client_host, database, name);
+                format_privileges(missing, kAccountPrivileges), login.name,
+                definer.empty() ? identity_.client_host : login.host, database, name);
   }
 }
 
@@ -80,8 +89,7 @@ void SessionLogin::require_definer_privileges(const ViewScope& scope, std::strin
     if (scope.allows_missing_definer && (privileges & ~get_login().get_privileges(database)) == 0) {
       return;
     }
-    throw_error(ErrorNumber::kUnknownDefiner,
-                "The user specified as a definer ('{}') does not exist", definer);
+    throw_unknown_definer(definer);
   }
   if ((privileges & ~login->get_privileges(database)) != 0) {
     throw_error(ErrorNumber::kViewInvalid,
@@ -104,7 +112,7 @@ void SessionLogin::require_lock_privileges(const ViewScope& scope, std::string_v
 
 void SessionLogin::throw_database_access_denied(std::string_view database) {
   throw_error(ErrorNumber::kDatabaseAccessDenied,
-              "Access denied for user '{}'@'{}' to database '{}'", identity_.login_name,
+              "Access denied for user '{}'@'{}' to database '{}'", get_login().name,
               get_login().host, database);
 }
 

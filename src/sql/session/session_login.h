@@ -5,8 +5,8 @@
 #include <string_view>
 
 #include "sql/access/logins.h"
-#include "sql/executor/statement_context.h"
 #include "sql/session.h"
+#include "sql/session/statement_frame.h"
 
 namespace tenantdb::sql {
 
@@ -14,7 +14,9 @@ namespace tenantdb::sql {
 // privileges. After the login has been dropped, each check throws error 1045.
 class SessionLogin {
  public:
-  explicit SessionLogin(const SessionIdentity& identity) : identity_(identity) {}
+  // `frame` always points to the innermost statement.
+  SessionLogin(const SessionIdentity& identity, StatementFrame* const& frame)
+      : identity_(identity), frame_(frame) {}
 
   const Authentication& get_authentication() const { return authentication_; }
   void set_authentication(Authentication authentication) {
@@ -24,10 +26,16 @@ class SessionLogin {
   // Requires: no statement is running.
   void load_catalog(txn::TransactionManager& transactions);
 
-  // The results of these three are valid until the statement ends.
+  // Results are valid until the statement ends.
   CatalogCache& get_catalog() const { return *catalog_; }
   const AccountLimits& get_limits() const { return *limits_; }
-  const Login& get_login();
+  const Login& get_login() const { return get_login(get_definer()); }
+  // An empty `definer` stands for the session's own login. A missing one is error 1449.
+  const Login& get_login(std::string_view definer) const;
+  // Returns the definer of the running program if its privileges apply, and else an empty name.
+  std::string_view get_definer() const {
+    return frame_->program ? frame_->program->definer : std::string_view();
+  }
   std::string get_user() const;
   std::string get_current_user() const;
 
@@ -36,7 +44,11 @@ class SessionLogin {
   void require_account_privilege(Privilege privilege);
   void require_database_privilege(std::string_view database, Privilege privilege);
   void require_table_privileges(std::string_view database, std::string_view name,
-                                Privileges privileges);
+                                Privileges privileges) {
+    require_table_privileges(get_definer(), database, name, privileges);
+  }
+  void require_table_privileges(std::string_view definer, std::string_view database,
+                                std::string_view name, Privileges privileges);
   void require_definer_privileges(const ViewScope& scope, std::string_view database,
                                   Privileges privileges);
   void require_lock_privileges(const ViewScope& scope, std::string_view database);
@@ -44,6 +56,7 @@ class SessionLogin {
 
  private:
   const SessionIdentity& identity_;
+  StatementFrame* const& frame_;
   Authentication authentication_;
   // `login_` and `limits_` belong to `catalog_`.
   std::shared_ptr<CatalogCache> catalog_;

@@ -51,6 +51,15 @@ UserVariable decode_user_variable(const exported::UserVariable& input) {
 }
 
 void encode_settings(const SessionSettings& settings, exported::Settings& output) {
+  encode_settings_without_blobs(settings, output);
+  for (const auto& [key, data] : settings.call_blobs) {
+    exported::Settings::Blob& blob = *output.add_call_blobs();
+    blob.set_key(key);
+    blob.set_data(data);
+  }
+}
+
+void encode_settings_without_blobs(const SessionSettings& settings, exported::Settings& output) {
   output.set_database(settings.database);
   for (const auto& [definition, text] : settings.variables.assignments) {
     exported::Settings::Assignment& assignment = *output.add_assignments();
@@ -85,6 +94,9 @@ void encode_settings(const SessionSettings& settings, exported::Settings& output
 }
 
 void decode_settings(const exported::Settings& input, SessionSettings& settings) {
+  for (const auto& blob : input.call_blobs()) {
+    settings.call_blobs.emplace(blob.key(), blob.data());
+  }
   settings.database = input.database();
   for (const auto& assignment : input.assignments()) {
     assign_variable(settings.variables, get_variable_definition(assignment.name()),
@@ -133,6 +145,8 @@ void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& o
     exported_condition.set_severity(static_cast<std::uint32_t>(condition.severity));
     exported_condition.set_number(static_cast<std::uint32_t>(condition.number));
     exported_condition.set_message(condition.message);
+    exported_condition.mutable_signal_items()->Assign(condition.signal_items.begin(),
+                                                      condition.signal_items.end());
   }
   output.set_count(diagnostics.count());
 }
@@ -140,8 +154,10 @@ void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& o
 Diagnostics decode_diagnostics(const exported::Diagnostics& input) {
   Diagnostics diagnostics;
   for (const auto& condition : input.conditions()) {
-    diagnostics.add(static_cast<Severity>(condition.severity()),
-                    static_cast<ErrorNumber>(condition.number()), condition.message());
+    diagnostics.add({static_cast<Severity>(condition.severity()),
+                     static_cast<ErrorNumber>(condition.number()),
+                     condition.message(),
+                     {condition.signal_items().begin(), condition.signal_items().end()}});
   }
   diagnostics.set_count(std::max(input.count(), diagnostics.count()));
   return diagnostics;
@@ -156,6 +172,13 @@ void encode_progress(const SessionProgress& progress, exported::Progress& output
   }
   if (progress.diagnostics.count() != 0) {
     encode_diagnostics(progress.diagnostics, *output.mutable_diagnostics());
+  }
+  if (progress.call) [[unlikely]] {
+    exported::SuspendedCall& call = *output.mutable_call();
+    call.set_state(progress.call->state);
+    call.set_elapsed_nanoseconds(progress.call->duration.total / 1ns);
+    call.set_account_limit_nanoseconds(progress.call->duration.account_limit_part / 1ns);
+    call.set_has_committed(progress.call->has_committed);
   }
   const RecoveryState& recovery = progress.recovery.get_state();
   output.set_has_lost_transaction(recovery.has_lost_transaction);
@@ -185,6 +208,11 @@ SessionProgress decode_progress(const exported::Progress& input) {
                            RecoveryMachine(decode_recovery_state(input))};
   for (const std::string& name : input.unreported_variables()) {
     progress.unreported_variables.insert(&get_variable_definition(name));
+  }
+  if (const exported::SuspendedCall& call = input.call(); input.has_call()) {
+    progress.call = {call.state(),
+                     {call.elapsed_nanoseconds() * 1ns, call.account_limit_nanoseconds() * 1ns},
+                     call.has_committed()};
   }
   return progress;
 }

@@ -48,12 +48,27 @@ struct SessionSettings {
   std::map<std::string, PreparedStatement, std::less<>> prepared_statements;
   std::vector<TablePtr> temporary_tables;
   std::vector<TableLock> table_locks;
+  std::map<std::uint64_t, std::string> call_blobs;  // See CallState.
 };
 
 struct RowCounts {
   std::uint64_t last_insert_id = 0;
   std::uint64_t found_rows = 0;
   std::int64_t affected_rows = 0;  // -1 after a result set or an error.
+  // The sum over the statements of a CALL, with those of its functions but not of triggers.
+  std::uint64_t call_affected_rows = 0;
+};
+
+// How long a CALL has run.
+struct CallDuration {
+  Duration total{};
+  Duration account_limit_part{};  // What counts against the account's time limit.
+};
+
+struct SuspendedCall {
+  std::string state;  // See CallState.
+  CallDuration duration;
+  bool has_committed = false;
 };
 
 struct SessionProgress {
@@ -61,10 +76,12 @@ struct SessionProgress {
   // Of the last statement that used a table or raised a condition.
   Diagnostics diagnostics;
   RecoveryMachine recovery;
+  std::optional<SuspendedCall> call;
   std::set<const VariableDefinition*> unreported_variables;  // See session_tracking.h.
 };
 
 void encode_settings(const SessionSettings& settings, exported::Settings& output);
+void encode_settings_without_blobs(const SessionSettings& settings, exported::Settings& output);
 void encode_authentication(const Authentication& authentication, exported::Settings& output);
 void encode_progress(const SessionProgress& progress, exported::Progress& output);
 void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& output);

@@ -130,7 +130,37 @@ void SettingsStore::visit_assigned_variables(
   }
 }
 
+void SettingsStore::save_nested_settings() {
+  if (!saved_settings_) {
+    saved_settings_ = std::make_unique<SessionSettings>(SessionSettings{
+        .variables = settings_.variables, .temporary_tables = settings_.temporary_tables});
+  }
+}
+
+std::vector<std::pair<const VariableDefinition*, std::string>>
+SettingsStore::list_nested_assignments() const {
+  std::vector<std::pair<const VariableDefinition*, std::string>> assignments;
+  if (saved_settings_) [[unlikely]] {
+    std::ranges::copy_if(settings_.variables.assignments, std::back_inserter(assignments),
+                         [this](const auto& assignment) {
+                           return std::ranges::count(saved_settings_->variables.assignments,
+                                                     assignment) == 0;
+                         });
+  }
+  return assignments;
+}
+
+void SettingsStore::restore_temporary_tables() {
+  if (saved_settings_) {
+    change_settings().temporary_tables = saved_settings_->temporary_tables;
+  }
+}
+
 void SettingsStore::undo_assignments() {
+  if (saved_settings_) {
+    restore_temporary_tables();
+    settings_.variables = saved_settings_->variables;
+  }
   for (auto& [name, variable] : replaced_user_variables_) {
     if (variable) {
       settings_.user_variables[name] = std::move(*variable);
@@ -145,6 +175,7 @@ void SettingsStore::end_statement() {
       std::exchange(charged_version_, settings_version_) != settings_version_) {
     set_settings_charge(count_settings_bytes());
   }
+  saved_settings_.reset();
   replaced_user_variables_.clear();
   cached_settings_bytes_.reset();
 }

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,7 +14,7 @@
 namespace tenantdb::sql {
 
 // Holds a session's settings, counts their memory, and can undo the running statement's assignments
-// to user variables. Methods throw SqlError.
+// and what its stored programs change. Methods throw SqlError.
 class SettingsStore {
  public:
   SettingsStore(const SessionLogin& login, const MemoryLimits& memory)
@@ -42,6 +43,12 @@ class SettingsStore {
   void visit_assigned_variables(
       absl::FunctionRef<void(const std::string&, const UserVariable&)> visitor) const;
   void undo_assignments();
+  // Call it before a function or a trigger changes system variables or temporary tables.
+  void save_nested_settings();
+  // Returns the system variables that they have changed, with the new values.
+  std::vector<std::pair<const VariableDefinition*, std::string>> list_nested_assignments() const;
+  // Removes the temporary tables that they have created, and restores those that they have dropped.
+  void restore_temporary_tables();
   void end_statement();
 
  private:
@@ -57,6 +64,7 @@ class SettingsStore {
   // count_settings_bytes(), once the running statement has needed it. Assignments update it.
   std::optional<std::size_t> cached_settings_bytes_;
   std::uint64_t charged_version_ = 0;
+  std::unique_ptr<SessionSettings> saved_settings_;  // From save_nested_settings().
   // The user variables that the running statement has assigned, with their earlier values.
   std::map<std::string, std::optional<UserVariable>> replaced_user_variables_;
 };

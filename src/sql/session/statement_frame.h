@@ -23,7 +23,22 @@ struct StatementTable {
 using TableObserver =
     std::function<void(std::string_view database, std::string_view name, bool is_temporary)>;
 
-// The state that belongs to one running statement.
+// What the statements of a running stored program use instead of the session's settings.
+struct ProgramEnvironment {
+  bool is_of_program(ProgramKind kind, std::string_view database_name,
+                     std::string_view name) const {
+    return definition->kind == kind && database == database_name && definition->name == name;
+  }
+
+  const ProgramDefinition* definition = nullptr;
+  std::string_view database;
+  SqlMode sql_mode;  // SET changes it until the program ends.
+  ProgramVariables variables;
+  std::string_view definer;  // It is empty if the session's own privileges apply.
+};
+
+// The state that belongs to one running statement. A statement that runs within another one has a
+// frame of its own, and shares the transaction, the inputs and the limits of the outermost one.
 struct StatementFrame {
   // Releases the statement's memory, and prepares the frame for the next statement. The conditions
   // stay until that one starts.
@@ -53,6 +68,19 @@ struct StatementFrame {
   bool checks_lock_privileges = false;
   // The statement's conditions replace the last ones, even if it raises none.
   bool has_used_table = false;
+  ProgramEnvironment* program = nullptr;  // Null unless the statement is part of one.
+  // Unless empty, it names a statement whose stored functions must not change anything, because it
+  // could commit their changes halfway, or run them again.
+  std::string_view effect_restriction;
+  // A function that may change anything throws DeferredEffects while the statement is bound.
+  bool defers_effects = false;
+  const char* stack_base = nullptr;  // Of the outermost statement.
+
+  // These are null in the outermost frame.
+  StatementFrame* parent = nullptr;
+  const Execution* invoker = nullptr;
+  const ProgramEnvironment* invoked_program = nullptr;  // A function or a trigger.
+  bool is_part_of_write = false;  // As in InnoDB, plain reads then take shared locks.
 };
 
 }  // namespace tenantdb::sql

@@ -110,6 +110,9 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
     context_.get_frame().table_observer(database, name, is_temporary);
   }
   const bool is_write = (access & kWriteAccess) != 0;
+  if (is_write) {
+    context_.require_effects_allowed();
+  }
   if (is_temporary) {
     if (is_write) {
       context_.get_transactions().note_session_change();
@@ -133,8 +136,10 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
   if (is_write) {
     context_.get_transactions().note_base_table_write();
   }
-  if (!context_.get_settings().table_locks.empty() && !is_information_schema(database))
-      [[unlikely]] {
+  // MariaDB's LOCK TABLES also locks the tables of triggers and functions. Here they take row
+  // locks.
+  if (!context_.get_settings().table_locks.empty() && !is_information_schema(database) &&
+      !context_.get_transactions().is_nested()) [[unlikely]] {
     check_table_lock(database, name, alias, access);
   }
 }

@@ -14,6 +14,12 @@
 
 namespace tenantdb::sql {
 
+// How a statement is repeated with the inputs of its original.
+struct RepetitionOptions {
+  bool is_replay = false;  // The client has its whole reply already.
+  bool is_undone = false;  // See txn::StatementInputs.
+};
+
 // All that a statement gets from its server besides data: the time, random numbers, its snapshot,
 // estimates, skipped rows and auto-increment values. With the same inputs, another server can
 // repeat the statement.

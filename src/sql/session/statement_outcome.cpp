@@ -13,6 +13,12 @@ std::string format_plain_update_info(std::uint64_t row_count) {
   return fmt::format("Rows matched: {0}  Changed: {0}  Warnings: 0", row_count);
 }
 
+void encode_assignment(const VariableDefinition& definition, const std::string& value,
+                       exported::Settings::Assignment& output) {
+  output.set_name(std::string(definition.name));
+  output.set_value(value);
+}
+
 // Returns false if the rows are too large.
 bool encode_result(SessionContext& context, const ExecutionResult& result, ResultSink& sink,
                    exported::StatementOutcome& outcome) {
@@ -49,6 +55,10 @@ std::string encode_outcome(SessionContext& context, ResultSink& sink,
   exported::StatementOutcome outcome;
   outcome.set_is_complete(true);
   outcome.set_remaining_text_bytes(remaining_text_bytes);
+  if (context.get_step_number() != 0) {
+    outcome.set_step_results(description.step_results);
+    outcome.set_function_affected_rows(context.count_function_affected_rows());
+  }
   outcome.set_drops_default_database(description.drops_default_database);
   for (const std::string& name : description.dropped_login_names) {
     outcome.add_dropped_login_names(name);
@@ -65,9 +75,10 @@ std::string encode_outcome(SessionContext& context, ResultSink& sink,
         encode_user_variable(name, variable, *outcome.add_assigned_variables());
       });
   for (const auto& [definition, value] : context.get_prefix_values()) {
-    exported::Settings::Assignment& assignment = *outcome.add_prefix_values();
-    assignment.set_name(std::string(definition->name));
-    assignment.set_value(value);
+    encode_assignment(*definition, value, *outcome.add_prefix_values());
+  }
+  for (const auto& [definition, value] : context.get_settings_store().list_nested_assignments()) {
+    encode_assignment(*definition, value, *outcome.add_nested_assignments());
   }
   if (description.result == nullptr || encode_result(context, *description.result, sink, outcome)) {
     if (std::string bytes = outcome.SerializeAsString(); bytes.size() <= kMaxOutcomeBytes) {
@@ -105,6 +116,11 @@ std::optional<RestoredOutcome> restore_outcome(SessionContext& context, std::str
   for (const auto& assignment : message.prefix_values()) {
     context.get_prefix_values()[&get_variable_definition(assignment.name())] = assignment.value();
   }
+  for (const auto& assignment : message.nested_assignments()) {
+    assign_variable(context.change_settings().variables, get_variable_definition(assignment.name()),
+                    assignment.value());
+  }
+  context.get_progress().counts.call_affected_rows += message.function_affected_rows();
   return RestoredOutcome{
       {.has_result_set = !message.encoded_rows().empty(),
        .affected_rows = message.affected_rows(),
@@ -113,7 +129,8 @@ std::optional<RestoredOutcome> restore_outcome(SessionContext& context, std::str
        .info = message.has_plain_update_info() ? format_plain_update_info(message.affected_rows())
                                                : message.info()},
       message.encoded_rows(),
-      message.remaining_text_bytes()};
+      message.remaining_text_bytes(),
+      message.step_results()};
 }
 
 }  // namespace tenantdb::sql

@@ -19,6 +19,7 @@ struct RestoredOutcome {
   ExecutionResult result;
   std::string encoded_rows;  // See ResultSink::encode_rows().
   std::size_t remaining_text_bytes = 0;
+  std::string step_results;
 };
 
 // Makes the running statement's changes to the session. Returns nullopt if they were too large to

@@ -66,6 +66,7 @@ class StatementRunner::TrackingSink final : public ResultSink {
   bool encode_rows(absl::FunctionRef<void(ResultSink&)> send_rows, std::string& output) override {
     return target_->encode_rows(send_rows, output);
   }
+  bool accepts_out_parameters() const override { return target_->accepts_out_parameters(); }
 
  private:
   void admit_large_row(std::size_t row_bytes) const {
@@ -92,6 +93,10 @@ StatementRunner::~StatementRunner() = default;
 
 ResultSink& StatementRunner::get_sink() {
   return *sink_;
+}
+
+void StatementRunner::set_sink(ResultSink* sink) {
+  sink_->start_statement(sink);
 }
 
 bool StatementRunner::try_answer_from_recovery(std::string_view text) {
@@ -171,7 +176,9 @@ void StatementRunner::answer_with_outcome(std::string_view text, std::string_vie
 const Reply& StatementRunner::run_statement(ResultSink* sink, std::optional<std::string_view> text,
                                             Body body) {
   reply_ = {};
-  sink_->start_statement(sink);
+  restored_outcome_.reset();
+  failure_cause_.reset();
+  set_sink(sink);
   bool has_run = false;
   try {
     context_.start_statement();
@@ -253,17 +260,11 @@ void StatementRunner::record_result(const ExecutionResult& result) {
     reply_ = {.outcome = Outcome::kNeedsFile, .message = *result.requested_file};
     return;
   }
-  RowCounts& counts = context_.get_progress().counts;
-  counts.affected_rows =
-      result.has_result_set ? -1 : static_cast<std::int64_t>(result.affected_rows);
-  counts.found_rows = result.found_rows.value_or(counts.found_rows);
-  if (result.generated_id != 0) {
-    counts.last_insert_id = result.generated_id;
-  }
+  context_.record_counts(result);
   reply_.affected_rows = result.affected_rows;
   reply_.insert_id = result.insert_id;
   reply_.message = result.info;
-  if (!result.has_result_set) {
+  if (!result.has_result_set && context_.get_step_number() == 0) {
     reply_.changes = take_session_changes(context_);
   }
 }
@@ -286,31 +287,48 @@ void StatementRunner::handle_failure(SqlError error, std::optional<ErrorCode> ca
                          ? Outcome::kNotOwner
                          : Outcome::kUnknown;
   } else {
+    failure_cause_ = cause;
+    context_.get_settings_store().restore_temporary_tables();
     record_error(std::move(error));
   }
 }
 
-void StatementRunner::record_error(SqlError error) {
+SqlError StatementRunner::convert_timeout(SqlError error) const {
   if (context_.get_timer().has_timed_out() && (error.number() == ErrorNumber::kQueryInterrupted ||
                                                error.number() == ErrorNumber::kLockWaitTimeout)) {
     error = {ErrorNumber::kStatementTimeout,
              "Query execution was interrupted (max_statement_time exceeded)"};
   }
+  return error;
+}
+
+void StatementRunner::record_error(SqlError error) {
+  error = convert_timeout(std::move(error));
   context_.get_inputs().get_undo_record().has_failed = true;
-  if (is_interruption(error.number())) {
+  if (is_interruption(error.number()) && error.get_signal_items().empty()) {
     context_.get_inputs().set_interruption(error);
     // A replay does not run the statement, and must not continue without its locks.
     if (context_.get_inputs().get_transaction_inputs().has_taken_row_locks) {
       context_.get_inputs().record_effect("row locks");
     }
   }
-  error_message_ = get_prefix(error.message(), kMaxMessageLength, Charset::kUtf8mb4);
-  context_.get_diagnostics().add(Severity::kError, error.number(), error_message_);
+  reply_with_error(std::move(error));
+  if (context_.get_step_number() == 0) {  // The interpreter records the error of a step itself.
+    context_.get_diagnostics().add(error_);
+  }
+}
+
+const Condition& StatementRunner::reply_with_error(SqlError error) {
+  error = convert_timeout(std::move(error));
+  error_ = {Severity::kError, error.number(),
+            std::string(get_prefix(error.message(), kMaxMessageLength, Charset::kUtf8mb4)),
+            error.get_signal_items()};
   context_.get_progress().counts.affected_rows = -1;
   reply_ = {.outcome = Outcome::kFailed,
             .error_code = static_cast<std::uint16_t>(error.number()),
-            .sql_state = get_sql_state(error.number()),
-            .message = error_message_};
+            .sql_state = error_.get_sql_state(),
+            .message = error_.message};
+  return error_;
 }
 
 }  // namespace tenantdb::sql

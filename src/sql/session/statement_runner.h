@@ -29,6 +29,17 @@ class StatementRunner {
   Reply& get_reply() { return reply_; }
   ResultSink& get_sink();
 
+  // For CallRunner.
+  void set_sink(ResultSink* sink);
+  // Replaces the reply. The result is valid as long as that.
+  const Condition& reply_with_error(SqlError error);
+  // These describe the last statement. The results are empty unless it had committed earlier.
+  const Condition& get_error() const { return error_; }
+  std::optional<ErrorCode> get_failure_cause() const { return failure_cause_; }
+  std::string_view get_restored_step_results() const {
+    return restored_outcome_ ? restored_outcome_->step_results : std::string_view();
+  }
+
  private:
   class TrackingSink;
 
@@ -43,12 +54,14 @@ class StatementRunner {
   void send_deferred_rows();
   void record_result(const ExecutionResult& result);
   void handle_failure(SqlError error, std::optional<ErrorCode> cause);
+  SqlError convert_timeout(SqlError error) const;
   void record_error(SqlError error);
 
   SessionContext& context_;
   const std::unique_ptr<TrackingSink> sink_;
   Reply reply_;
-  std::string error_message_;
+  Condition error_{};
+  std::optional<ErrorCode> failure_cause_;
   std::unique_ptr<RestoredOutcome> restored_outcome_;  // `reply_` may point into it.
 };
 

@@ -31,12 +31,30 @@ TimePoint compute_deadline(TimePoint start_time, Duration limit) {
 }  // namespace
 
 void StatementTimer::start_statement() {
-  if (is_cancelled_.exchange(false) && cancels_all_statements_) [[unlikely]] {
+  if (!call_ && is_cancelled_.exchange(false) && cancels_all_statements_) [[unlikely]] {
     cancel();
   }
   deadline_ = kNoDeadline;
   first_start_time_ = account_limit_start_time_ = runtime_.now();
   lock_wait_.interrupted_duration = lost_time_ = {};
+}
+
+void StatementTimer::end_statement() {
+  cutover_deferral_.reset();
+  if (std::exchange(is_account_limit_lifted_, false) && call_) {
+    call_->account_limit_time += runtime_.now() - account_limit_start_time_;
+    apply_account_time_limit();
+  }
+}
+
+void StatementTimer::begin_call(CallDuration elapsed) {
+  const TimePoint now = runtime_.now();
+  call_ = {now - elapsed.total, now - elapsed.account_limit_part};
+}
+
+CallDuration StatementTimer::get_call_duration() const {
+  const TimePoint now = runtime_.now();
+  return {now - call_->time, now - call_->account_limit_time};
 }
 
 void StatementTimer::restart_statement(const InterruptedStatement& statement) {
@@ -66,23 +84,31 @@ InterruptedStatement StatementTimer::describe_interruption() const {
 
 void StatementTimer::apply_limits(Duration account_time_limit) {
   account_time_limit_ = account_time_limit;
-  session_deadline_ =
-      compute_deadline(first_start_time_ + lost_time_, variables_.max_statement_time);
+  session_deadline_ = compute_deadline(call_ ? call_->time : first_start_time_ + lost_time_,
+                                       variables_.max_statement_time);
   apply_account_time_limit();
   set_lock_timeouts(variables_.row_lock_timeout_seconds, variables_.table_lock_timeout_seconds);
 }
 
 void StatementTimer::restart_account_time_limit() {
   account_limit_start_time_ = runtime_.now();
+  if (call_) {
+    call_->account_limit_time = account_limit_start_time_;
+  }
   apply_account_time_limit();
 }
 
 void StatementTimer::apply_account_time_limit() {
-  deadline_ =
-      std::min(session_deadline_, compute_deadline(account_limit_start_time_, account_time_limit_));
+  deadline_ = std::min(session_deadline_, compute_deadline(call_ ? call_->account_limit_time
+                                                                 : account_limit_start_time_,
+                                                           account_time_limit_));
 }
 
 void StatementTimer::lift_account_time_limit() {
+  if (transactions_.is_nested()) {
+    return;
+  }
+  is_account_limit_lifted_ = true;
   deadline_ = session_deadline_;
   set_lock_timeouts(variables_.row_lock_timeout_seconds, variables_.table_lock_timeout_seconds);
 }

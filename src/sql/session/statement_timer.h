@@ -6,6 +6,7 @@
 
 #include "base/runtime.h"
 #include "sql/recovery_machine.h"
+#include "sql/session/session_state.h"
 #include "sql/session/transaction_control.h"
 #include "txn/cutover_guard.h"
 
@@ -23,7 +24,13 @@ class StatementTimer {
   void restart_statement(const InterruptedStatement& statement);
   // Returns what restart_statement() needs.
   InterruptedStatement describe_interruption() const;
-  void end_statement() { cutover_deferral_.reset(); }
+  void end_statement();
+
+  // Between these two, all statements share the time limits, and a cancellation ends them all.
+  void begin_call(CallDuration elapsed);
+  void end_call() { call_.reset(); }
+  bool is_in_call() const { return call_.has_value(); }
+  CallDuration get_call_duration() const;
 
   // Computes the deadline and the lock timeouts from the session's variables.
   void apply_limits(Duration account_time_limit);
@@ -53,6 +60,11 @@ class StatementTimer {
   void sleep(double seconds);
 
  private:
+  struct CallStart {
+    TimePoint time;
+    TimePoint account_limit_time;
+  };
+
   void apply_account_time_limit();
   void set_lock_timeouts(std::uint64_t row_lock_seconds, std::uint64_t metadata_lock_seconds);
   Duration limit_to_deadline(Duration timeout) const;
@@ -68,6 +80,8 @@ class StatementTimer {
   TimePoint account_limit_start_time_;
   Duration lost_time_{};  // Of the work that moves have discarded. No time limit counts it.
   Duration account_time_limit_{};
+  bool is_account_limit_lifted_ = false;
+  std::optional<CallStart> call_;
   txn::LockWaitState lock_wait_;
   std::optional<txn::CutoverGuard::Deferral> cutover_deferral_;
   TimePoint deadline_ = kNoDeadline;

@@ -66,11 +66,10 @@ const VariableDefinition& get_variable_definition(std::string_view name) {
 std::optional<std::string> read_variable(SessionContext& context,
                                          const VariableDefinition& definition,
                                          ast::VariableScope scope) {
-  return read_variable(
-      context, definition,
-      scope == ast::VariableScope::kGlobal
-          ? get_cached_defaults(context.get_catalog(), context.get_host().get_statement_id())
-          : context.get_variables());
+  return read_variable(context, definition,
+                       scope == ast::VariableScope::kGlobal
+                           ? get_cached_defaults(context.get_catalog(), context.get_statement_id())
+                           : context.get_variables());
 }
 
 std::optional<std::string> read_variable(SessionContext& context,
@@ -133,8 +132,12 @@ std::string to_variable_text(SessionContext& context, const VariableDefinition& 
   if (definition.kind == Kind::kBoolean && (is_string || is_integral)) {
     return to_boolean_text(definition, text);
   }
-  if (definition.kind == Kind::kUnsigned && is_integral) {
-    const __int128 number = clamp_number(context, definition, value.value.as_wide_integer(), text);
+  // GREATEST() of an unsigned variable and a signed constant is such a decimal.
+  const bool is_whole_decimal = value.type.id == TypeId::kDecimal && value.type.scale == 0;
+  if (definition.kind == Kind::kUnsigned && (is_integral || is_whole_decimal)) {
+    const __int128 number =
+        clamp_number(context, definition,
+                     to_integer(value.value, value.type, context.make_conversion_context()), text);
     return std::to_string(static_cast<std::uint64_t>(number));
   }
   if (definition.kind == Kind::kSeconds && value.type.is_numeric()) {

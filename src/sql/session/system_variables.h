@@ -44,6 +44,7 @@ struct SystemVariables {
   bool is_autocommit = true;
   bool checks_foreign_keys = true;
   bool quotes_all_identifiers = true;
+  bool runs_triggers = true;
   bool records_notes = true;
   bool tracks_database = true;
   std::string tracked_variables =
@@ -54,6 +55,7 @@ struct SystemVariables {
   std::uint64_t division_scale_increment = 4;
   std::uint64_t group_concat_max_length = 1 << 20;
   std::uint64_t max_recursive_iterations = 1000;
+  std::uint64_t max_recursion_depth = 0;  // Of a procedure.
   std::uint64_t row_lock_timeout_seconds = 50;
   std::uint64_t table_lock_timeout_seconds = 86'400;
   std::uint64_t wait_timeout_seconds = 0;         // 0 selects the server's.
@@ -88,6 +90,11 @@ struct VariableDefinition {
   std::string (*read)(const SystemVariables&, SessionContext&) = nullptr;
   void (*write)(SystemVariables&, std::string_view) = nullptr;
 };
+
+// mysqldump writes these two whenever its source keeps a binary log with GTIDs. SET ignores them.
+inline bool is_replication_setting(std::string_view name) {
+  return name == "gtid_purged" || name == "sql_log_bin";
+}
 
 // The rest throws SqlError.
 

@@ -194,7 +194,9 @@ void kill_connection(SessionContext& context, const ast::Kill& statement,
           ? 0
           : to_integer(operand.value, operand.type, context.make_conversion_context()));
   context.get_transactions().note_external_effect();
-  KillRequest request{id, statement.is_query_only};
+  KillRequest request{.connection_id = id,
+                      .is_query_only = statement.is_query_only,
+                      .step_number = context.get_step_number()};
   if (!context.get_session_login().has_account_privilege(kConnectionAdminPrivilege)) {
     request.login_name = context.get_identity().login_name;
   }

@@ -125,9 +125,13 @@ txn::Transaction& TransactionControl::enter_temporary_transaction() {
     if (!is_open_) {
       begin(std::nullopt);
     }
-    // In a statement of its own, so that it survives the failure of this one.
+    // In a statement of its own, so that it survives the failure of this one. In a function or a
+    // trigger, that would also end the earlier named lock calls, which a move must be able to undo.
     get_or_throw(transaction.set_savepoint(kTransactionStart));
-    get_or_throw(leave_statement(session_, &txn::Transaction::end_statement));
+    statement_.has_own_temporary_savepoint = is_nested_;
+    if (!is_nested_) {
+      get_or_throw(leave_statement(session_, &txn::Transaction::end_statement));
+    }
     has_temporary_savepoint_ = true;
   }
   return enter_statement(session_, statement_.inputs);
@@ -169,6 +173,9 @@ Result<txn::Gate::Entry> TransactionControl::exclude_cutover() {
 // kNotOwner must mean that nothing has happened. If the statement has changed both transactions, no
 // cutover may therefore fall between their ends; otherwise the changed one ends last.
 void TransactionControl::finish_statement() {
+  if (is_nested_) [[unlikely]] {
+    return;
+  }
   if (catalog_.transaction != nullptr) {
     catalog_ = {};
   }
@@ -208,6 +215,7 @@ Result<void> TransactionControl::abort_statement(bool rolls_back_transaction) {
   catalog_ = {};
   TDB_ASSIGN(const txn::Gate::Entry entry, exclude_cutover());  // Named locks outlast the failure.
   TDB_TRY(leave_statement(session_, &txn::Transaction::rollback_statement));
+  has_temporary_savepoint_ &= !statement_.has_own_temporary_savepoint;
   if (rolls_back_transaction || (!is_open_ && main_.transaction != nullptr)) {
     return roll_back_main();
   }
@@ -227,6 +235,7 @@ void TransactionControl::abandon_statement() {
   main_.is_in_statement = false;
   session_.is_in_statement = false;
   named_lock_count_ = statement_.initial_named_lock_count;
+  has_temporary_savepoint_ &= !statement_.has_own_temporary_savepoint;
 }
 
 void TransactionControl::discard_transaction() {
@@ -280,12 +289,15 @@ Result<void> TransactionControl::commit_main() {
   if (has_writes && statement_.inputs->is_repeated) [[unlikely]] {
     return Error{ErrorCode::kAborted, "a statement that is only repeated must not commit"};
   }
+  const std::string outcome = has_writes && !is_open_ ? encode_outcome_() : std::string();
+  if (has_writes && commit_hook_) [[unlikely]] {
+    commit_hook_(enter_statement(main_), outcome);
+  }
   txn::Gate::Entry entry;  // The temporary tables' writes end with the transaction.
   if (has_temporary_savepoint_) {
     TDB_ASSIGN(entry, manager_->get_cutover_guard().get_outer_gate().enter());
   }
-  Result<void> result = main_.transaction->commit(
-      commit_limits_, has_writes && !is_open_ ? encode_outcome_() : std::string());
+  Result<void> result = main_.transaction->commit(commit_limits_, outcome);
   if (result.has_error(ErrorCode::kNotOwner) || result.has_error(ErrorCode::kOutcomeUnknown)) {
     return result;
   }
@@ -313,6 +325,9 @@ void TransactionControl::commit() {
 }
 
 void TransactionControl::commit_open_transaction() {
+  if (is_nested_) {
+    throw_error(ErrorNumber::kCommitInFunction, "A stored function or a trigger cannot commit");
+  }
   get_or_throw(commit_main());
 }
 

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/session.h"
 #include "sql/session/system_variables.h"
 #include "txn/cutover_guard.h"
 #include "txn/transaction_manager.h"
@@ -63,6 +64,7 @@ class TransactionControl {
   // Statements.
 
   void set_outcome_encoder(OutcomeEncoder encoder) { encode_outcome_ = std::move(encoder); }
+  void set_commit_hook(CommitHook hook) { commit_hook_ = std::move(hook); }
   void start_statement(txn::StatementInputs& inputs) {
     statement_ = {.inputs = &inputs, .initial_named_lock_count = named_lock_count_};
   }
@@ -85,6 +87,9 @@ class TransactionControl {
   void avoid_implicit_begin() { statement_.commits_at_end = true; }
   // Commits the open transaction, and makes this statement commit at its end too.
   void isolate_statement();
+  // While a function or a trigger runs, finish_statement() does nothing, and nothing can commit.
+  bool is_nested() const { return is_nested_; }
+  void set_nested(bool is_nested) { is_nested_ = is_nested; }
   // Ends the statement, and commits it unless it is part of a longer transaction. Idempotent.
   void finish_statement();
   // As finish_statement() and commit_open_transaction(), with no cutover between their effects.
@@ -174,6 +179,7 @@ class TransactionControl {
     bool writes_main = false;
     bool writes_session = false;
     bool has_external_effect = false;
+    bool has_own_temporary_savepoint = false;  // It ends with the statement if that is undone.
   };
 
   txn::Transaction& enter_main_transaction();
@@ -202,6 +208,7 @@ class TransactionControl {
   txn::StatementOptions options_;
   txn::CommitLimits commit_limits_;
   OutcomeEncoder encode_outcome_;
+  CommitHook commit_hook_;
   StatementState statement_;
   Slot main_;
   Slot session_;
@@ -209,6 +216,7 @@ class TransactionControl {
   // They apply to the open transaction, or else to the next one.
   Overrides overrides_;
   bool is_open_ = false;
+  bool is_nested_ = false;
   // The savepoints that precede every use of the main transaction, oldest first.
   std::vector<std::string> opening_savepoints_;
   // Whether the session transaction has a savepoint for the start of the main one.

@@ -1,7 +1,9 @@
 // SET and USE.
 
+#include "sql/ddl/program_checks.h"
 #include "sql/inspect/system_transaction.h"
 #include "sql/parser/printer.h"
+#include "sql/scoped_value.h"
 #include "sql/session/account_defaults.h"
 #include "sql/session/commands.h"
 #include "sql/session/storage_exemption.h"
@@ -48,7 +50,6 @@ class VariableChange {
   VariableChange(SessionContext& context, std::span<const Value> parameters)
       : context_(context),
         parameters_(parameters),
-        variables_(context.get_variables()),
         overrides_(context.get_transactions().get_overrides()) {}
 
   void add_assignment(const Assignment& assignment) {
@@ -57,6 +58,8 @@ class VariableChange {
         user_values_.emplace_back(assignment.name,
                                   context_.evaluate(*assignment.value, parameters_));
         return;
+      case Assignment::Type::kProgramVariable:
+        throw_not_supported("this assignment in SET STATEMENT");
       case Assignment::Type::kSystemVariable:
         return add_system_variable(assignment);
       case Assignment::Type::kNextTransaction:
@@ -67,7 +70,8 @@ class VariableChange {
     }
   }
 
-  // Everything that can report a move comes before the first change.
+  // A stored function may have written, so user variables are assigned before the commit, whose
+  // outcome holds them. The other changes follow everything that can report a move.
   void apply(bool is_prefix) {
     TransactionControl& transactions = context_.get_transactions();
     const StorageExemption exemption(transactions, default_changes_ && !enables_autocommit_);
@@ -77,45 +81,62 @@ class VariableChange {
       }
       write_defaults();
     }
+    if (!enables_autocommit_) {
+      assign_user_variables();
+    }
     if (is_prefix) {
       transactions.finish_prefix();
     } else if (enables_autocommit_) {
       transactions.finish_statement_and_commit();
+      assign_user_variables();
     } else {
       transactions.finish_statement();
     }
     if (has_overrides_) {
       transactions.get_overrides() = overrides_;
     }
-    for (const auto& [name, value] : user_values_) {
-      context_.get_statement_host().set_user_variable(name, value.value, value.type);
-    }
     if (last_insert_id_) {
       context_.get_progress().counts.last_insert_id = *last_insert_id_;
     }
-    if (variables_.assignments != context_.get_variables().assignments) {
-      context_.change_settings().variables = std::move(variables_);
+    if (program_mode_) {
+      context_.get_frame().program->sql_mode = *program_mode_;
+    }
+    if (variables_ && variables_->assignments != context_.get_variables().assignments) {
+      if (transactions.is_nested()) {
+        context_.get_settings_store().save_nested_settings();
+      }
+      context_.change_settings().variables = std::move(*variables_);
     }
     for (const VariableDefinition* definition : assigned_variables_) {
       if (is_prefix) {
         context_.get_prefix_values()[definition] =
             read_variable(context_, *definition, ast::VariableScope::kSession).value_or("");
-      } else {
+      } else if (!transactions.is_nested()) {
         context_.get_progress().unreported_variables.insert(definition);
       }
     }
   }
 
  private:
+  void assign_user_variables() {
+    for (const auto& [name, value] : user_values_) {
+      context_.get_statement_host().set_user_variable(name, value.value, value.type);
+    }
+  }
+
+  SystemVariables& get_variables() {
+    return variables_ ? *variables_ : variables_.emplace(context_.get_variables());
+  }
+
   void assign(std::string_view name, std::string_view text) {
     assigned_variables_.push_back(&get_variable_definition(name));
-    assign_variable(variables_, *assigned_variables_.back(), std::string(text));
+    assign_variable(get_variables(), *assigned_variables_.back(), std::string(text));
   }
 
   // Includes the earlier assignments of this statement.
   SystemVariables get_defaults() const {
     SystemVariables defaults =
-        get_cached_defaults(context_.get_catalog(), context_.get_host().get_statement_id());
+        get_cached_defaults(context_.get_catalog(), context_.get_statement_id());
     if (default_changes_) {
       for (const auto& [definition, text] : default_changes_->assignments) {
         assign_variable(defaults, *definition, text);
@@ -139,7 +160,7 @@ class VariableChange {
       get_or_throw(run_system_transaction(
           transactions.get_manager(), statement,
           [&](txn::Transaction& transaction) {
-            store_defaults(transaction, *default_changes_, context_.get_host().get_statement_id());
+            store_defaults(transaction, *default_changes_, context_.get_statement_id());
           },
           {.max_commits_per_second =
                context_.get_session_login().get_limits().max_commits_per_second.value_or(
@@ -164,9 +185,8 @@ class VariableChange {
                             context_.evaluate(*assignment.value, parameters_));
   }
 
-  // mysqldump writes these two whenever its source keeps a binary log with GTIDs.
   bool try_skip_replication_setting(const Assignment& assignment) {
-    if (assignment.name != "gtid_purged" && assignment.name != "sql_log_bin") {
+    if (!is_replication_setting(assignment.name)) {
       return false;
     }
     context_.get_diagnostics().add(
@@ -188,19 +208,31 @@ class VariableChange {
                              definition, std::move(text));
     }
     const VariableDefinition& definition = get_variable_definition(assignment.name);
+    if (definition.flag == &SystemVariables::runs_triggers &&
+        !context_.get_session_login().get_login({}).is_main) {
+      throw_error(ErrorNumber::kPrivilegeRequired,
+                  "Access denied; only the main login can set '{}'", definition.name);
+    }
     std::string text = compute_text(definition, assignment);
     assigned_variables_.push_back(&definition);
     if (definition.name == "last_insert_id" || definition.name == "identity") {
       last_insert_id_ = std::stoull(text);
+    } else if (definition.name == "sql_mode" && context_.get_frame().program != nullptr) {
+      SystemVariables parsed;
+      assign_variable(parsed, definition, std::move(text));
+      program_mode_ = parsed.sql_mode;
+    } else if (definition.name == "autocommit" && context_.get_transactions().is_nested()) {
+      throw_autocommit_in_function();
     } else {
-      const bool was_autocommit = variables_.is_autocommit;
-      assign_variable(variables_, definition, std::move(text));
-      enables_autocommit_ |= variables_.is_autocommit && !was_autocommit;
+      const bool was_autocommit = get_variables().is_autocommit;
+      assign_variable(*variables_, definition, std::move(text));
+      enables_autocommit_ |= variables_->is_autocommit && !was_autocommit;
     }
   }
 
   void add_transaction_characteristic(const Assignment& assignment) {
-    if (context_.get_transactions().is_in_transaction()) {
+    if (context_.get_transactions().is_in_transaction() ||
+        context_.get_transactions().is_nested()) {
       throw_error(
           ErrorNumber::kTransactionInProgress,
           "Transaction characteristics can't be changed while a transaction is in progress");
@@ -232,7 +264,8 @@ class VariableChange {
 
   SessionContext& context_;
   std::span<const Value> parameters_;
-  SystemVariables variables_;
+  std::optional<SystemVariables> variables_;
+  std::optional<SqlMode> program_mode_;
   std::optional<SystemVariables> default_changes_;  // Has the GLOBAL assignments.
   std::vector<const VariableDefinition*> assigned_variables_;
   TransactionControl::Overrides overrides_;
@@ -246,6 +279,14 @@ class VariableChange {
 
 void assign_variables(SessionContext& context, ast::List<Assignment> assignments,
                       std::span<const Value> parameters, bool is_prefix) {
+  const bool assigns_settings = std::ranges::any_of(assignments, [](const Assignment& assignment) {
+    return assignment.type != Assignment::Type::kUserVariable;
+  });
+  std::string_view& restriction = context.get_frame().effect_restriction;
+  const ScopedValue restricts_effects(restriction,
+                                      assigns_settings && !context.get_transactions().is_nested()
+                                          ? std::string_view("SET of a system variable")
+                                          : restriction);
   VariableChange change(context, parameters);
   for (const Assignment& assignment : assignments) {
     change.add_assignment(assignment);

@@ -61,9 +61,8 @@ Definition define_computed(std::string_view name, Kind kind, Read read) {
 
 Definition define_stored(std::string_view name, Access access, std::string_view value) {
   const bool is_number = !value.empty() && value.find_first_not_of("0123456789") == value.npos;
-  const Kind kind = value == "ON" || value == "OFF" ? Kind::kBoolean
-                    : is_number                     ? Kind::kUnsigned
-                                                    : Kind::kString;
+  const bool is_boolean = (value == "ON" || value == "OFF") && name != "event_scheduler";
+  const Kind kind = is_boolean ? Kind::kBoolean : is_number ? Kind::kUnsigned : Kind::kString;
   return {.name = name, .kind = kind, .access = access, .initial_value = value};
 }
 
@@ -184,8 +183,10 @@ std::vector<Definition> list_text_variables() {
       define_locale<&Variables::message_locale>("lc_messages"),
       define_text(
           "sql_mode",
-          [](const Variables& variables, SessionContext&) {
-            return format_sql_mode(variables.sql_mode);
+          [](const Variables& variables, SessionContext& context) {
+            const ProgramEnvironment* program = context.get_frame().program;
+            const bool is_of_program = program != nullptr && &variables == &context.get_variables();
+            return format_sql_mode(is_of_program ? program->sql_mode : variables.sql_mode);
           },
           [](Variables& variables, std::string_view text) {
             variables.sql_mode = parse_sql_mode(text == "0" ? "" : text);
@@ -226,6 +227,7 @@ std::vector<Definition> list_numeric_variables() {
       define_flag("session_track_schema", &Variables::tracks_database),
       define_flag("sql_notes", &Variables::records_notes),
       define_flag("sql_quote_show_create", &Variables::quotes_all_identifiers),
+      define_flag("tenantdb_run_triggers", &Variables::runs_triggers),
       define_flag("transaction_read_only", &Variables::is_read_only),
       define_flag("tx_read_only", &Variables::is_read_only),
       define_number("auto_increment_increment", &Variables::auto_increment_increment, 1, 65'535),
@@ -238,6 +240,7 @@ std::vector<Definition> list_numeric_variables() {
                     kSecondsPerYear),
       define_number("max_recursive_iterations", &Variables::max_recursive_iterations, 0,
                     UINT32_MAX),
+      define_number("max_sp_recursion_depth", &Variables::max_recursion_depth, 0, 255),
       define_number("sql_select_limit", &Variables::select_limit, 0, UINT64_MAX),
       // CLIENT_INTERACTIVE selects it as the initial wait_timeout, so the two have one default.
       {.name = "interactive_timeout",
@@ -416,14 +419,14 @@ constexpr NamedValue kConstants[] = {
     {"character_set_system", "utf8mb3"},
     {"connect_timeout", "10"},
     {"datadir", ""},
-    {"event_scheduler", "DISABLED"},
+    {"event_scheduler", "ON"},
     {"ft_boolean_syntax", "+ -><()~*:\"\"&|"},
     {"ft_max_word_len", "84"},
     {"ft_min_word_len", "4"},
     {"ft_stopword_file", "(built-in)"},
     {"general_log", "OFF"},
     {"have_compress", "NO"},
-    {"have_geometry", "NO"},
+    {"have_geometry", "YES"},
     {"have_openssl", "YES"},
     {"have_profiling", "NO"},
     {"have_query_cache", "NO"},

@@ -16,6 +16,12 @@ struct RowOutput {
   void add_row(std::initializer_list<Cell> row) const { consume({row.begin(), row.size()}); }
 };
 
+inline constexpr const char* kCatalogName = "def";
+
+// The columns from DATA_TYPE to COLUMN_TYPE or DTD_IDENTIFIER.
+using TypeCells = std::array<Cell, 9>;
+TypeCells describe_type(const Type& type);
+
 // table_rows.cpp: the rows about one table or view.
 void add_table_rows(const RowOutput& output, const Table& table);
 void add_partition_rows(const RowOutput& output, const Table& table);
@@ -42,6 +48,9 @@ void add_account_privilege_rows(const RowOutput& output);
 void add_database_privilege_rows(const RowOutput& output);
 
 // information_schema.cpp
+// The names of all databases, or only `filter`.
+std::vector<std::string> list_database_names(SessionContext& context,
+                                             std::optional<std::string_view> filter = {});
 // The tables and views of a database, as of the newest commit; none if there is no such database.
 void visit_current_tables(SessionContext& context, std::string_view database,
                           absl::FunctionRef<void(const TablePtr&)> visit);

@@ -5,17 +5,20 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_rows.h"
+#include "sql/show/program_rows.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
 
-// A table with neither function is empty: it lists objects that cannot exist here.
+// A table without a function is empty: it lists objects that cannot exist here.
 struct InformationTable {
   std::string_view name;
   std::string_view columns;  // For parse_columns().
   void (*add_rows)(const RowOutput&) = nullptr;
   void (*add_rows_of_table)(const RowOutput&, const Table&) = nullptr;
+  void (*add_rows_of_database)(const RowOutput&, std::string_view) = nullptr;
+  std::string_view database_column;  // Set with `add_rows_of_database`.
 };
 
 constexpr InformationTable kInformationTables[] = {
@@ -43,7 +46,8 @@ constexpr InformationTable kInformationTables[] = {
      "EVENT_CATALOG,EVENT_SCHEMA,EVENT_NAME,DEFINER,TIME_ZONE,EVENT_BODY,EVENT_DEFINITION*,"
      "EVENT_TYPE,EXECUTE_AT@,INTERVAL_VALUE,INTERVAL_FIELD,SQL_MODE,STARTS@,ENDS@,STATUS,"
      "ON_COMPLETION,CREATED@,LAST_ALTERED@,LAST_EXECUTED@,EVENT_COMMENT,ORIGINATOR#,"
-     "CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION"},
+     "CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION",
+     nullptr, nullptr, add_event_rows, "EVENT_SCHEMA"},
     {"FILES",
      "FILE_ID#,FILE_NAME,FILE_TYPE,TABLESPACE_NAME,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,"
      "LOGFILE_GROUP_NAME,LOGFILE_GROUP_NUMBER#,ENGINE,FULLTEXT_KEYS,DELETED_ROWS#,"
@@ -63,7 +67,8 @@ constexpr InformationTable kInformationTables[] = {
      "SPECIFIC_CATALOG,SPECIFIC_SCHEMA,SPECIFIC_NAME,ORDINAL_POSITION#,PARAMETER_MODE,"
      "PARAMETER_NAME,DATA_TYPE,CHARACTER_MAXIMUM_LENGTH#,CHARACTER_OCTET_LENGTH#,"
      "NUMERIC_PRECISION#,NUMERIC_SCALE#,DATETIME_PRECISION#,CHARACTER_SET_NAME,COLLATION_NAME,"
-     "DTD_IDENTIFIER*,ROUTINE_TYPE"},
+     "DTD_IDENTIFIER*,ROUTINE_TYPE",
+     nullptr, nullptr, add_parameter_rows, "SPECIFIC_SCHEMA"},
     {"PARTITIONS",
      "TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,PARTITION_NAME,SUBPARTITION_NAME,"
      "PARTITION_ORDINAL_POSITION#,SUBPARTITION_ORDINAL_POSITION#,PARTITION_METHOD,"
@@ -86,7 +91,8 @@ constexpr InformationTable kInformationTables[] = {
      "DATETIME_PRECISION#,CHARACTER_SET_NAME,COLLATION_NAME,DTD_IDENTIFIER*,ROUTINE_BODY,"
      "ROUTINE_DEFINITION*,EXTERNAL_NAME,EXTERNAL_LANGUAGE,PARAMETER_STYLE,IS_DETERMINISTIC,"
      "SQL_DATA_ACCESS,SQL_PATH,SECURITY_TYPE,CREATED@,LAST_ALTERED@,SQL_MODE,ROUTINE_COMMENT*,"
-     "DEFINER,CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION"},
+     "DEFINER,CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION",
+     nullptr, nullptr, add_routine_rows, "ROUTINE_SCHEMA"},
     {"SCHEMATA",
      "CATALOG_NAME,SCHEMA_NAME,DEFAULT_CHARACTER_SET_NAME,DEFAULT_COLLATION_NAME,SQL_PATH,"
      "SCHEMA_COMMENT",
@@ -117,7 +123,8 @@ constexpr InformationTable kInformationTables[] = {
      "EVENT_OBJECT_SCHEMA,EVENT_OBJECT_TABLE,ACTION_ORDER#,ACTION_CONDITION*,ACTION_STATEMENT*,"
      "ACTION_ORIENTATION,ACTION_TIMING,ACTION_REFERENCE_OLD_TABLE,ACTION_REFERENCE_NEW_TABLE,"
      "ACTION_REFERENCE_OLD_ROW,ACTION_REFERENCE_NEW_ROW,CREATED@,SQL_MODE,DEFINER,"
-     "CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION"},
+     "CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION",
+     nullptr, nullptr, add_trigger_rows, "TRIGGER_SCHEMA"},
     {"USER_PRIVILEGES", "GRANTEE,TABLE_CATALOG,PRIVILEGE_TYPE,IS_GRANTABLE",
      add_account_privilege_rows},
     {"VIEWS",
@@ -156,6 +163,8 @@ std::optional<std::string_view> find_filter(const Table& table,
   return filter != filters.end() ? std::optional(filter->value) : std::nullopt;
 }
 
+}  // namespace
+
 std::vector<std::string> list_database_names(SessionContext& context,
                                              std::optional<std::string_view> filter) {
   if (filter) {
@@ -168,8 +177,6 @@ std::vector<std::string> list_database_names(SessionContext& context,
   }
   return names;
 }
-
-}  // namespace
 
 Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns) {
   TableDefinition definition{
@@ -208,6 +215,13 @@ void scan_information_table(SessionContext& context, const Table& table,
                          consume(row);
                        }
                      }});
+  }
+  if (source.add_rows_of_database != nullptr) {
+    for (const std::string& database :
+         list_database_names(context, find_filter(table, filters, source.database_column))) {
+      context.get_timer().check_interrupt();
+      source.add_rows_of_database(output, database);
+    }
   }
   if (source.add_rows_of_table == nullptr) {
     return;

@@ -10,6 +10,7 @@
 #include "sql/ddl/views.h"
 #include "sql/show/identifier_quoting.h"
 #include "sql/show/information_rows.h"
+#include "sql/show/program_rows.h"
 #include "sql/show/show_create.h"
 #include "sql/storage_error.h"
 
@@ -51,9 +52,14 @@ class ShowRunner {
       case Form::kPrivileges:
         return show_privileges();
       case Form::kTriggers:
+        return show_triggers();
       case Form::kEvents:
+        return show_events();
       case Form::kRoutines:
-        return show_stored_programs();
+        return show_routines();
+      case Form::kCreateProgram:
+        return show_create_program(context_, *statement_.program_kind,
+                                   context_.resolve_table(statement_.table));
       default:
         return show_server_state();
     }
@@ -66,9 +72,10 @@ class ShowRunner {
     return !statement_.like_pattern || collation.matches_like(name, *statement_.like_pattern);
   }
 
-  // LIKE applies to the first column.
+  // LIKE applies to the result's column `like_column`.
   ResultTable project(std::string_view source_name, const Titles& titles,
-                      absl::FunctionRef<void(const RowOutput&)> add_rows) const {
+                      absl::FunctionRef<void(const RowOutput&)> add_rows,
+                      std::size_t like_column = 0) const {
     const TableDefinition& source = *get_information_table(source_name).definition;
     std::vector<std::uint32_t> indexes;
     std::vector<ColumnDefinition> columns;
@@ -77,10 +84,11 @@ class ShowRunner {
       columns.push_back({title, source.columns[indexes.back()].type});
     }
     ResultTable result(std::move(columns));
-    const bool is_case_sensitive = source_name == "TABLES" || source_name == "SCHEMATA";
+    const bool is_case_sensitive =
+        source_name == "TABLES" || source_name == "TRIGGERS" || source_name == "SCHEMATA";
     const auto add_row = [&](std::span<const Cell> row) {
       if (statement_.like_pattern &&
-          !is_selected(row[indexes.front()].get().as_string(), is_case_sensitive)) {
+          !is_selected(row[indexes[like_column]].get().as_string(), is_case_sensitive)) {
         return;
       }
       std::vector<Cell> projected(indexes.size());
@@ -294,17 +302,68 @@ class ShowRunner {
     return result;
   }
 
-  // There are none, but dump tools ask.
-  ResultTable show_stored_programs() const {
-    const std::string_view columns =
-        statement_.type == Form::kTriggers
-            ? "Trigger,Event,Table,Statement,Timing,Created@,sql_mode,Definer"
-        : statement_.type == Form::kEvents
-            ? "Db,Name,Definer,Time zone,Type,Execute at@,Interval value,"
-              "Interval field,Starts@,Ends@,Status,Originator#"
-            : "Db,Name,Type,Definer,Modified@,Created@,Security_type,Comment";
-    return ResultTable(parse_columns(
-        fmt::format("{},character_set_client,collation_connection,Database Collation", columns)));
+  ResultTable project_programs(std::string_view source_name, Titles titles, std::size_t like_column,
+                               absl::FunctionRef<void(const RowOutput&)> add_rows) const {
+    titles.insert(titles.end(), {{"CHARACTER_SET_CLIENT", "character_set_client"},
+                                 {"COLLATION_CONNECTION", "collation_connection"},
+                                 {"DATABASE_COLLATION", "Database Collation"}});
+    return project(source_name, titles, add_rows, like_column);
+  }
+
+  ResultTable show_triggers() const {
+    return project_programs(
+        "TRIGGERS",
+        {{"TRIGGER_NAME", "Trigger"},
+         {"EVENT_MANIPULATION", "Event"},
+         {"EVENT_OBJECT_TABLE", "Table"},
+         {"ACTION_STATEMENT", "Statement"},
+         {"ACTION_TIMING", "Timing"},
+         {"CREATED", "Created"},
+         {"SQL_MODE", "sql_mode"},
+         {"DEFINER", "Definer"}},
+        2, [this](const RowOutput& output) { add_trigger_rows(output, get_visible_database()); });
+  }
+
+  ResultTable show_events() const {
+    const std::string_view database = context_.resolve_database(statement_.table.database);
+    if (!is_information_schema(database)) {
+      context_.get_session_login().require_database_privilege(database, kEventPrivilege);
+    }
+    return project_programs(
+        "EVENTS",
+        {{"EVENT_SCHEMA", "Db"},
+         {"EVENT_NAME", "Name"},
+         {"DEFINER", "Definer"},
+         {"TIME_ZONE", "Time zone"},
+         {"EVENT_TYPE", "Type"},
+         {"EXECUTE_AT", "Execute at"},
+         {"INTERVAL_VALUE", "Interval value"},
+         {"INTERVAL_FIELD", "Interval field"},
+         {"STARTS", "Starts"},
+         {"ENDS", "Ends"},
+         {"STATUS", "Status"},
+         {"ORIGINATOR", "Originator"}},
+        1, [database](const RowOutput& output) { add_event_rows(output, database); });
+  }
+
+  ResultTable show_routines() const {
+    return project_programs("ROUTINES",
+                            {{"ROUTINE_SCHEMA", "Db"},
+                             {"ROUTINE_NAME", "Name"},
+                             {"ROUTINE_TYPE", "Type"},
+                             {"DEFINER", "Definer"},
+                             {"LAST_ALTERED", "Modified"},
+                             {"CREATED", "Created"},
+                             {"SECURITY_TYPE", "Security_type"},
+                             {"ROUTINE_COMMENT", "Comment"}},
+                            1, [this](const RowOutput& output) {
+                              if (!statement_.program_kind) {
+                                return;
+                              }
+                              for (const std::string& database : list_database_names(context_)) {
+                                add_routine_rows(output, database, *statement_.program_kind);
+                              }
+                            });
   }
 
   ResultTable show_server_state() const {

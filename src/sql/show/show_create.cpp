@@ -125,7 +125,9 @@ class TableFormatter {
     std::vector<std::string> parts;
     for (const KeyPart& part : index.parts) {
       parts.push_back(quote_identifier(definition_.columns[part.column_index].name) +
-                      (part.prefix_length != 0 ? fmt::format("({})", part.prefix_length) : "") +
+                      (part.prefix_length != 0 && !index.is_spatial
+                           ? fmt::format("({})", part.prefix_length)
+                           : "") +
                       (part.is_descending && !is_hashed ? " DESC" : ""));
     }
     std::string options;
@@ -133,9 +135,11 @@ class TableFormatter {
       options += is_hashed ? " USING HASH" : "";
       options += index.comment.empty() ? "" : " COMMENT " + quote_string(index.comment);
     }
-    return fmt::format("{}{} ({}){}", kKeywords[static_cast<std::size_t>(index.kind)],
-                       index.kind == IndexKind::kPrimary ? "" : quote_identifier(index.name),
-                       fmt::join(parts, ","), options);
+    return fmt::format(
+        "{}{} ({}){}",
+        index.is_spatial ? "SPATIAL KEY " : kKeywords[static_cast<std::size_t>(index.kind)],
+        index.kind == IndexKind::kPrimary ? "" : quote_identifier(index.name),
+        fmt::join(parts, ","), options);
   }
 
   std::string format_foreign_key(const ForeignKeyDefinition& foreign_key) const {
@@ -204,24 +208,28 @@ std::string format_create_table(SessionContext& context, const Table& table) {
   return TableFormatter(context, table).format_table();
 }
 
-std::string get_definer_name(SessionContext& context, const ViewDefinition& view) {
-  const Login* login = find_cached_definer(context.get_catalog(), view.definer);
-  return login != nullptr ? login->get_qualified_name() : view.definer;
+std::string get_definer_name(SessionContext& context, std::string_view definer) {
+  const Login* login = find_cached_definer(context.get_catalog(), definer);
+  return login != nullptr ? login->get_qualified_name() : std::string(definer);
+}
+
+std::string format_definer_clause(SessionContext& context, std::string_view definer) {
+  const std::string name = get_definer_name(context, definer);
+  const std::size_t separator = name.rfind('@');
+  return fmt::format("DEFINER={}@{}", quote_identifier(name.substr(0, separator)),
+                     quote_identifier(name.substr(separator + 1)));
 }
 
 std::string format_create_view(SessionContext& context, const Table& view) {
   const ViewDefinition& definition = view.definition->view;
-  const std::string definer = get_definer_name(context, definition);
-  const std::size_t separator = definer.rfind('@');
   const std::string check_clause =
       definition.check_option == CheckOption::kNone
           ? ""
           : fmt::format(" WITH {} CHECK OPTION",
                         kCheckOptionNames[static_cast<std::size_t>(definition.check_option)]);
   const std::string options =
-      fmt::format("ALGORITHM={} DEFINER={}@{} SQL SECURITY {} ", definition.get_algorithm_name(),
-                  quote_identifier(definer.substr(0, separator)),
-                  quote_identifier(definer.substr(separator + 1)),
+      fmt::format("ALGORITHM={} {} SQL SECURITY {} ", definition.get_algorithm_name(),
+                  format_definer_clause(context, definition.definer),
                   definition.has_invoker_rights ? "INVOKER" : "DEFINER");
   return fmt::format(
       "CREATE {}VIEW {} AS {}{}", context.get_sql_mode().has(SqlMode::kAnsi) ? "" : options,

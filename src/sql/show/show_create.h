@@ -15,7 +15,8 @@ class SessionContext;
 std::string format_create_table(SessionContext& context, const Table& table);
 std::string format_create_view(SessionContext& context, const Table& view);
 // As name@host.
-std::string get_definer_name(SessionContext& context, const ViewDefinition& view);
+std::string get_definer_name(SessionContext& context, std::string_view definer);
+std::string format_definer_clause(SessionContext& context, std::string_view definer);
 std::string format_create_database(const Database& database, bool if_not_exists);
 
 // What follows DEFAULT. Absent if the column has no default other than NULL.

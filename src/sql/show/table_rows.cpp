@@ -12,8 +12,6 @@
 namespace tenantdb::sql {
 namespace {
 
-constexpr const char* kCatalog = "def";
-
 struct TableSizes {
   std::uint64_t row_count = 0;
   std::uint64_t data_bytes = 0;
@@ -91,7 +89,7 @@ std::optional<std::uint64_t> get_numeric_precision(const Type& type) {
 
 // In characters and in bytes.
 std::pair<Cell, Cell> get_maximum_lengths(const Type& type) {
-  if (!type.has_collation() || type.is_uuid()) {
+  if (!type.has_collation() || type.is_uuid() || type.is_geometry()) {
     return {};
   }
   const std::uint64_t length = type.get_display_length();
@@ -148,7 +146,7 @@ void add_table_rows(const RowOutput& output, const Table& table) {
   const TableDefinition& definition = *table.definition;
   if (definition.kind != TableKind::kBase) {
     const bool is_view = definition.kind == TableKind::kView;
-    return output.add_row({kCatalog,
+    return output.add_row({kCatalogName,
                            table.database_name,
                            definition.name,
                            is_view ? "VIEW" : "SYSTEM VIEW",
@@ -173,7 +171,7 @@ void add_table_rows(const RowOutput& output, const Table& table) {
                            {}});
   }
   const TableSizes sizes = get_sizes(output.context, table);
-  output.add_row({kCatalog,
+  output.add_row({kCatalogName,
                   table.database_name,
                   definition.name,
                   "BASE TABLE",
@@ -201,7 +199,7 @@ void add_table_rows(const RowOutput& output, const Table& table) {
 void add_partition_rows(const RowOutput& output, const Table& table) {
   if (table.definition->kind == TableKind::kBase) {
     const TableSizes sizes = get_sizes(output.context, table);
-    output.add_row({kCatalog,
+    output.add_row({kCatalogName,
                     table.database_name,
                     table.definition->name,
                     {},
@@ -237,12 +235,28 @@ void add_view_rows(const RowOutput& output, const Table& table) {
   const bool shows_text =
       (output.context.get_session_login().get_login().get_privileges(table.database_name) &
        kShowViewPrivilege) != 0;
-  output.add_row({kCatalog, table.database_name, table.definition->name,
-                  shows_text ? view.query_text : "",
-                  kCheckOptionNames[static_cast<std::size_t>(view.check_option)],
-                  is_view_updatable(view) ? "YES" : "NO", get_definer_name(output.context, view),
-                  view.has_invoker_rights ? "INVOKER" : "DEFINER", "utf8mb4",
-                  table.definition->collation->name, view.get_algorithm_name()});
+  output.add_row(
+      {kCatalogName, table.database_name, table.definition->name, shows_text ? view.query_text : "",
+       kCheckOptionNames[static_cast<std::size_t>(view.check_option)],
+       is_view_updatable(view) ? "YES" : "NO", get_definer_name(output.context, view.definer),
+       view.has_invoker_rights ? "INVOKER" : "DEFINER", "utf8mb4",
+       table.definition->collation->name, view.get_algorithm_name()});
+}
+
+TypeCells describe_type(const Type& type) {
+  const bool is_text = type.get_charset() != Charset::kBinary && !type.is_uuid();
+  const bool has_scale = type.is_integer() || type.id == TypeId::kDecimal ||
+                         (type.is_floating() && type.scale != kFloatingScale);
+  const std::pair<Cell, Cell> lengths = get_maximum_lengths(type);
+  return {get_type_name(type),
+          lengths.first,
+          lengths.second,
+          get_numeric_precision(type),
+          has_scale ? Cell(type.scale) : Cell(),
+          type.is_temporal() && type.id != TypeId::kDate ? Cell(type.scale) : Cell(),
+          is_text ? Cell(get_charset_name(type.get_charset())) : Cell(),
+          is_text ? Cell(type.collation->name) : Cell(),
+          format_type(type)};
 }
 
 void add_column_rows(const RowOutput& output, const Table& stored_table) {
@@ -262,32 +276,18 @@ void add_column_rows(const RowOutput& output, const Table& stored_table) {
     if (!default_text && type.is_nullable && !output.is_for_show) {
       default_text = "NULL";
     }
-    const bool is_text = type.get_charset() != Charset::kBinary && !type.is_uuid();
-    const bool has_scale = type.is_integer() || type.id == TypeId::kDecimal ||
-                           (type.is_floating() && type.scale != kFloatingScale);
-    const std::pair<Cell, Cell> lengths = get_maximum_lengths(type);
-    output.add_row({kCatalog,
-                    table.database_name,
-                    definition.name,
-                    column.name,
-                    index + 1,
-                    default_text,
-                    type.is_nullable ? "YES" : "NO",
-                    get_type_name(type),
-                    lengths.first,
-                    lengths.second,
-                    get_numeric_precision(type),
-                    has_scale ? Cell(type.scale) : Cell(),
-                    type.is_temporal() && type.id != TypeId::kDate ? Cell(type.scale) : Cell(),
-                    is_text ? Cell(get_charset_name(type.get_charset())) : Cell(),
-                    is_text ? Cell(type.collation->name) : Cell(),
-                    format_type(type),
-                    get_key_label(definition, index),
-                    get_extra(column),
-                    privileges,
-                    column.comment,
-                    column.is_generated() ? "ALWAYS" : "NEVER",
-                    column.is_generated() ? Cell(column.generated_expression) : Cell()});
+    std::vector<Cell> row{kCatalogName,
+                          table.database_name,
+                          definition.name,
+                          column.name,
+                          index + 1,
+                          default_text,
+                          type.is_nullable ? "YES" : "NO"};
+    std::ranges::move(describe_type(type), std::back_inserter(row));
+    row.insert(row.end(), {get_key_label(definition, index), get_extra(column), privileges,
+                           column.comment, column.is_generated() ? "ALWAYS" : "NEVER",
+                           column.is_generated() ? Cell(column.generated_expression) : Cell()});
+    output.consume(row);
   }
 }
 
@@ -301,7 +301,7 @@ void add_index_rows(const RowOutput& output, const Table& table) {
       const ColumnDefinition& column = definition.columns[part.column_index];
       const bool has_cardinality =
           index.is_unique() && position == index.parts.size() && !table.is_temporary();
-      output.add_row({kCatalog,
+      output.add_row({kCatalogName,
                       table.database_name,
                       definition.name,
                       !index.is_unique(),
@@ -314,7 +314,9 @@ void add_index_rows(const RowOutput& output, const Table& table) {
                       part.prefix_length != 0 ? Cell(part.prefix_length) : Cell(),
                       {},
                       column.type.is_nullable ? "YES" : "",
-                      is_fulltext ? "FULLTEXT" : "BTREE",
+                      is_fulltext        ? "FULLTEXT"
+                      : index.is_spatial ? "SPATIAL"
+                                         : "BTREE",
                       "",
                       index.comment,
                       "NO"});
@@ -326,7 +328,7 @@ void add_constraint_rows(const RowOutput& output, const Table& table) {
   const TableDefinition& definition = *table.definition;
   const auto add_constraint = [&](const std::string& name, const char* type) {
     output.add_row(
-        {kCatalog, table.database_name, name, table.database_name, definition.name, type});
+        {kCatalogName, table.database_name, name, table.database_name, definition.name, type});
   };
   for (const IndexDefinition& index : definition.indexes) {
     if (index.is_unique()) {
@@ -346,10 +348,10 @@ void add_key_column_rows(const RowOutput& output, const Table& table) {
   const std::string& database = table.database_name;
   for (const IndexDefinition& index : definition.indexes) {
     for (std::size_t part = 0; index.is_unique() && part < index.parts.size(); ++part) {
-      output.add_row({kCatalog,
+      output.add_row({kCatalogName,
                       database,
                       index.name,
-                      kCatalog,
+                      kCatalogName,
                       database,
                       definition.name,
                       definition.columns[index.parts[part].column_index].name,
@@ -363,9 +365,10 @@ void add_key_column_rows(const RowOutput& output, const Table& table) {
   for (const ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
     const QualifiedName parent = get_parent_name(database, foreign_key);
     for (std::size_t part = 0; part < foreign_key.column_indexes.size(); ++part) {
-      output.add_row({kCatalog, database, foreign_key.name, kCatalog, database, definition.name,
-                      definition.columns[foreign_key.column_indexes[part]].name, part + 1, part + 1,
-                      parent.database, parent.name, foreign_key.parent_columns[part]});
+      output.add_row({kCatalogName, database, foreign_key.name, kCatalogName, database,
+                      definition.name, definition.columns[foreign_key.column_indexes[part]].name,
+                      part + 1, part + 1, parent.database, parent.name,
+                      foreign_key.parent_columns[part]});
     }
   }
 }
@@ -373,7 +376,8 @@ void add_key_column_rows(const RowOutput& output, const Table& table) {
 void add_foreign_key_rows(const RowOutput& output, const Table& table) {
   for (const ForeignKeyDefinition& foreign_key : table.definition->foreign_keys) {
     const QualifiedName parent = get_parent_name(table.database_name, foreign_key);
-    output.add_row({kCatalog, table.database_name, foreign_key.name, kCatalog, parent.database,
+    output.add_row({kCatalogName, table.database_name, foreign_key.name, kCatalogName,
+                    parent.database,
                     find_referenced_index_name(output.context, parent, foreign_key), "NONE",
                     get_action_name(foreign_key.on_update), get_action_name(foreign_key.on_delete),
                     table.definition->name, parent.name});
@@ -383,8 +387,8 @@ void add_foreign_key_rows(const RowOutput& output, const Table& table) {
 void add_check_rows(const RowOutput& output, const Table& table) {
   visit_checks(*table.definition,
                [&](const std::string& name, const char* level, const std::string& expression) {
-                 output.add_row({kCatalog, table.database_name, table.definition->name, name, level,
-                                 expression});
+                 output.add_row({kCatalogName, table.database_name, table.definition->name, name,
+                                 level, expression});
                });
 }
 

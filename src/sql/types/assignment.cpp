@@ -8,6 +8,7 @@
 #include "sql/types/comparison.h"
 #include "sql/types/conversion.h"
 #include "sql/types/format.h"
+#include "sql/types/geometry.h"
 #include "sql/types/numeric.h"
 #include "sql/types/uuid.h"
 
@@ -27,6 +28,7 @@ class Assignment {
       return clamp_hex_literal();
     if (to_.is_integer()) return convert_to_integer();
     if (to_.is_uuid()) return convert_to_uuid();
+    if (to_.is_geometry()) return convert_to_geometry();
     if (to_.is_string()) return convert_to_string();
     if (to_.is_floating()) return convert_to_floating();
     switch (to_.id) {
@@ -338,6 +340,27 @@ class Assignment {
                                     (from_.id == TypeId::kDouble && from_.scale != kFloatingScale);
     return has_display_digits &&
            (is_computed || !(target_.is_type_change || to_.is_large_object()));
+  }
+
+  Value convert_to_geometry() const {
+    if (!from_.is_string()) {
+      throw_error(ErrorNumber::kIllegalOperandTypes,
+                  "Cannot cast '{}' as '{}' in assignment of `{}`", get_type_name(from_),
+                  get_type_name(to_), target_.column_name);
+    }
+    // An omitted NOT NULL column holds the empty string, which a dump must be able to restore.
+    if (value_.as_string().empty() && !context_.sql_mode.is_strict()) return value_;
+    const std::optional<Geometry> geometry = parse_spatial_value(value_.as_string());
+    if (!geometry) {
+      throw_error(ErrorNumber::kInvalidGeometry,
+                  "Cannot get geometry object from data you send to the GEOMETRY field");
+    }
+    if (to_.geometry < GeometryKind::kCollection && geometry->kind != to_.geometry) {
+      throw SqlError(ErrorNumber::kWrongValueForColumn,
+                     describe(fmt::format("Incorrect {} value: '{:.128}'", get_type_name(to_),
+                                          format_wkt(*geometry))));
+    }
+    return value_;
   }
 
   Value convert_to_string() const {

@@ -30,6 +30,7 @@ enum ValueTag : std::uint8_t {
 };
 
 enum TypeFlag : std::uint8_t { kUnsignedFlag = 1, kZerofillFlag = 2, kNullableFlag = 4 };
+constexpr int kGeometryShift = 4;
 
 void append_signed_varint(std::string& output, std::int64_t number) {
   append_varint(output, static_cast<std::uint64_t>(number) << 1 ^ (number < 0 ? ~0ULL : 0));
@@ -176,6 +177,13 @@ void append_key(std::string& key, Value value, const Type& type, std::uint32_t p
   }
 }
 
+std::string make_name_key(std::string_view name) {
+  std::string key;
+  append_key(key, Value::from_string(name),
+             make_string_type(TypeId::kLongText, get_default_collation(Charset::kUtf8mb4)));
+  return key;
+}
+
 void append_key_prefix(std::string& key, std::string_view prefix, const Type& type) {
   type.collation->append_key_prefix(key += kValueKey, prefix);
 }
@@ -241,9 +249,9 @@ void skip_values(std::string_view& input, std::size_t count) {
 
 void append_type(std::string& output, const Type& type) {
   output += static_cast<char>(type.id);
-  output += static_cast<char>((type.is_unsigned ? kUnsignedFlag : 0) |
-                              (type.is_zerofill ? kZerofillFlag : 0) |
-                              (type.is_nullable ? kNullableFlag : 0));
+  output += static_cast<char>(
+      (type.is_unsigned ? kUnsignedFlag : 0) | (type.is_zerofill ? kZerofillFlag : 0) |
+      (type.is_nullable ? kNullableFlag : 0) | static_cast<int>(type.geometry) << kGeometryShift);
   output += static_cast<char>(type.scale);
   append_varint(output, type.length);
   if (type.has_collation()) append_fixed(output, type.collation->id);
@@ -261,6 +269,8 @@ Type read_type(std::string_view& input) {
   type.is_unsigned = (flags & kUnsignedFlag) != 0;
   type.is_zerofill = (flags & kZerofillFlag) != 0;
   type.is_nullable = (flags & kNullableFlag) != 0;
+  type.geometry = static_cast<GeometryKind>(flags >> kGeometryShift);
+  if (type.geometry > GeometryKind::kAny) reader.mark_failed();
   type.scale = reader.read_fixed<std::uint8_t>();
   type.length = static_cast<std::uint32_t>(reader.read_varint());
   if (type.has_collation()) {

@@ -16,6 +16,8 @@ namespace tenantdb::sql {
 // as have equal dates and datetimes. A nonzero `prefix_length` limits a string's characters.
 void append_key(std::string& key, Value value, const Type& type, std::uint32_t prefix_length = 0);
 
+// A key for the UTF-8 name of a routine, an event or a variable, which ignores letter case.
+std::string make_name_key(std::string_view name);
 // The key of NULL is this one byte. Every other key starts with a greater byte, below 0xFF.
 inline constexpr char kNullKey = '\x00';
 

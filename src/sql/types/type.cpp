@@ -9,6 +9,7 @@
 #include "sql/preemption.h"
 #include "sql/types/ascii.h"
 #include "sql/types/format.h"
+#include "sql/types/geometry.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -142,6 +143,7 @@ Type Type::get_column_type() const {
           .is_unsigned = is_unsigned,
           .is_zerofill = is_zerofill,
           .is_nullable = is_nullable,
+          .geometry = geometry,
           .scale = scale,
           .length = traits.column_width != 0 ? traits.column_width : length,
           .collation = collation,
@@ -225,6 +227,12 @@ Type Type::with_full_width() const {
   if (id == TypeId::kTinyInt && !is_zerofill)
     type.length = std::max(length, make_integer_type(id, is_unsigned).length);
   return type;
+}
+
+Type make_geometry_type(GeometryKind kind) {
+  return {.id = TypeId::kLongText,
+          .geometry = kind,
+          .collation = &get_default_collation(Charset::kBinary)};
 }
 
 Type make_json_type() {
@@ -331,6 +339,7 @@ bool have_same_definition(const Type& left, const Type& right) {
   return left.id == right.id && left.is_unsigned == right.is_unsigned &&
          left.is_zerofill == right.is_zerofill && left.scale == right.scale &&
          left.length == right.length && left.collation == right.collation &&
+         left.geometry == right.geometry &&
          (!left.has_members() || *left.members == *right.members);
 }
 
@@ -347,6 +356,7 @@ std::string format_type(const Type& type) {
 
 std::string_view get_type_name(const Type& type) {
   if (type.is_uuid()) return "uuid";
+  if (type.is_geometry()) return get_geometry_name(type.geometry);
   const TypeTraits& traits = get_traits(type.id);
   const bool is_binary = type.get_charset() == Charset::kBinary && !traits.binary_name.empty();
   return is_binary ? traits.binary_name : traits.name;
@@ -396,7 +406,9 @@ ColumnMetadata get_column_metadata(const Type& type, const Collation* result_col
   const std::uint64_t length = std::uint64_t{type.get_display_length()} *
                                (is_byte_count ? 1 : get_max_character_bytes(collation->charset));
   constexpr std::uint8_t kProtocolFloatingScale = 31;
-  return {get_traits(type.id).protocol_type, get_protocol_id(*collation),
+  constexpr std::uint8_t kGeometryProtocolType = 255;
+  return {type.is_geometry() ? kGeometryProtocolType : get_traits(type.id).protocol_type,
+          get_protocol_id(*collation),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(length, ~0U)),
           get_protocol_flags(type),
           type.is_floating() ? std::min(type.scale, kProtocolFloatingScale) : type.scale};

@@ -56,11 +56,25 @@ enum class Coercibility : std::uint8_t {
 // The scale of FLOAT and DOUBLE without (M,D).
 inline constexpr std::uint8_t kFloatingScale = 39;
 
+// The numbers up to kCollection are those of well-known binary. All are part of the stored format.
+enum class GeometryKind : std::uint8_t {
+  kNone,
+  kPoint,
+  kLineString,
+  kPolygon,
+  kMultiPoint,
+  kMultiLineString,
+  kMultiPolygon,
+  kCollection,
+  kAny,
+};
+
 struct Type {
   TypeId id = TypeId::kNull;
   bool is_unsigned = false;
   bool is_zerofill = false;
   bool is_nullable = true;
+  GeometryKind geometry = GeometryKind::kNone;  // Set on a LONGBLOB; see geometry.h.
   Coercibility coercibility = Coercibility::kImplicit;
   std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.
   // Display width of integers, FLOAT and DOUBLE; precision of DECIMAL; bits of BIT; characters of
@@ -78,6 +92,7 @@ struct Type {
   bool is_large_object() const { return id >= TypeId::kTinyText && id <= TypeId::kJson; }
   bool is_json() const { return id == TypeId::kJson || traits.has_json_check; }
   bool is_uuid() const { return collation != nullptr && collation->is_uuid; }
+  bool is_geometry() const { return geometry != GeometryKind::kNone; }
   bool has_members() const { return id >= TypeId::kEnum; }
   bool has_collation() const { return id >= TypeId::kChar; }
   Charset get_charset() const { return collation ? collation->charset : Charset::kBinary; }
@@ -120,6 +135,7 @@ Type make_temporal_type(TypeId id, int scale = 0);
 Type make_string_type(TypeId id, const Collation& collation, std::uint32_t length = 0);
 Type make_json_type();
 Type make_uuid_type();
+Type make_geometry_type(GeometryKind kind);
 Type make_member_type(TypeId id, const Collation& collation, std::vector<std::string> members);
 // VARCHAR, or the smallest TEXT type when `character_count` is too large for it.
 Type make_string_type_for_length(const Collation& collation, std::uint64_t character_count);

@@ -126,6 +126,12 @@ Type unify_non_null_types(std::span<const Type> types, std::string_view operatio
   const bool have_same_id =
       std::ranges::all_of(types, [&](const Type& type) { return type.id == types.front().id; });
   if (std::ranges::any_of(types, &Type::is_uuid)) return make_uuid_type();
+  if (std::ranges::all_of(types, &Type::is_geometry)) {
+    const GeometryKind kind = types.front().geometry;
+    const bool have_same_kind =
+        std::ranges::count(types, kind, &Type::geometry) == std::ssize(types);
+    return make_geometry_type(have_same_kind ? kind : GeometryKind::kAny);
+  }
   Type result;
   if (have_same_id && (types.front().id == TypeId::kBit || types.front().id == TypeId::kYear)) {
     result = std::ranges::max(types, {}, &Type::length);

@@ -276,7 +276,14 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
     TDB_TRY(log_.check_health());
     return make_not_owner_error();
   }
+  report_role_change();
   return {};
+}
+
+void AccountCopy::report_role_change() {
+  if (has_schedule()) {
+    context_.on_schedule_change(get_key());
+  }
 }
 
 Result<std::shared_ptr<Sequencer>> AccountCopy::import_transactions(
@@ -301,6 +308,7 @@ void AccountCopy::become_replica(TimePoint decision_deadline) {
   if (sequencer != nullptr) {
     sequencer->get_transactions().close();
   }
+  report_role_change();
 }
 
 Sequence AccountCopy::set_acknowledgement_required(bool is_required) {

@@ -65,6 +65,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<std::shared_ptr<TransactionManager>> get_transactions() override;
   bool is_owner() const override;
   void release_counter_reservations() override;
+  bool has_schedule() const override { return storage_manager_.has_schedule(); }
   Epoch get_first_owner_epoch() const override { return first_owner_epoch_; }
   Result<void> become_owner(const OwnerOptions& options) override;
   void become_replica(TimePoint decision_deadline = TimePoint::min()) override;
@@ -121,6 +122,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<void> discard_history() override { return storage_manager_.discard_history(); }
 
  private:
+  void report_role_change();
   History get_history() { return {context_, log_, storage_manager_, shared_from_this()}; }
   Result<void> append_in_order(std::string_view records);
   Result<std::shared_ptr<Sequencer>> create_sequencer();

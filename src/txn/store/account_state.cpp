@@ -36,6 +36,14 @@ Result<absl::btree_map<Space, SpaceTotals>> scan_totals(const engine::Snapshot& 
   }
 }
 
+// The system database tells whether the account is suspended.
+bool may_change_schedule(DatabaseId database, const Mutation& mutation) {
+  return mutation.kind == Mutation::Kind::kDropDatabase ||
+         (mutation.kind == Mutation::Kind::kWrite &&
+          (database == kSystemDatabase ? mutation.space < kReplacementSpace
+                                       : mutation.space == kScheduleSpace));
+}
+
 }  // namespace
 
 Result<void> LogEnd::advance(const changelog::RecordHeader& header, ErrorCode code) {
@@ -74,11 +82,13 @@ Result<void> AccountState::apply_record(const changelog::Record& record) {
   }
   TDB_TRY(record.visit_mutations([&](const Mutation& mutation) {
     apply_mutation(database, mutation);
+    schedule_version_ += may_change_schedule(header.database, mutation) ? 1 : 0;
     return Result<void>();
   }));
   if (header.is_staged()) {
     TDB_ASSIGN(const changelog::StagedWrites writes, changelog::decode_staged_writes(record));
     apply_staged_writes(database, writes);
+    ++schedule_version_;
   }
   if (header.position != database.position || header.checksum != database.checksum) {
     return make_error(ErrorCode::kCorruption,
@@ -141,6 +151,14 @@ void AccountState::drop_space(DatabaseState& database, SpaceId space) {
     data_bytes_ -= entry->second.totals.byte_count;
     database.spaces.erase(entry);
   }
+}
+
+std::uint64_t AccountState::count_schedule_keys() const {
+  std::uint64_t key_count = 0;
+  for (const auto& [id, database] : databases_) {
+    key_count += get_space({id, kScheduleSpace}).totals.key_count * (id != kSystemDatabase ? 1 : 0);
+  }
+  return key_count;
 }
 
 const DatabaseState& AccountState::get_database(DatabaseId database) const {

@@ -55,6 +55,9 @@ class AccountState {
   std::uint64_t get_data_bytes() const { return data_bytes_; }
   // The same, with the prefix that the engine stores before each key.
   std::uint64_t count_engine_entry_bytes() const;
+  // Rises with each change of a kScheduleSpace, and of the system database's catalog or logins.
+  std::uint64_t get_schedule_version() const { return schedule_version_; }
+  std::uint64_t count_schedule_keys() const;  // In kScheduleSpace, over all databases.
   // Both return an empty state for an unknown identifier.
   const DatabaseState& get_database(DatabaseId database) const;
   SpaceState get_space(Space space) const;
@@ -79,6 +82,7 @@ class AccountState {
   LogEnd end_;
   DatabaseId last_database_{};  // Of the last record.
   std::uint64_t data_bytes_ = 0;
+  std::uint64_t schedule_version_ = 0;
   absl::btree_map<DatabaseId, DatabaseState> databases_;
 };
 

@@ -117,6 +117,8 @@ AccountStorage::AccountStorage(StoreContext& context, std::string directory,
       log_participant_(*logs_, context.disk_budget),
       engine_participant_(*engine_),
       data_bytes_(state.get_data_bytes()),
+      schedule_key_count_(state.count_schedule_keys()),
+      schedule_version_(state.get_schedule_version()),
       flushed_sequence_(flushed.sequence),
       is_directory_durable_(!engine_->get_metadata().empty()),
       state_(std::move(state)),
@@ -216,6 +218,13 @@ Head AccountStorage::publish_state(std::string_view records,
     participant->commit(records, head.sequence);
   }
   data_bytes_.store(state_.get_data_bytes(), std::memory_order_relaxed);
+  if (const std::uint64_t version = state_.get_schedule_version();
+      std::exchange(schedule_version_, version) != version) [[unlikely]] {
+    const std::uint64_t key_count = state_.count_schedule_keys();
+    if (schedule_key_count_.exchange(key_count) + key_count != 0) {
+      context_.on_schedule_change(key_);
+    }
+  }
   if (files != nullptr) {
     ingestion_ = std::make_shared<Ingestion>(
         Ingestion{capture_flush(), std::move(files), std::move(rebuild_files)});
@@ -272,7 +281,8 @@ StorageSummary AccountStorage::get_summary() const {
                          .engine_bytes = engine_->get_disk_bytes(),
                          .log_bytes = totals.byte_count,
                          .largest_log_bytes = totals.largest_byte_count,
-                         .oldest_log_time = totals.oldest_time};
+                         .oldest_log_time = totals.oldest_time,
+                         .schedule_key_count = schedule_key_count_};
   const std::lock_guard guard(mutex_);
   summary.flushed = flushed_head_;
   return summary;

@@ -95,6 +95,9 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   SpaceState get_space(Space space) const;
   AccountContents get_contents() const;
   StorageSummary get_summary() const;
+  bool has_schedule() const { return schedule_key_count_ != 0; }
+  // Names the copy in StoreContext::on_schedule_change().
+  void set_key(CopyKey key) { key_ = key; }
   // Memory that a flush would release.
   std::uint64_t get_unflushed_bytes() const;
   Sequence get_flushed_sequence() const { return flushed_sequence_; }
@@ -160,6 +163,9 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   // The change logs commit first, so that they hold every commit that a snapshot can see.
   const std::array<Participant*, 2> participants_{&log_participant_, &engine_participant_};
   std::atomic<std::uint64_t> data_bytes_;
+  std::atomic<std::uint64_t> schedule_key_count_;
+  std::uint64_t schedule_version_;  // Of `state_`, as of the last publication.
+  CopyKey key_;
   std::atomic<Sequence> flushed_sequence_;
 
   Mutex flush_mutex_;  // Taken before `mutex_`.

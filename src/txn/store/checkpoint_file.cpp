@@ -57,6 +57,17 @@ void append_copy(std::string& output, const CopyImage& copy) {
   }
 }
 
+StorageSummary read_summary(ByteReader& reader, std::uint32_t version) {
+  const auto read_count = [&reader] { return reader.read_fixed<std::uint64_t>(); };
+  return {.flushed = reader.read_fixed<Head>(),
+          .data_bytes = read_count(),
+          .engine_bytes = read_count(),
+          .log_bytes = read_count(),
+          .largest_log_bytes = read_count(),
+          .oldest_log_time = reader.read_fixed<WallTime>(),
+          .schedule_key_count = version > 2 ? read_count() : 0};
+}
+
 using PathFinder = absl::FunctionRef<ScratchSpace::Path(std::string_view name, bool is_shared)>;
 
 CopyImage read_copy(ByteReader& reader, std::uint32_t version, PathFinder find_path) {
@@ -67,7 +78,7 @@ CopyImage read_copy(ByteReader& reader, std::uint32_t version, PathFinder find_p
                  .end = {reader.read_fixed<Head>(), reader.read_fixed<std::uint32_t>(),
                          reader.read_fixed<std::uint64_t>(), reader.read_fixed<WallTime>()},
                  .decided = reader.read_fixed<Sequence>(),
-                 .storage = reader.read_fixed<StorageSummary>()};
+                 .storage = read_summary(reader, version)};
   for (std::uint64_t count = version > 1 ? reader.read_varint() : 0; count > 0 && reader.ok();
        --count) {
     copy.age_marks.push_back(reader.read_fixed<HistoryAge::Mark>());

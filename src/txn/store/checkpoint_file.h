@@ -24,6 +24,7 @@ struct StorageSummary {
   std::uint64_t log_bytes = 0;
   std::uint64_t largest_log_bytes = 0;  // Of one database.
   WallTime oldest_log_time = WallTime::max();
+  std::uint64_t schedule_key_count = 0;  // In kScheduleSpace. It may be too high.
 
   bool operator==(const StorageSummary&) const = default;
 };

@@ -5,6 +5,7 @@
 #include "base/coding.h"
 #include "base/hash.h"
 #include "base/probe.h"
+#include "txn/space.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -48,13 +49,17 @@ bool is_deferrable(const Chunk& chunk) {
   }
   for (std::string_view rest = *chunk.bytes; !rest.empty();) {
     const changelog::Record record = changelog::take_record(rest);
-    bool has_drop = false;
-    const auto find_drop = [&](const changelog::Mutation& mutation) {
-      has_drop |= mutation.is_drop();
+    bool needs_open_copy = false;
+    const auto check_mutation = [&](const changelog::Mutation& mutation) {
+      // StorageSummary::schedule_key_count must not lag.
+      needs_open_copy |=
+          mutation.is_drop() ||
+          (mutation.kind == changelog::Mutation::Kind::kWrite && mutation.space == kScheduleSpace &&
+           record.header.database != kSystemDatabase);
       return Result<void>();
     };
     if (record.header.is_fragment() || record.header.is_staged() || record.header.is_bulk() ||
-        !record.visit_mutations(find_drop).ok() || has_drop) {
+        !record.visit_mutations(check_mutation).ok() || needs_open_copy) {
       return false;
     }
   }

@@ -73,6 +73,8 @@ void Recovery::create_copy(CopyKey key, ByteReader& body) {
   image.key = key;
   image.is_awaiting_snapshot = body.read_fixed<std::uint8_t>() != 0;
   image.storage.flushed = body.read_fixed<Head>();
+  // Only its files tell whether a snapshot has events.
+  image.storage.schedule_key_count = image.storage.flushed.sequence != Sequence{} ? 1 : 0;
   image.end.rewind_to(image.storage.flushed);
   image.metadata = body.get_remaining();
 }

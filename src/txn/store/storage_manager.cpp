@@ -86,6 +86,10 @@ std::shared_ptr<AccountStorage> StorageManager::get_if_open() const {
 
 void StorageManager::set_storage(std::shared_ptr<AccountStorage> storage) {
   const bool is_open = storage != nullptr;
+  const bool has_new_schedule = is_open && storage->has_schedule() && !has_schedule();
+  if (is_open) {
+    storage->set_key(key_);
+  }
   {
     const std::lock_guard guard(lock_);
     storage_.swap(storage);
@@ -93,6 +97,14 @@ void StorageManager::set_storage(std::shared_ptr<AccountStorage> storage) {
   if (is_open) {
     context_.on_open(key_);
   }
+  if (has_new_schedule) {
+    context_.on_schedule_change(key_);
+  }
+}
+
+bool StorageManager::has_schedule() const {
+  const std::lock_guard guard(lock_);
+  return storage_ != nullptr ? storage_->has_schedule() : closed_summary_.schedule_key_count != 0;
 }
 
 std::optional<OpenCost> StorageManager::estimate_open_cost() const {

@@ -31,6 +31,7 @@ class StorageManager {
 
   const std::string& get_directory() const { return directory_; }
   StorageSummary get_summary() const;
+  bool has_schedule() const;
   // nullptr if closed. Does not count as a use.
   std::shared_ptr<AccountStorage> get_if_open() const;
   // Replays the deferred commits before it returns a closed storage.

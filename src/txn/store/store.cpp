@@ -75,7 +75,8 @@ class LocalStore final : public Store {
     context_.reset(new StoreContext{
         runtime_, file_system_, io_scheduler_, options_, *wal_, environment_, scratch_,
         *disk_budget_, snapshot_reserve_, tasks_, [this](CopyKey key) { report_damage(key); },
-        [this](CopyKey key) { evictor_->record_open(key); }, [this] { evictor_->request_scan(); }});
+        [this](CopyKey key) { evictor_->record_open(key); }, [this] { evictor_->request_scan(); },
+        [this](CopyKey key) { report_schedule_change(key); }});
     evictor_.emplace(*context_, copies_);
     runtime_.run_blocking([&] { checkpointer_.emplace(*context_, copies_, checkpoint); });
 
@@ -193,6 +194,11 @@ class LocalStore final : public Store {
   std::vector<std::shared_ptr<Account>> list_open_copies() const override {
     const CopyTable::Copies copies = evictor_->list_copies();
     return {copies.begin(), copies.end()};
+  }
+
+  void set_schedule_handler(std::function<void(CopyKey)> handler) override {
+    const std::lock_guard guard(schedule_lock_);
+    schedule_handler_ = std::move(handler);
   }
 
   void set_damage_handler(std::function<void(CopyKey)> handler) override {
@@ -370,6 +376,13 @@ class LocalStore final : public Store {
         placement);
   }
 
+  void report_schedule_change(CopyKey key) {
+    const std::lock_guard guard(schedule_lock_);
+    if (schedule_handler_) {
+      schedule_handler_(key);
+    }
+  }
+
   void report_damage(CopyKey key) {
     tasks_.spawn("report-damage", [this, key] {
       const std::lock_guard guard(handler_mutex_);
@@ -402,6 +415,8 @@ class LocalStore final : public Store {
   std::optional<Checkpointer> checkpointer_;
   std::optional<CopyEvictor> evictor_;
 
+  SpinLock schedule_lock_;
+  std::function<void(CopyKey)> schedule_handler_ TDB_GUARDED_BY(schedule_lock_);
   Mutex handler_mutex_;
   std::function<void(CopyKey)> damage_handler_ TDB_GUARDED_BY(handler_mutex_);
   Mutex stop_mutex_;

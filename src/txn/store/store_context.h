@@ -37,6 +37,7 @@ struct StoreContext {
   std::function<void(CopyKey)> on_damage;
   std::function<void(CopyKey)> on_open;  // Never suspends.
   std::function<void()> on_descriptor_shortage;
+  std::function<void(CopyKey)> on_schedule_change;  // See Store::set_schedule_handler().
   std::atomic<bool> is_stopping = false;
   std::atomic<std::uint64_t> write_error_count = 0;  // See StoreStatistics.
   // What each account may retain so that all of them stay within the change log budget.

@@ -9,7 +9,7 @@ namespace tenantdb::mysql {
 
 ResumingClient::ResumingClient(FaultyAccount& account, std::uint64_t id)
     : account_(account),
-      header_{.capabilities = kClientDeprecateEof | kClientLocalFiles,
+      header_{.capabilities = kClientDeprecateEof | kClientLocalFiles | kClientMultiResults,
               .identity = {.login_name = std::string(FaultyAccount::kLoginName),
                            .client_host = "127.0.0.1",
                            .connection_id = id,
@@ -19,7 +19,11 @@ ClientReply ResumingClient::execute(std::string_view text) {
   received_packets_.clear();
   get_writer().set_sequence_id(1);
   for (Request request{.text = text, .allows_multiple_statements = true};;) {
-    const Response response = execute_statement(request);
+    ++statement_count_;
+    Response response = execute_statement(request);
+    if (response.completion == Completion::kSuspended) {
+      response = finish_call(response.executed_text_bytes);
+    }
     if (response.completion == Completion::kClosed) {
       return {.is_closed = true};
     }
@@ -32,9 +36,22 @@ ClientReply ResumingClient::execute(std::string_view text) {
   }
 }
 
+Response ResumingClient::finish_call(std::size_t executed_text_bytes) {
+  Response response{.completion = Completion::kSuspended};
+  while (response.completion == Completion::kSuspended) {
+    response = execute_statement({.kind = RequestKind::kContinueCall,
+                                  .allows_multiple_statements = executed_text_bytes != 0});
+  }
+  if (response.completion == Completion::kAnswered && response.error_code == 0 &&
+      executed_text_bytes != 0) {
+    return {.completion = Completion::kHasMoreStatements,
+            .executed_text_bytes = executed_text_bytes};
+  }
+  return response;
+}
+
 Response ResumingClient::execute_statement(Request request) {
   received_trace_.clear();
-  ++statement_count_;
   for (bool is_outcome_unknown = false;;) {
     while (session_ == nullptr) {
       const Result<void> resumed = resume_session(is_outcome_unknown);

@@ -28,6 +28,7 @@ class ResumingClient final : private ReplyChannel, private sql::SessionHost {
   void cancel_attempt() { session_->cancel_all_statements(); }
 
  private:
+  Response finish_call(std::size_t executed_text_bytes);
   Response execute_statement(Request request);
   Result<void> resume_session(bool is_outcome_unknown);
   Response run_attempt(const Request& request);

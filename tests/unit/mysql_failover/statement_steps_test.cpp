@@ -156,6 +156,56 @@ constexpr Script kScripts[] = {
      "UPDATE t SET body = REPEAT('x', 40000); COMMIT #1114; INSERT INTO log SELECT n FROM m; "
      "DROP TABLE m; SELECT RELEASE_ALL_LOCKS()",
      true},
+    {"Triggers",
+     "CREATE TRIGGER b BEFORE UPDATE ON t FOR EACH ROW "
+     "SET NEW.body = @v := NEW.n + IFNULL(@v, 0), div_precision_increment = "
+     "@@div_precision_increment + 1; "
+     "CREATE TRIGGER a AFTER UPDATE ON t FOR EACH ROW BEGIN INSERT INTO log VALUES (NEW.n);"
+     "IF NEW.n = 9 THEN SIGNAL SQLSTATE '45000';END IF;END; "
+     "UPDATE t SET n = n + 1; BEGIN; UPDATE t SET n = n + 1; UPDATE t SET n = n + 5 #1644; COMMIT; "
+     "SELECT @v, @@div_precision_increment; DROP TRIGGER a"},
+    {"Functions",
+     "CREATE FUNCTION f() RETURNS INT BEGIN UPDATE t SET n = n + 1;RETURN (SELECT SUM(n) FROM "
+     "t);END; "
+     "SELECT f(); DO f(); SET @v = f(); SELECT f() + @v INTO @v; BEGIN; SELECT f(), @v; "
+     "SET @v = f(); COMMIT; SET @v = f(), sql_notes = 0 #1235; SELECT @v"},
+    {"FunctionWithSessionState",
+     "CREATE FUNCTION f() RETURNS INT BEGIN DO GET_LOCK('a', 0);"
+     "CREATE TEMPORARY TABLE m (n INT);INSERT INTO m VALUES (1);UPDATE t SET n = n + 1;RETURN "
+     "1;END; "
+     "BEGIN; SET @v = f(); COMMIT; SELECT RELEASE_ALL_LOCKS(), COUNT(*) FROM m",
+     true},
+    {"CommittingProcedure",
+     "CREATE PROCEDURE p(INOUT total INT) BEGIN DECLARE v INT;"
+     "DECLARE c CURSOR FOR SELECT id, REPEAT('x', 1000) FROM t;DECLARE EXIT HANDLER FOR NOT FOUND "
+     "SELECT total;"
+     "DECLARE CONTINUE HANDLER FOR 1062 SET total = total + 100;OPEN c;LOOP FETCH c INTO v, "
+     "@padding;"
+     "INSERT INTO log VALUES (v + total);START TRANSACTION;UPDATE t SET n = n + v;"
+     "SELECT SUM(n) + total INTO total FROM t;INSERT INTO t (id) VALUES (1);SELECT n FROM t;"
+     "IF v = 1 THEN COMMIT;ELSE ROLLBACK;END IF;END LOOP;END; "
+     "SET @v = 0;CALL p(@v);SELECT @v, ROW_COUNT()"},
+    {"CallWithWritingFunctions",
+     "CREATE FUNCTION f() RETURNS INT BEGIN UPDATE t SET n = n + 1;RETURN (SELECT SUM(n) FROM "
+     "t);END; "
+     "CREATE PROCEDURE p(v INT) INSERT INTO log VALUES (v); "
+     "BEGIN NOT ATOMIC DECLARE v INT DEFAULT (SELECT MAX(n) FROM t);DECLARE c CURSOR FOR SELECT "
+     "f();"
+     "SET v = v + f();SET @v = f();IF f() > v THEN CALL p(f());END IF;OPEN c;FETCH c INTO v;"
+     "SELECT f(), v, @v;END"},
+    {"CallWithSchemaChangesAndDynamicSql",
+     "CREATE PROCEDURE p(v INT, OUT w INT) BEGIN INSERT INTO log VALUES (v);SET w = v + 1;END; "
+     "BEGIN NOT ATOMIC START TRANSACTION;UPDATE t SET n = n + 1;CREATE TABLE u SELECT n FROM t;"
+     "PREPARE q FROM 'CALL p(?, ?)';EXECUTE q USING 1, @v;ALTER TABLE u ADD m INT;"
+     "EXECUTE IMMEDIATE 'UPDATE u SET m = ?' USING @v;"
+     "FOR i IN 1..2 DO SET GLOBAL lock_wait_timeout = 100 * i, @v = @v + "
+     "@@global.lock_wait_timeout;END FOR;"
+     "SELECT @v;INSERT INTO t (id) VALUES (1);END #1062"},
+    {"CallWithinTransaction",
+     "SET autocommit = 0; UPDATE t SET n = n + 1; "
+     "FOR i IN 1..2 DO SAVEPOINT s;INSERT INTO log VALUES (i);SET @v = (SELECT SUM(n) FROM log);"
+     "IF i = 1 THEN ROLLBACK TO s;END IF;SELECT REPEAT('x', 20000) FROM t a, t b;END FOR; "
+     "BEGIN NOT ATOMIC UPDATE t SET n = n + @v;COMMIT AND CHAIN;DELETE FROM log;END; ROLLBACK"},
     {"DeadlockVictim",
      "CREATE TEMPORARY TABLE m (n INT); BEGIN; INSERT INTO m VALUES (1); "
      "UPDATE t SET n = 7 WHERE id = 1; other: BEGIN; "

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "sql/catalog/catalog_cache.h"
+#include "sql/planner/plan.h"
+
+// How a statement runs stored functions and triggers. Every method throws SqlError.
+namespace tenantdb::sql {
+
+class Execution;
+
+// One call site of a stored function, for the length of one Execution.
+class FunctionCaller {
+ public:
+  virtual ~FunctionCaller() = default;
+
+  // The result is allocated from the execution's row arena.
+  virtual Value call_function(const ExpressionList& arguments) = 0;
+};
+
+// A row that the event lacks is empty.
+struct TriggerRows {
+  std::span<const Value> old_row;
+  std::span<Value> new_row;  // Assigned values are allocated from the execution's row arena.
+  absl::InlinedVector<std::uint32_t, 8> assigned_columns;  // Triggers append to it.
+};
+
+// One trigger, for the length of one Execution.
+class TriggerCaller {
+ public:
+  virtual ~TriggerCaller() = default;
+
+  virtual void call_trigger(TriggerRows& rows) = 0;
+  virtual bool reads_generated_columns() const = 0;
+};
+
+// A table that a function or a trigger may use, also through other programs.
+struct ProgramTable {
+  QualifiedName name;
+  bool is_written = false;
+};
+
+class ProgramHost {
+ public:
+  using TableVisitor = absl::FunctionRef<void(const ProgramTable&)>;
+
+  virtual void visit_function_tables(CatalogCache& catalog, std::string_view database,
+                                     std::string_view name, TableVisitor visit) = 0;
+  virtual void visit_trigger_tables(CatalogCache& catalog, const Table& table,
+                                    const ProgramDefinitionPtr& trigger, TableVisitor visit) = 0;
+  // Also checks the EXECUTE privilege.
+  virtual FunctionSignature get_signature(CatalogCache& catalog, std::string_view database,
+                                          std::string_view name, const ViewScope& scope) = 0;
+  virtual std::unique_ptr<FunctionCaller> open_function(const FunctionReference& function,
+                                                        Execution& execution) = 0;
+  virtual std::unique_ptr<TriggerCaller> open_trigger(const Table& table,
+                                                      const ProgramDefinitionPtr& trigger,
+                                                      Execution& execution) = 0;
+
+ protected:
+  ~ProgramHost() = default;
+};
+
+}  // namespace tenantdb::sql

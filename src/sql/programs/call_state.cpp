@@ -1,0 +1,296 @@
+#include "sql/programs/call_state.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include <array>
+#include <set>
+
+#include "sql/catalog/stored_form.h"
+#include "sql/programs/call_state.pb.h"
+#include "sql/session/exported_state.pb.h"
+#include "sql/types/encoding.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using exported::EncodedCall;
+
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kMinBlobBytes = 1024;
+constexpr std::size_t kSignatureBytes = 16;
+
+std::string compute_signature(const std::string& key, std::string_view bytes) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+       reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data(), nullptr);
+  return {digest.begin(), digest.begin() + kSignatureBytes};
+}
+
+std::uint64_t compute_blob_key(const std::string& key, std::string_view bytes) {
+  return load_big_endian<std::uint64_t>(compute_signature(key + ":blob", bytes).data());
+}
+
+[[noreturn]] void throw_invalid_state(std::string_view reason) {
+  throw_error(ErrorNumber::kWrongArguments, "The CALL cannot continue: {}", reason);
+}
+
+void require_format_version(std::uint32_t version) {
+  if (version != kFormatVersion) {
+    throw_invalid_state(fmt::format("its state has format_version={}", version));
+  }
+}
+
+// Unlike a column's type, that of a marker or a result has a coercibility of its own.
+std::string encode_type(const Type& type) {
+  std::string bytes(1, static_cast<char>(type.coercibility));
+  append_type(bytes, type.with_nullable(true));
+  return bytes;
+}
+
+Type decode_type(std::string_view bytes) {
+  if (bytes.empty()) {
+    throw_invalid_state("its state has an empty type");
+  }
+  const auto coercibility = static_cast<Coercibility>(bytes.front());
+  bytes.remove_prefix(1);
+  Type type = read_type(bytes).with_nullable(true);
+  type.coercibility = coercibility;
+  return type;
+}
+
+std::string encode_source(const ProgramSource& source) {
+  EncodedCall::Source output;
+  output.set_definition(encode_program(*source.definition));
+  output.set_database(source.database);
+  for (const Type& type : source.variable_types) {
+    output.add_variable_types(encode_type(type));
+  }
+  output.mutable_marker_variables()->Assign(source.marker_variables.begin(),
+                                            source.marker_variables.end());
+  output.set_sends_out_parameters(source.sends_out_parameters);
+  return output.SerializeAsString();
+}
+
+ProgramSource decode_source(std::string_view bytes) {
+  const auto message = parse_exported<EncodedCall::Source>(bytes);
+  ProgramSource source{
+      .definition = decode_program(message.definition()),
+      .database = message.database(),
+      .marker_variables = {message.marker_variables().begin(), message.marker_variables().end()},
+      .sends_out_parameters = message.sends_out_parameters()};
+  std::ranges::transform(message.variable_types(), std::back_inserter(source.variable_types),
+                         decode_type);
+  return source;
+}
+
+// Both leave the rows to the caller.
+void encode_cursor(const CursorState& state, EncodedCall::Cursor& output) {
+  output.set_is_open(state.is_open);
+  for (const Type& type : state.types) {
+    output.add_types(encode_type(type));
+  }
+  output.set_fetched_bytes(state.fetched_bytes);
+}
+
+CursorState decode_cursor(const EncodedCall::Cursor& input) {
+  CursorState state{.is_open = input.is_open(), .fetched_bytes = input.fetched_bytes()};
+  std::ranges::transform(input.types(), std::back_inserter(state.types), decode_type);
+  return state;
+}
+
+class Encoder {
+ public:
+  Encoder(SessionContext& context, const std::string& signing_key)
+      : context_(context), signing_key_(signing_key) {}
+
+  void encode_activation(Activation& activation, EncodedCall::Activation& output) {
+    if (activation.encoded_source.empty()) {
+      activation.encoded_source = encode_source(activation.program->get_source());
+    }
+    set_bytes(activation.encoded_source, activation.source_key, *output.mutable_source());
+    output.set_position(activation.position);
+    output.set_instruction_count(activation.program->get_syntax().instructions.size());
+    output.set_sql_mode(activation.environment.sql_mode.flags);
+    output.set_diagnostics_version(activation.diagnostics_version);
+    for (const OwnedValue& variable : activation.variables) {
+      append_value(*output.mutable_variables(), variable.get());
+    }
+    for (CursorState& state : activation.cursors) {
+      EncodedCall::Cursor& cursor = *output.add_cursors();
+      encode_cursor(state, cursor);
+      set_bytes(state.rows, state.rows_key, *cursor.mutable_rows());
+    }
+    for (const ActiveHandler& state : activation.handlers) {
+      EncodedCall::Handler& handler = *output.add_handlers();
+      handler.set_handler(state.handler);
+      handler.set_continuation(state.continuation);
+      handler.set_diagnostics_version(state.diagnostics_version);
+      Diagnostics condition;
+      condition.add(state.condition);
+      exported::Diagnostics diagnostics;
+      encode_diagnostics(condition, diagnostics);
+      handler.set_condition(diagnostics.SerializeAsString());
+    }
+  }
+
+  void remove_unused_blobs() {
+    if (context_.get_settings().call_blobs.size() != used_keys_.size()) {
+      std::erase_if(context_.change_settings().call_blobs,
+                    [this](const auto& blob) { return !used_keys_.contains(blob.first); });
+    }
+  }
+
+ private:
+  void set_bytes(const std::string& data, std::optional<std::uint64_t>& cached_key,
+                 EncodedCall::Bytes& output) {
+    if (data.size() < kMinBlobBytes) {
+      return output.set_data(data);
+    }
+    if (!cached_key) {
+      cached_key = compute_blob_key(signing_key_, data);
+    }
+    output.set_blob_key(*cached_key);
+    used_keys_.insert(*cached_key);
+    if (!context_.get_settings().call_blobs.contains(*cached_key)) {
+      context_.change_settings().call_blobs.emplace(*cached_key, data);
+    }
+  }
+
+  SessionContext& context_;
+  const std::string& signing_key_;
+  std::set<std::uint64_t> used_keys_;
+};
+
+class Decoder {
+ public:
+  Decoder(SessionContext& context, const std::string& signing_key)
+      : context_(context), signing_key_(signing_key) {}
+
+  EncodedCall decode_message(std::string_view encoding) const {
+    const std::string_view bytes =
+        encoding.substr(0, encoding.size() - std::min(encoding.size(), kSignatureBytes));
+    if (bytes.empty() || CRYPTO_memcmp(compute_signature(signing_key_, bytes).data(), bytes.end(),
+                                       kSignatureBytes) != 0) {
+      throw_invalid_state("the signature of its state is wrong");
+    }
+    auto message = parse_exported<EncodedCall>(bytes);
+    require_format_version(message.format_version());
+    return message;
+  }
+
+  std::unique_ptr<Activation> decode_activation(const EncodedCall::Activation& input,
+                                                std::string_view invoker) const {
+    const std::string& source = get_bytes(input.source());
+    CatalogCache& catalog = context_.get_catalog();
+    auto activation = std::make_unique<Activation>(
+        std::make_shared<const CompiledProgram>(decode_source(source), nullptr, context_, catalog),
+        invoker, catalog);
+    if (input.instruction_count() != activation->program->get_syntax().instructions.size() ||
+        std::cmp_not_equal(input.cursors_size(), activation->cursors.size())) {
+      throw_invalid_state("this server compiles it differently");
+    }
+    activation->encoded_source = source;
+    activation->position = input.position();
+    activation->environment.sql_mode = {input.sql_mode()};
+    activation->diagnostics_version = input.diagnostics_version();
+    Arena arena;
+    for (std::string_view values = input.variables();
+         OwnedValue & variable : activation->variables) {
+      variable.assign(read_value(values, arena));
+    }
+    for (std::size_t index = 0; const EncodedCall::Cursor& cursor : input.cursors()) {
+      (activation->cursors[index++] = decode_cursor(cursor)).rows = get_bytes(cursor.rows());
+    }
+    for (const EncodedCall::Handler& handler : input.handlers()) {
+      activation->handlers.push_back(
+          {handler.handler(), handler.continuation(),
+           decode_diagnostics(parse_exported<exported::Diagnostics>(handler.condition()))
+               .conditions()
+               .front(),
+           handler.diagnostics_version()});
+    }
+    return activation;
+  }
+
+ private:
+  const std::string& get_bytes(const EncodedCall::Bytes& input) const {
+    if (!input.has_blob_key()) {
+      return input.data();
+    }
+    const auto& blobs = context_.get_settings().call_blobs;
+    const auto blob = blobs.find(input.blob_key());
+    if (blob == blobs.end() || compute_blob_key(signing_key_, blob->second) != blob->first) {
+      throw_invalid_state("its state lacks a value");
+    }
+    return blob->second;
+  }
+
+  SessionContext& context_;
+  const std::string& signing_key_;
+};
+
+}  // namespace
+
+CallState::CallState(SessionContext& context)
+    : signing_key(get_cached_session_key(context.get_catalog()) +
+                  "call:" + context.get_identity().login_name) {}
+
+void CallState::encode_state(SessionContext& context) {
+  EncodedCall message;
+  message.set_format_version(kFormatVersion);
+  Encoder encoder(context, signing_key);
+  for (const auto& activation : stack.activations) {
+    encoder.encode_activation(*activation, *message.add_activations());
+  }
+  encoder.remove_unused_blobs();
+  message.set_diagnostics_version(stack.diagnostics_version);
+  message.set_affected_rows(context.get_progress().counts.call_affected_rows);
+  message.set_step_count(step_count);
+  std::string bytes = message.SerializeAsString();
+  bytes += compute_signature(signing_key, bytes);
+  context.get_progress().call = {std::move(bytes), context.get_timer().get_call_duration(),
+                                 has_committed};
+}
+
+void CallState::decode_state(SessionContext& context) {
+  const Decoder decoder(context, signing_key);
+  const SuspendedCall& suspended = *context.get_progress().call;
+  const EncodedCall message = decoder.decode_message(suspended.state);
+  for (const EncodedCall::Activation& activation : message.activations()) {
+    stack.activations.push_back(decoder.decode_activation(activation, stack.get_definer()));
+  }
+  stack.diagnostics_version = message.diagnostics_version();
+  context.get_progress().counts.call_affected_rows = message.affected_rows();
+  step_count = message.step_count();
+  has_committed = suspended.has_committed;
+}
+
+std::string CallState::encode_results() const {
+  exported::StepResults message;
+  message.set_format_version(kFormatVersion);
+  for (const UserVariable& result : stack.results) {
+    message.add_types(encode_type(result.type));
+    append_value(*message.mutable_values(), result.value.get());
+  }
+  if (!stack.opened_cursor.types.empty()) {
+    encode_cursor(stack.opened_cursor, *message.mutable_opened_cursor());
+    message.mutable_opened_cursor()->mutable_rows()->set_data(stack.opened_cursor.rows);
+  }
+  return message.SerializeAsString();
+}
+
+void CallState::decode_results(std::string_view bytes) {
+  const auto message = parse_exported<exported::StepResults>(bytes);
+  require_format_version(message.format_version());
+  stack.clear_results();
+  Arena arena;
+  for (std::string_view values = message.values(); const std::string& type : message.types()) {
+    stack.results.push_back({OwnedValue(read_value(values, arena)), decode_type(type)});
+  }
+  stack.opened_cursor = decode_cursor(message.opened_cursor());
+  stack.opened_cursor.rows = message.opened_cursor().rows().data();
+}
+
+}  // namespace tenantdb::sql

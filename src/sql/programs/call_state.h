@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "sql/programs/call_stack.h"
+
+namespace tenantdb::sql {
+
+// A running CALL. While it is suspended, SessionProgress::call holds its encoding. The programs'
+// text and the rows of cursors are in SessionSettings::call_blobs, so that they reach the gateway
+// once. Both are signed with the account's session key, because they decide which code runs with a
+// definer's privileges. Methods throw SqlError.
+struct CallState {
+  explicit CallState(SessionContext& context);
+
+  void encode_state(SessionContext& context);
+  void decode_state(SessionContext& context);
+  // What the current step has computed, for the outcome of its commit. It is never empty.
+  std::string encode_results() const;
+  void decode_results(std::string_view bytes);
+
+  std::string signing_key;  // It is loaded first, because a former owner could not read it.
+  CallStack stack;
+  std::uint64_t step_count = 0;
+  bool has_committed = false;
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,212 @@
+#include "sql/programs/program_cache.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+
+#include "sql/binder/scope.h"
+#include "sql/catalog/catalog_store.h"
+#include "sql/ddl/definers.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// It bounds the text of the cached programs. A compiled program takes about 30 times as much.
+constexpr std::size_t kMaxCachedBytes = std::size_t{1} << 20;
+constexpr std::size_t kBytesPerEntry = 128;
+
+bool changes_named_locks(const ast::Call& call) {
+  return call.name == "get_lock" || call.name == "release_lock" || call.name == "release_all_locks";
+}
+
+bool is_definition_error(const SqlError& error) {
+  return error.number() == ErrorNumber::kNoSuchTable ||
+         error.number() == ErrorNumber::kUnknownColumn;
+}
+
+}  // namespace
+
+struct ProgramCache::Entries {
+  mutable ThreadMutex mutex;
+  mutable absl::flat_hash_map<std::string, ProgramPtr> programs TDB_GUARDED_BY(mutex);
+  mutable std::size_t byte_count TDB_GUARDED_BY(mutex) = 0;
+};
+
+ProgramCache::ProgramCache(SessionContext& context, CatalogCache& catalog)
+    : context_(context),
+      catalog_(catalog),
+      entries_(*catalog.find_entry<Entries>(
+          "P", [](txn::Transaction&) { return std::make_shared<const Entries>(); })) {}
+
+// The key has the session's settings that the types of expressions depend on.
+std::string ProgramCache::make_key(ProgramKind kind, std::string_view database,
+                                   std::string_view name) const {
+  const SystemVariables& variables = context_.get_variables();
+  std::string key{static_cast<char>(kind), static_cast<char>(variables.division_scale_increment),
+                  static_cast<char>(variables.time_zone.has_transitions())};
+  return key.append(database).append(1, '\0').append(name);
+}
+
+ProgramPtr ProgramCache::find_entry(const std::string& key) const {
+  const std::lock_guard lock(entries_.mutex);
+  const auto entry = entries_.programs.find(key);
+  return entry != entries_.programs.end() ? entry->second : nullptr;
+}
+
+ProgramPtr ProgramCache::add_entry(const std::string& key, ProgramSource source,
+                                   TableDefinitionPtr table) {
+  const std::size_t byte_count =
+      kBytesPerEntry + source.definition->parameters.size() + source.definition->body.size();
+  auto program = std::make_shared<const CompiledProgram>(std::move(source), std::move(table),
+                                                         context_, catalog_);
+  absl::flat_hash_map<std::string, ProgramPtr> evicted;  // It is destroyed outside the lock.
+  const std::lock_guard lock(entries_.mutex);
+  if (entries_.byte_count > kMaxCachedBytes) {
+    evicted.swap(entries_.programs);
+    entries_.byte_count = 0;
+  }
+  entries_.byte_count += byte_count;
+  entries_.programs[key] = program;
+  return program;
+}
+
+ProgramPtr ProgramCache::find_routine(ProgramKind kind, std::string_view database,
+                                      std::string_view name) {
+  const std::string key = make_key(kind, database, name);
+  if (ProgramPtr program = find_entry(key)) {
+    return program;
+  }
+  const auto definition = std::static_pointer_cast<const ProgramDefinition>(
+      catalog_.load_entry([&](txn::Transaction& transaction) -> std::shared_ptr<const void> {
+        CatalogStore store(transaction, txn::LockMode::kNone);
+        const std::optional<Database> found = store.find_database(database);
+        return found ? store.find_program(found->id, kind, name) : nullptr;
+      }));
+  return definition ? add_entry(key, {definition, std::string(database)}, nullptr) : nullptr;
+}
+
+ProgramPtr ProgramCache::get_routine(ProgramKind kind, std::string_view database,
+                                     std::string_view name, const Login& invoker) {
+  ProgramPtr routine = find_routine(kind, database, name);
+  if (routine == nullptr && kind == ProgramKind::kFunction &&
+      is_unsupported_function(std::string(name))) {
+    throw_not_supported(fmt::format("function {}", name));
+  }
+  if (!database.empty()) {
+    require_routine_privilege(catalog_, invoker, kExecutePrivilege, database, name,
+                              routine ? &routine->get_definition() : nullptr);
+  }
+  if (routine == nullptr) {
+    throw SqlError(ErrorNumber::kRoutineOrSavepointMissing,
+                   describe_missing_program(kind, database, name));
+  }
+  return routine;
+}
+
+ProgramPtr ProgramCache::get_trigger(const Table& table, const ProgramDefinitionPtr& trigger) {
+  const std::string key = make_key(ProgramKind::kTrigger, table.database_name, trigger->name);
+  ProgramPtr program = find_entry(key);
+  return program && program->get_source().definition == trigger &&
+                 program->get_table() == table.definition
+             ? program
+             : add_entry(key, {trigger, table.database_name}, table.definition);
+}
+
+// Visits each program that the first one can reach.
+class ProgramCache::DependencySearch {
+ public:
+  explicit DependencySearch(ProgramCache& programs) : programs_(programs) {}
+
+  ProgramDependencies find_dependencies(const ProgramPtr& first_program) {
+    for (pending_ = {first_program}; !pending_.empty();) {
+      const ProgramPtr program = std::move(pending_.back());
+      pending_.pop_back();
+      add_program(*program);
+      programs_.context_.get_timer().check_interrupt();
+    }
+    ProgramDependencies dependencies{has_side_effects_};
+    for (const auto& [name, is_written] : tables_) {
+      dependencies.tables.push_back({name, is_written});
+    }
+    return dependencies;
+  }
+
+ private:
+  void add_program(const CompiledProgram& program) {
+    const ast::Program& syntax = program.get_syntax();
+    const auto qualify = [&](std::string_view database, std::string_view name) {
+      return QualifiedName{database.empty() ? program.get_source().database : std::string(database),
+                           std::string(name)};
+    };
+    has_side_effects_ |= syntax.has_side_effects;
+    for (const ast::Call* call : syntax.function_calls) {
+      has_side_effects_ |= changes_named_locks(*call);
+      if (is_stored_call(*call)) {
+        add_routine(ProgramKind::kFunction, qualify(call->database.value_or(""), call->name));
+      }
+    }
+    for (const ast::Instruction& instruction : syntax.instructions) {
+      if (instruction.operation == ast::Operation::kCall) {
+        add_routine(ProgramKind::kProcedure,
+                    qualify(instruction.procedure.database, instruction.procedure.name));
+      }
+    }
+    for (const ast::TableUse& use : syntax.tables) {
+      add_table(qualify(use.name.database, use.name.name), use.is_written);
+    }
+  }
+
+  void add_routine(ProgramKind kind, const QualifiedName& name) {
+    if (routines_.emplace(kind, name).second) {
+      add_pending([&] { return programs_.find_routine(kind, name.database, name.name); });
+    }
+  }
+
+  void add_table(const QualifiedName& name, bool is_written) {
+    bool& was_written = tables_[name];
+    const bool is_first_write = is_written && !std::exchange(was_written, true);
+    const Table* table = programs_.catalog_.find_table(name.database, name.name);
+    // The query of a view may call any function.
+    has_side_effects_ |= table != nullptr && table->definition->kind == TableKind::kView;
+    if (table != nullptr && is_first_write) {
+      for (const ProgramDefinitionPtr& trigger : table->triggers) {
+        add_pending([&] { return programs_.get_trigger(*table, trigger); });
+      }
+    }
+  }
+
+  // An invalid program is an error only when it is called.
+  void add_pending(absl::FunctionRef<ProgramPtr()> find_program) {
+    try {
+      if (ProgramPtr program = find_program()) {
+        pending_.push_back(std::move(program));
+      }
+    } catch (const SqlError& error) {
+      if (!is_definition_error(error)) {
+        throw;
+      }
+    }
+  }
+
+  ProgramCache& programs_;
+  std::vector<ProgramPtr> pending_;
+  std::set<std::pair<ProgramKind, QualifiedName>> routines_;
+  std::map<QualifiedName, bool> tables_;  // Whether each is written.
+  bool has_side_effects_ = false;
+};
+
+const ProgramDependencies& ProgramCache::get_dependencies(const ProgramPtr& program) {
+  if (const std::lock_guard lock(entries_.mutex); program->dependencies) {
+    return *program->dependencies;
+  }
+  auto dependencies = std::make_shared<const ProgramDependencies>(
+      DependencySearch(*this).find_dependencies(program));
+  const std::lock_guard lock(entries_.mutex);
+  if (!program->dependencies) {
+    program->dependencies = std::move(dependencies);
+  }
+  return *program->dependencies;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,287 @@
+"""Calls and events take effect once, and give the same replies, across moves and failovers."""
+
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pymysql
+import pytest
+from pymysql.constants import CLIENT
+
+from harness import query_rows, query_value, wait_until
+from harness.background import run_in_background
+from harness.reply_proxy import ReplyProxy
+from harness.sql import read_replies
+
+CONNECTION_LOST = 2013
+SCHEMA = [
+    "CREATE TABLE t (id INT PRIMARY KEY, n INT) SELECT 1 AS id, 0 AS n UNION SELECT 2, 0",
+    "CREATE TABLE audit (n INT)",
+    "CREATE TRIGGER audits AFTER UPDATE ON t FOR EACH ROW INSERT INTO audit VALUES (NEW.n)",
+    "CREATE FUNCTION increment() RETURNS INT"
+    " BEGIN UPDATE t SET n = n + 1; RETURN (SELECT SUM(n) FROM t); END",
+    """CREATE PROCEDURE work(step_count INT, delay DOUBLE, INOUT total INT) BEGIN
+        DECLARE number INT;
+        DECLARE padding TEXT;
+        DECLARE numbers CURSOR FOR WITH RECURSIVE r (n) AS (
+            SELECT 1 UNION SELECT n + 1 FROM r WHERE n < step_count)
+            SELECT n, REPEAT('x', 5000) FROM r;
+        DECLARE EXIT HANDLER FOR NOT FOUND SELECT total, @fetched, SUM(n) FROM t;
+        DECLARE CONTINUE HANDLER FOR 1062
+            BEGIN DO increment(), SLEEP(delay); SET total = total + 1000; END;
+        OPEN numbers;
+        LOOP
+            FETCH numbers INTO number, padding;
+            SET total = total + increment(), @fetched = COALESCE(@fetched, 0) + LENGTH(padding);
+            START TRANSACTION;
+            UPDATE t SET n = n + number WHERE id = 1;
+            INSERT INTO t VALUES (1, 0);
+            IF number % 3 = 0 THEN SELECT * FROM t; END IF;
+            IF number % 4 = 0 THEN ROLLBACK; ELSE COMMIT; END IF;
+            EXECUTE IMMEDIATE 'UPDATE t SET n = n + ? WHERE id = 2' USING number;
+        END LOOP;
+    END""",
+]
+# Each has statements that precede the fault, and a command whose first commit loses its reply. That
+# commit changes t.
+COMMITTING_COMMANDS = [
+    ([], "SELECT increment()"),
+    ([], "DO increment()"),
+    ([], "SET STATEMENT foreign_key_checks = 0 FOR UPDATE t SET n = n + 1"),
+    ([], "SET @v = increment()"),
+    ([], "SELECT increment() INTO @v"),
+    (["SET @v = 0"], "CALL work(2, 0, @v); SELECT increment()"),
+    (["SET @v = 0", "PREPARE p FROM 'CALL work(1, 0, ?)'"], "EXECUTE p USING @v"),
+    ([], "FOR i IN 1..20 DO UPDATE t SET n = n + i; END FOR"),
+    ([], "BEGIN NOT ATOMIC SELECT increment(); SELECT increment(); END"),
+    ([], "IF increment() = 2 THEN SET @v = 'taken'; END IF"),
+    ([], "BEGIN NOT ATOMIC DECLARE n INT; DECLARE c CURSOR FOR SELECT increment();"
+         " OPEN c; FETCH c INTO n; SET @v = n; END"),
+    ([], "BEGIN NOT ATOMIC CREATE INDEX by_n ON t (n); SET @v = 1; DROP INDEX by_n ON t; END"),
+]
+WAITING_COUNT_QUERY = (
+    "SELECT COUNT(*) FROM information_schema.processlist WHERE info IS NOT NULL AND time >= 1")
+STATE_QUERY = "SELECT @v, ROW_COUNT(); SELECT * FROM t; SELECT COUNT(*), SUM(n) FROM audit"
+
+
+def create_account(cluster):
+    account = cluster.create_account(server="s0")
+    wait_for_standby(account)
+    return account
+
+
+def wait_for_standby(account):
+    if len(account.cluster.servers) > 1:
+        wait_until(lambda: account.get_status()["standby"], "the account has a standby")
+
+
+def replace_owner(account):
+    """Kills the owner, and restarts it once the standby has taken over."""
+    owner = account.cluster.get_server(account.get_owner())
+    owner.kill()
+    wait_until(lambda: account.get_owner() != owner.name, "the standby has taken over")
+    owner.start()
+    wait_for_standby(account)
+
+
+def open_case(account, database, *statements):
+    connection = account.connect(None, "g0", client_flag=CLIENT.MULTI_STATEMENTS)
+    for statement in [f"CREATE DATABASE {database}", f"USE {database}", *SCHEMA, *statements]:
+        read_replies(connection, statement)
+    return connection
+
+
+def run_case(connection, command):
+    return read_replies(connection, command) + read_replies(connection, STATE_QUERY)
+
+
+def keep_injecting(account, fault):
+    destinations = itertools.cycle(["s1", "s0"])
+
+    def inject_until(stop_event):
+        while not stop_event.wait(0.02):
+            account.move_to(next(destinations)) if fault == "move" else replace_owner(account)
+
+    return run_in_background(inject_until)
+
+
+def read_positions(account):
+    return {(database["name"], database["position"])
+            for database in account.get_status()["databases"]
+            if database["name"].startswith("case")}
+
+
+@pytest.mark.parametrize("fault", ["failover", "restart"])
+def test_program_whose_reply_is_lost_takes_effect_once(make_cluster, fault):
+    cluster = make_cluster(
+        start=False, server_count=1 if fault == "restart" else 2, gateway_count=1)
+    with closing(ReplyProxy(cluster.servers[0])) as proxy, ThreadPoolExecutor(32) as pool:
+        cluster.start()
+        account = create_account(cluster)
+        expected = [run_case(open_case(account, f"control{index}", *statements), command)
+                    for index, (statements, command) in enumerate(COMMITTING_COMMANDS)]
+        connections = [open_case(account, f"case{index}", *statements)
+                       for index, (statements, _) in enumerate(COMMITTING_COMMANDS)]
+        first_positions = read_positions(account)
+        # A call needs the replies to its earlier requests, so each first waits for a row lock.
+        blocker = account.connect(None, "s0", autocommit=False)
+        for index in range(len(connections)):
+            query_rows(blocker, f"SELECT * FROM case{index}.t FOR UPDATE")
+        futures = [pool.submit(run_case, connection, command)
+                   for connection, (_, command) in zip(connections, COMMITTING_COMMANDS)]
+        try:
+            wait_until(lambda: query_value(blocker, WAITING_COUNT_QUERY) == len(connections),
+                       "each waits for the lock")
+            proxy.drop_replies()
+            blocker.rollback()
+            wait_until(lambda: not read_positions(account) & first_positions, "each has committed")
+            assert not any(future.done() for future in futures)
+        finally:
+            cluster.servers[0].kill() if fault == "failover" else cluster.servers[0].restart()
+            proxy.reset_connections()
+        for future, replies, case in zip(futures, expected, COMMITTING_COMMANDS):
+            assert future.result() == replies, case
+
+
+@pytest.mark.parametrize("fault", ["move", "failover"])
+def test_long_calls_give_the_same_replies_under_faults(make_cluster, fault):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    commands = [
+        "SET @v = 0; CALL work(150, {delay}, @v)",
+        "SET @v = 0, autocommit = 0; CALL work(150, {delay}, @v); COMMIT",
+        "FOR i IN 1..30 DO START TRANSACTION; FOR j IN 1..5 DO SELECT increment();"
+        " DO SLEEP({delay}); END FOR; COMMIT; END FOR",
+        "BEGIN; FOR i IN 1..150 DO DO increment(); DO SLEEP({delay}); COMMIT AND CHAIN; END FOR;"
+        " COMMIT",
+        "FOR i IN 1..30 DO DO increment(); SELECT n, REPEAT('x', 30000), SLEEP({delay}) FROM t,"
+        " (VALUES (1), (2), (3)) AS copies; END FOR",
+    ]
+    expected = [run_case(open_case(account, f"control{index}"), command.format(delay=0))
+                for index, command in enumerate(commands)]
+    connections = [open_case(account, f"case{index}") for index in range(len(commands))]
+    first_epoch = account.get_status()["epoch"]
+    with keep_injecting(account, fault), ThreadPoolExecutor() as pool:
+        actual = list(pool.map(
+            run_case, connections, [command.format(delay=0.02) for command in commands]))
+    assert account.get_status()["epoch"] > first_epoch
+    for command, replies, expected_replies in zip(commands, actual, expected):
+        assert replies == expected_replies, command
+    account.verify()
+
+
+def test_call_that_has_committed_and_cannot_continue_gets_no_reply(make_cluster):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    connection = open_case(account, "shop")
+    with ThreadPoolExecutor() as pool:
+        future = pool.submit(
+            read_replies, connection,
+            "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR SQLEXCEPTION DO increment();"
+            " CREATE TEMPORARY TABLE large SELECT REPEAT('x', 100000) AS body;"
+            " DO increment(); DO SLEEP(60); DO increment(); END")
+        wait_until(lambda: account.execute("SELECT n FROM shop.t") == [(1,), (1,)], "it commits")
+        replace_owner(account)
+        with pytest.raises(pymysql.OperationalError) as error:
+            future.result()
+    assert error.value.args[0] == CONNECTION_LOST
+    assert account.execute("SELECT n FROM shop.t") == [(1,), (1,)]
+
+
+@pytest.mark.parametrize("fault", ["move", "failover"])
+def test_each_time_of_an_event_takes_effect_once(make_cluster, fault):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    control = open_case(account, "control", *["SET @v = 0; CALL work(20, 0, @v)"] * 4)
+    connection = open_case(
+        account, "shop", "CREATE TABLE runs (total INT)",
+        "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND ENDS NOW() + INTERVAL 3 SECOND DO BEGIN"
+        " DECLARE total INT DEFAULT 0; CALL work(20, 0.03, total); INSERT INTO runs VALUES (total);"
+        " END")
+    with keep_injecting(account, fault):
+        wait_until(lambda: query_value(connection, "SELECT COUNT(*) FROM runs") >= 4,
+                   "the event has run four times", timeout=60)
+    assert query_rows(connection, "SHOW EVENTS") == []
+    assert query_rows(connection, "SELECT COUNT(*), MAX(total) FROM runs") == [
+        (4, query_value(control, "SELECT @v"))]
+    assert read_replies(connection, STATE_QUERY)[1:] == read_replies(control, STATE_QUERY)[1:]
+    account.verify()
+
+
+@pytest.mark.parametrize("fault", ["none", "restart", "failover"])
+def test_event_opens_a_closed_account(make_cluster, fault):
+    cluster = make_cluster(server_count=1 if fault == "restart" else 2,
+                           settings={"storage.idle_timeout": "200ms"})
+    account = create_account(cluster)
+    create_account(cluster).execute("CREATE DATABASE without_events")
+    account.execute(
+        "CREATE DATABASE shop", "CREATE TABLE shop.runs (time DOUBLE)",
+        "CREATE EVENT shop.e ON SCHEDULE EVERY 6 SECOND STARTS NOW() + INTERVAL 6 SECOND"
+        " DO INSERT INTO runs VALUES (UNIX_TIMESTAMP(NOW(6)))")
+    wait_until(lambda: not any(server.read_metrics()["tenantdb_copies_open"]
+                               for server in cluster.servers), "the copies have closed")
+    server = cluster.servers[-1 if fault == "failover" else 0]
+    if fault == "restart":
+        server.terminate()
+        server.start()
+    elif fault == "failover":
+        cluster.servers[0].kill()
+    close_time, commit_count = time.time(), server.read_metrics()["tenantdb_commits_total"]
+    wait_until(lambda: server.read_metrics()["tenantdb_commits_total"] >= commit_count + 3,
+               "the event has run without a client")
+    assert account.execute("SELECT MAX(time) FROM shop.runs")[0][0] > close_time
+
+
+def test_event_obeys_its_status_and_kill(account):
+    account.execute(
+        "CREATE DATABASE shop", "USE shop", "CREATE TABLE runs (name TEXT)",
+        "SET time_zone = '+03:00'",
+        "CREATE EVENT disabled ON SCHEDULE EVERY 1 SECOND DISABLE DO INSERT INTO runs VALUES ('')",
+        "CREATE EVENT endless ON SCHEDULE AT NOW() ON COMPLETION PRESERVE DO BEGIN"
+        " INSERT INTO runs VALUES (@@time_zone); SELECT 1; LOOP BEGIN END; END LOOP; END")
+    query = "SELECT id FROM information_schema.processlist WHERE info LIKE 'BEGIN INSERT%'"
+    wait_until(lambda: account.execute("SELECT * FROM shop.runs"), "the event has started")
+    account.execute(f"KILL {account.execute(query)[0][0]}")
+    wait_until(lambda: not account.execute(query), "the event has ended")
+    assert account.execute("SELECT * FROM shop.runs") == [("+03:00",)]
+    assert account.execute(
+        "SELECT event_name, status, last_executed IS NULL FROM information_schema.events"
+    ) == [("disabled", "DISABLED", 1), ("endless", "DISABLED", 0)]
+    account.execute("ALTER EVENT shop.disabled ENABLE")
+    wait_until(lambda: len(account.execute("SELECT * FROM shop.runs")) > 1, "the event runs")
+
+
+@pytest.mark.parametrize("step", [
+    "SELECT increment()", "DO increment_unchecked()",
+    "SET STATEMENT foreign_key_checks = 0 FOR UPDATE t SET n = n + 1",
+])
+def test_moved_event_continues_after_a_commit_with_rows_or_settings(make_cluster, step):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    connection = open_case(
+        account, "shop", "CREATE TABLE runs (has_checks BOOL)",
+        "CREATE FUNCTION increment_unchecked() RETURNS INT BEGIN SET foreign_key_checks = 0;"
+        " DO increment(); SET foreign_key_checks = 1; RETURN 0; END",
+        f"CREATE EVENT e ON SCHEDULE AT NOW() DO BEGIN {step};"
+        " WHILE EXISTS (SELECT * FROM audit) DO DO SLEEP(0.02); END WHILE;"
+        " INSERT INTO runs VALUES (@@foreign_key_checks); END")
+    wait_until(lambda: query_rows(connection, "SELECT * FROM audit"), "the step has committed")
+    account.move_to("s1")
+    query_rows(connection, "DELETE FROM audit")
+    assert wait_until(lambda: query_rows(connection, "SELECT * FROM runs"), "it ends") == [(1,)]
+    assert query_rows(connection, "SELECT n FROM t") == [(1,), (1,)]
+
+
+def test_calls_transaction_survives_a_failover_after_a_move(make_cluster):
+    cluster = make_cluster(server_count=2, gateway_count=1)
+    account = create_account(cluster)
+    account.execute(
+        "CREATE DATABASE d", "CREATE TABLE d.t (n INT)", "CREATE PROCEDURE d.p() BEGIN"
+        " START TRANSACTION; INSERT INTO t VALUES (1); DO SLEEP(1.5); COMMIT; END",
+    )
+    with account.connect("d", "g0") as connection, ThreadPoolExecutor(1) as executor:
+        call = executor.submit(query_rows, connection, "CALL p()")
+        time.sleep(0.3)
+        account.move_to("s1")
+        time.sleep(0.4)
+        wait_for_standby(account)
+        cluster.servers[1].kill()
+        call.result()
+        assert query_rows(connection, "SELECT * FROM t") == [(1,)]
