@@ -34,6 +34,16 @@ bool is_transient(const Error& error) {
   }
 }
 
+// An event may have been dropped since its statement was recorded.
+Result<void> change_events(Connection& source, const std::vector<std::string>& statements) {
+  for (const std::string& statement : statements) {
+    if (Result<void> result = source.execute(statement); !result.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(result);
+    }
+  }
+  return source.execute(kSourceSettings);
+}
+
 class Import {
  public:
   Import(Runtime& runtime, const ImportOptions& options, AccountAdmin& admin,
@@ -96,10 +106,12 @@ class Import {
       TDB_TRY(admin_.call_owner("account/suspend", {}));
     } else {
       record_.phase = Phase::kCancelled;
-      warnings_.emplace_back("without the import's record, logins stay locked at the source");
+      warnings_.emplace_back(
+          "without the import's record, logins stay locked and events disabled at the source");
     }
     if (!std::exchange(record_.switch_position, {}).empty() || !has_record) {
       TDB_TRY(unseal_databases(control_, databases_));
+      TDB_TRY(change_events(control_, record_.event_enabling_statements));
     }
     TDB_TRY(set_logins_locked(control_, std::exchange(record_.fenced_logins, {}), false));
     TDB_TRY(has_record ? target_.store_record(Phase::kCancelled) : Result<void>());
@@ -248,6 +260,7 @@ class Import {
   Result<void> seal_source(TableLock* lock) {
     progress_.begin_phase("sealing", 0);
     start_switch_command();
+    TDB_TRY(change_events(control_, record_.event_disabling_statements));
     TDB_TRY(lock != nullptr ? lock->check_sealing() : seal_without_lock());
     if (const int status = switch_command_status_.valid() ? switch_command_status_.get() : 0;
         status != 0) {

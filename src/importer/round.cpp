@@ -107,13 +107,14 @@ Result<bool> run_round(const ImportOptions& options, ImportContext& context, Imp
   if (Result<bool> is_complete = switchover.catch_up(); !is_complete || !*is_complete) {
     return is_complete;
   }
+  // Events may need the default time zone.
+  TDB_ASSIGN(const std::string defaults, read_session_defaults(control, options.system_time_zone));
+  TDB_TRY(destination.execute(defaults));
   if (const std::vector<Error> failures =
           create_stored_objects(make_runner(destination), account.objects);
       !failures.empty()) {
     return failures.front();
   }
-  TDB_ASSIGN(const std::string defaults, read_session_defaults(control, options.system_time_zone));
-  TDB_TRY(destination.execute(defaults));
   return options.stops_before_switch ? true : switchover.run(lock);
 }
 

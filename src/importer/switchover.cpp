@@ -4,6 +4,8 @@
 #include <csignal>
 #include <thread>
 
+#include "sql/parser/printer.h"
+
 namespace tenantdb::importer {
 namespace {
 
@@ -37,6 +39,13 @@ class SignalShield {
  private:
   std::map<int, sighandler_t> handlers_{{SIGINT, {}}, {SIGTERM, {}}, {SIGHUP, {}}};
 };
+
+// ALTER EVENT stores the session's sql_mode in the event.
+std::string format_event_change(const std::string& definer, const StoredObject& event,
+                                std::string_view status) {
+  return fmt::format("SET sql_mode = {}; ALTER DEFINER = {} EVENT {} {}",
+                     sql::quote_string(event.sql_mode), definer, event.name.to_quoted(), status);
+}
 
 }  // namespace
 
@@ -183,6 +192,18 @@ void Switchover::fill_record(const BinlogPosition& position) {
   if (!unlocked_logins.empty()) {
     record.opening_statements +=
         fmt::format("; ALTER USER IF EXISTS {} ACCOUNT UNLOCK", fmt::join(unlocked_logins, ", "));
+  }
+  record.event_disabling_statements.clear();
+  record.event_enabling_statements.clear();
+  for (const StoredObject& event : parts_.account.objects) {
+    if (event.is_enabled_event) {
+      record.opening_statements +=
+          "; " + format_event_change(event.destination_definer, event, "ENABLE");
+      record.event_disabling_statements.push_back(
+          format_event_change(event.source_definer, event, "DISABLE"));
+      record.event_enabling_statements.push_back(
+          format_event_change(event.source_definer, event, "ENABLE"));
+    }
   }
 }
 

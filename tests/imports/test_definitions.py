@@ -5,7 +5,7 @@ from contextlib import closing
 import pymysql
 import pytest
 
-from harness import MariaDb, query_rows
+from harness import MariaDb, query_rows, wait_until
 from harness.hosted_account import (
     BINLOG_OPTIONS, HostedAccount, read_import_result, start_import_command,
 )
@@ -113,10 +113,6 @@ def test_check_of_a_whole_server(cluster, tmp_path):
         "": ["CREATE TABLE t (n INT)", "CREATE VIEW v AS SELECT * FROM t"],
         "partition": ["CREATE TABLE t (n INT) PARTITION BY HASH (n)"],
         "engine CSV": ["CREATE TABLE t (n INT NOT NULL) ENGINE=CSV"],
-        "trigger": ["CREATE TABLE t (n INT)",
-                    "CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW SET NEW.n = 1"],
-        "procedure": ["CREATE PROCEDURE p() DO 1"],
-        "event": ["CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1"],
         "SEQUENCE": ["CREATE SEQUENCE s"],
         "--max-locked-size": ["CREATE TABLE t ENGINE=MyISAM SELECT * FROM seq_1_to_9999"],
         "privileges on tables": ["CREATE TABLE t (n INT)", "GRANT SELECT ON t TO {0}_web"],
@@ -172,8 +168,53 @@ def test_account_gets_the_defaults_of_the_source(cluster, tmp_path, monkeypatch,
         query = ("SELECT t, MONTHNAME(t), 1 / 3, @@sql_mode, @@character_set_server, "
                  "@@collation_server, @@tx_isolation FROM t ORDER BY t")
         expected = customer.execute(
+            "CREATE EVENT e ON SCHEDULE AT '2036-07-01' DO DO 1",
             "CREATE TABLE t (t TIMESTAMP)", "INSERT t VALUES ('1978-07-01'), ('2024-07-01')", query)
         if arguments:
             assert "--system-time-zone" in read_import_result(customer.start_import(cluster), 1)
         customer.run_import(cluster, *arguments)
         assert customer.execute(query, port=cluster.servers[0].sql_port) == expected
+        assert customer.execute(
+            "SELECT time_zone = @@time_zone, execute_at = '2036-07-01'"
+            " FROM information_schema.events", port=cluster.servers[0].sql_port) == [(1, 1)]
+
+
+def test_stored_programs_run_only_on_the_side_that_serves(customer, cluster, proxy):
+    port = cluster.servers[0].sql_port
+    customer.execute(
+        "CREATE TABLE orders (id INT PRIMARY KEY, note TEXT)", "CREATE TABLE audit (id INT)",
+        "CREATE TABLE ticks (id SERIAL)", "SET sql_mode = 'ANSI_QUOTES,PIPES_AS_CONCAT'",
+        "CREATE FUNCTION mark(s TEXT) RETURNS TEXT DETERMINISTIC RETURN s || 'é'",
+        """CREATE TRIGGER a BEFORE INSERT ON orders FOR EACH ROW SET NEW."note" = mark(NEW.note)""",
+        "CREATE TRIGGER b BEFORE INSERT ON orders FOR EACH ROW PRECEDES a "
+        "BEGIN SET NEW.note = NEW.note || 'b'; INSERT audit VALUES (NEW.id); END",
+        "CREATE PROCEDURE add_order(n INT) INSERT orders VALUES (n, '')",
+        "CREATE VIEW marked AS SELECT mark(note) AS note FROM orders", "CALL add_order(1)",
+        "SET time_zone = '+02:00'",
+        "CREATE EVENT tick ON SCHEDULE EVERY 1 SECOND DO INSERT ticks VALUES ()",
+        "CREATE EVENT idle ON SCHEDULE EVERY 1 SECOND DISABLE DO DELETE FROM ticks")
+    queries = [
+        "SELECT event_name, status, definer, sql_mode, time_zone, starts FROM "
+        "information_schema.events WHERE event_schema = DATABASE() ORDER BY 1",
+        "SELECT routine_name, definer, sql_mode FROM information_schema.routines "
+        "WHERE routine_schema = DATABASE() ORDER BY 1"]
+    expected = [customer.execute(query) for query in queries]
+    customer.run_import(cluster, "--no-switch")
+    customer.execute("CALL add_order(2)")
+    # The destination has its triggers when this row arrives.
+    proxy.intercept_statement("` WRITE", lambda: customer.execute("CALL add_order(3)"))
+    assert customer.run_import(cluster, port=proxy.port)["retries"] == []
+    with customer.connect(port) as connection:
+        for text in ["SET {} = 0", "SET STATEMENT {} = 0 FOR DELETE FROM orders"]:
+            assert get_error_number(connection, text.format("tenantdb_run_triggers")) == 1227
+
+    assert [customer.execute(query, port=port) for query in queries] == expected
+    customer.execute("CALL add_order(4)", port=port)
+    assert customer.execute("SELECT * FROM orders JOIN audit USING (id) ORDER BY 1", port=port) == [
+        (number, "bé") for number in range(1, 5)]
+    assert customer.execute("SELECT DISTINCT note FROM marked", port=port) == [("béé",)]
+    source_ticks = customer.execute_as_administrator("SELECT COUNT(*) FROM ticks")
+    wait_until(lambda: customer.execute("SELECT COUNT(*) FROM ticks", port=port) > source_ticks)
+    assert {row[1] for row in customer.execute_as_administrator(queries[0])} == {"DISABLED"}
+    customer.run_import(cluster, "--cancel", "--accept-data-loss")
+    assert [customer.execute(query) for query in queries] == expected

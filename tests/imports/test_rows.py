@@ -40,6 +40,7 @@ VALUES_BY_TYPE = {
     "ENUM('2', '1', '')": [0, 1, 2, 3],
     "ENUM(" + ",".join(f"'m{index}'" for index in range(300)) + ")": [300],
     "SET(" + ",".join(f"'m{index}'" for index in range(64)) + ")": [0, "'m0,m63'"],
+    "POINT": ["POINT(1, -2.5)"], "GEOMETRY": ["ST_GeomFromText('LINESTRING(0 0,1 1)', 4326)"],
     "UUID": ["'123e4567-e89b-12d3-a456-426655440000'", "'018f3c1e-0000-7000-8000-0000000000ff'"],
 }
 OLD_TEMPORAL_TYPES = ["TIME(0)", "DATETIME(0)", "TIMESTAMP(0) NULL"]

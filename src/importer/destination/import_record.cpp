@@ -14,7 +14,8 @@ namespace tenantdb::importer {
 BOOST_DESCRIBE_STRUCT(ImportRecord, (),
                       (revision, phase, source_identity, databases, created_logins, fenced_logins,
                        main_password_hash, main_requires_tls, is_main_password_known,
-                       opening_statements, switch_position, write_pause_ms))
+                       opening_statements, event_disabling_statements, event_enabling_statements,
+                       switch_position, write_pause_ms))
 
 namespace {
 

@@ -37,8 +37,10 @@ struct ImportRecord {
   std::string main_password_hash;
   bool main_requires_tls = false;
   bool is_main_password_known = false;
-  // They run at the destination, and may be repeated.
+  // These statements may be repeated. The first run at the destination, and the rest at the source.
   std::string opening_statements;
+  std::vector<std::string> event_disabling_statements;
+  std::vector<std::string> event_enabling_statements;
   std::string switch_position;
   double write_pause_ms = 0;  // It is 0 if the switch was interrupted.
 };

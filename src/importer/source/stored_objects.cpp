@@ -1,7 +1,5 @@
 #include "importer/source/stored_objects.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "sql/parser/lexer.h"
@@ -23,7 +21,8 @@ constexpr std::string_view kObjectQueries =
     "SELECT 'EVENT', event_schema, event_name FROM information_schema.events "
     "WHERE event_schema = {0} AND BINARY event_schema = {0}";
 
-constexpr sql::Dialect kHeaderDialect{};
+// SHOW CREATE quotes names with double quotes if the object's sql_mode has ANSI_QUOTES.
+constexpr sql::Dialect kHeaderDialect{.ansi_quotes = true};
 
 // Returns a lexer that continues after the first `keyword`, or at the end.
 sql::Lexer skip_past(std::string_view text, std::string_view keyword) {
@@ -51,12 +50,19 @@ void assign_definer(StoredObject& object, const std::set<std::string>& imported_
   const std::string_view definer(user.text.begin(), (has_host ? next : user).text.end());
   sql::Arena arena;
   const std::string name(sql::decode_token(user, kHeaderDialect, arena));
+  object.source_definer = sql::quote_identifier(name);
+  if (has_host) {
+    object.source_definer +=
+        '@' + sql::quote_identifier(sql::decode_token(next, kHeaderDialect, arena));
+  }
   if (imported_logins.contains(name)) {
+    object.destination_definer = object.source_definer;
     return;
   }
-  const std::string warning =
-      fmt::format("the main login replaces the definer {}, which is not imported", definer);
-  replace_part(object.definition, definer, "CURRENT_USER");
+  object.destination_definer = "CURRENT_USER";
+  replace_part(object.definition, definer, object.destination_definer);
+  const std::string warning = fmt::format(
+      "the main login replaces the definer {}, which is not imported", object.source_definer);
   if (std::ranges::count(findings.warnings, warning) == 0) {
     findings.warnings.push_back(warning);
   }
@@ -71,12 +77,39 @@ Result<bool> is_valid_view(Connection& source, const ObjectName& name) {
   return !columns.empty();
 }
 
-Result<void> read_view_definition(Connection& source, StoredObject& view) {
-  TDB_ASSIGN(const Row row, source.query_row("SHOW CREATE VIEW " + view.name.to_quoted()));
-  view.definition = row.at(1);
-  view.settings =
-      fmt::format("SET sql_mode = '', character_set_client = {}, collation_connection = {}",
-                  quote_string(row.at(2)), quote_string(row.at(3)));
+Result<void> read_definition(Connection& source, StoredObject& object, Findings& findings) {
+  TDB_ASSIGN(const Row row, source.query_row(fmt::format("SHOW CREATE {} {}", object.kind,
+                                                         object.name.to_quoted())));
+  // The columns are the name, the sql_mode except for a view, an event's time zone, the definition,
+  // its character set and its collation.
+  const bool is_view = object.kind == "VIEW";
+  const bool is_event = object.kind == "EVENT";
+  const std::size_t index = is_view ? 1 : is_event ? 3 : 2;
+  object.definition = row.at(index);
+  object.sql_mode = is_view ? "" : row[1];
+  // The account's default zone stands for the source's system zone; see read_session_defaults().
+  const bool has_system_zone = is_event && row[2] == "SYSTEM";
+  const std::string zone = is_event && !has_system_zone ? quote_string(row[2]) : "DEFAULT";
+  if (has_system_zone) {
+    TDB_ASSIGN(const Row global_zone, source.query_row("SELECT @@global.time_zone"));
+    if (global_zone.at(0) != "SYSTEM") {
+      findings.add_blocker(
+          "event {} has the time zone SYSTEM, unlike the server; create it with a named zone or an "
+          "offset",
+          object.name.to_quoted());
+    }
+  }
+  object.settings = fmt::format(
+      "SET sql_mode = {}, time_zone = {}, character_set_client = {}, collation_connection = {}",
+      quote_string(object.sql_mode), zone, quote_string(row.at(index + 1)),
+      quote_string(row.at(index + 2)));
+  if (is_event) {
+    const sql::Token status = skip_past(object.definition, "PRESERVE").read_token();
+    object.is_enabled_event = status.matches("ENABLE");
+    if (object.is_enabled_event) {
+      replace_part(object.definition, status.text, "DISABLE");
+    }
+  }
   return {};
 }
 
@@ -104,18 +137,15 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
       fenced_databases.insert(object.name.database);
       continue;
     }
-    if (object.kind != "VIEW") {
-      findings.add_blocker("{} {} is a stored program, which tenantdb does not support",
-                           absl::AsciiStrToLower(object.kind), object.name.to_quoted());
-      continue;
+    if (object.kind == "VIEW") {
+      TDB_ASSIGN(const bool is_valid, is_valid_view(source, object.name));
+      if (!is_valid) {
+        findings.add_warning("view {} is invalid at the source, and is not imported",
+                             object.name.to_quoted());
+        continue;
+      }
     }
-    TDB_ASSIGN(const bool is_valid, is_valid_view(source, object.name));
-    if (!is_valid) {
-      findings.add_warning("view {} is invalid at the source, and is not imported",
-                           object.name.to_quoted());
-      continue;
-    }
-    TDB_TRY(read_view_definition(source, object));
+    TDB_TRY(read_definition(source, object, findings));
     assign_definer(object, imported_logins, findings);
     objects.push_back(std::move(object));
   }

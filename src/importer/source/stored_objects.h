@@ -17,8 +17,13 @@ inline constexpr std::string_view kFenceTriggerPrefix = "tenantdb_fence_";
 struct StoredObject {
   std::string kind;  // As in DROP statements.
   ObjectName name;
-  std::string settings;  // The SET statement for the session that creates it.
-  std::string definition;
+  std::string sql_mode;
+  std::string settings;    // The SET statement for the session that creates it.
+  std::string definition;  // It creates an event disabled.
+  // Quoted. They differ if the definer is not imported, and so becomes the main login.
+  std::string source_definer;
+  std::string destination_definer;
+  bool is_enabled_event = false;
 
   bool is_fence_trigger() const {
     return kind == "TRIGGER" && name.name.starts_with(kFenceTriggerPrefix);
@@ -29,8 +34,7 @@ struct StoredObject {
 Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
                                                       std::span<const std::string> databases);
 
-// Returns the views; a stored program is a blocker. Fails with kNotFound if concurrent DDL removes
-// an object.
+// Fails with kNotFound if concurrent DDL removes an object.
 Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                                                       std::span<const std::string> databases,
                                                       const std::set<std::string>& imported_logins,
