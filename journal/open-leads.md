@@ -10,13 +10,12 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Replay | Django's tests got one unexplained error 1213 under failovers, and TCP resets under load gave some too. |
 | Upgrade | A session with a new temporary table can get error 1053 in a move to an old server. |
 | Servers | Clients stalled for 6.3 s with gateways cut from two of three servers, 5 s after a host lost one of its addresses, and 3.5 s behind a paused relay. Some `move` commands timed out around faults. |
-| Backups | `restore --no-replay` failed once during moves. `restore --to-sequence` fails if it is the first to meet damaged logins, and succeeds when repeated. |
+| Backups | `restore --no-replay` failed once during moves, and its message was not kept. It did not recur in 150 restores beside 410 moves among three servers. |
 | SQL | Under `foreign_key_checks=0`, or if one statement makes both columns nullable, error 1833 for a self-referencing cascade differed from MariaDB. Dropping a clustered key that a self-reference needs gives error 1553, where MariaDB gives 1025 or succeeds. |
 | | MariaDB substitutes an equality's constant into other conditions, so `rate = 0.1 AND rate IN (0.1, 5)` matches a `FLOAT(7,3)` only there. |
 | | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
-| Restores | In-place restores under alternating table names [can repeat an id](bugs/restore_after_swap_across_databases_reissues_ids.md); one such schedule was not read. |
+| Restores | One random schedule of in-place restores that [repeated an id](bugs/restore_after_swap_across_databases_reissues_ids.md) was not read or kept. By reading, the cause of the other two remains where `DROP DATABASE` removed the table, since that commit lists no tables. |
 | Moves | With one copy and a gateway cut off from both servers, one of three moves gave error 1213. Throttled writers under `LOCK TABLES` stalled for 4.4 s. |
 | | Under heavy CPU steal, one benchmark move [stalled for 42 s](cost-of-fixes.md), and one of `f901cce` for 13 s. |
-| Change logs | If the account moves while `log discard` waits, it covers only the former owner, which its output names. |
 | Tests | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
 | | `CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated` passes without `count_compaction_write`. `OpenEngineRewritesADamagedManifestOrCurrentFile` injects no failed sync. No test covers the severity that `status` gives an outage with missing history. |

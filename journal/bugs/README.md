@@ -282,6 +282,8 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [An in-place restore reissued ids after one `RENAME` swapped tables of two databases](restore_after_swap_across_databases_reissues_ids.md)
 - [An in-place restore of a dropped table reissued the id of a rolled-back insert](restore_of_dropped_table_reissues_reserved_id.md)
 - [The first login to a closed account with damaged files got error 1053](first_login_to_damaged_closed_account_fails.md)
+- [`log discard` left the history on the new owner if the account moved meanwhile](log_discard_misses_new_owner.md)
+- [`restore` failed if it was the first to read the damaged tables of its source](restore_that_finds_damage_fails_once.md)
 - [`restore --to-time` returned commits that `account recover` had abandoned](restore_to_time_returns_abandoned_history.md)
 - [Two results differed where MariaDB's plan avoids a temporary table](results_depend_on_temporary_tables.md)
 - [After two recoveries, an INSERT got the reply of an earlier one](resume_on_recovered_copy_repeats_earlier_reply.md)

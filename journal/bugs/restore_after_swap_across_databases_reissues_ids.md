@@ -11,5 +11,6 @@
 - Test: `tests/integration/test_restored_counters.py::test_auto_increment_follows_a_table_through_restores_and_databases`
 - Cost: A restored table can skip the values of such a table.
 
-In 3 of 100 random schedules, formerly 10, an id still recurs. In the two that were read, a table is restored under an earlier name, written and
-dropped, and then restored under a later name. No counter of that later name decreases, so this keeps the promise.
+In 3 of 100 random schedules, formerly 10, an id still recurred. In the two that were read, a table is restored under an earlier name, written and
+dropped, and then restored under a later name. A restored table with an unknown name now counts as a successor of each dropped table with
+its column names (`test_auto_increment_follows_a_dropped_table_through_a_restore_under_an_earlier_name`). The schedules were not run again.

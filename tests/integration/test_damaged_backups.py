@@ -230,3 +230,17 @@ def test_every_command_refuses_damaged_tables(
         result = account.cluster.run(*command, "--snapshot", path, check=False)
         assert result.returncode == 1 and "engine" in result.stderr, command
     assert count_orders(account) == ROW_COUNT
+
+
+def test_restore_that_finds_the_damaged_logins_of_the_only_copy_succeeds(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(server_count=1, copies=1)
+    account = create_orders(cluster.create_account(), tmp_path / "snapshot")
+    account.execute("INSERT INTO shop.orders (note) VALUES ('after the snapshot')")
+    sequence = account.get_status()["sequence"]
+    cluster.stop()
+    damage_largest_file(cluster, "engine/*.sst", size_fraction=0)
+    cluster.start()
+    cluster.run("restore", "copy", "--from-account", account.name, "--to-sequence", sequence)
+    assert count_orders(Account(cluster, "copy", account.password)) == ROW_COUNT + 1

@@ -111,3 +111,20 @@ def test_restore_activates_all_logins_after_a_crash(make_cluster, copies):
     assert [login["state"] for login in json.loads(output)["logins"]] == ["restored"] * len(names)
     for name in names:
         Account(cluster, name, "secret").connect(server="s0").close()
+
+
+def test_discard_follows_a_move_while_it_waits_for_a_reader(make_cluster) -> None:
+    cluster = make_cluster(server_count=2)
+    account = cluster.create_account(server="s0")
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.notes (id SERIAL, note LONGTEXT)",
+                    *["INSERT INTO shop.notes (note) VALUES (REPEAT('x', 1000000))"] * 40)
+    # Nobody reads its further output, so it pins the owner's history.
+    reader = cluster.spawn("log", "show", f"{account.name}/shop", "--json")
+    assert reader.stdout.readline()
+    flush_count = cluster.servers[0].read_metrics()["tenantdb_engine_flushes_total"]
+    discard = cluster.spawn("log", "discard", account.name, "--accept-history-loss", "--json")
+    wait_until(lambda: cluster.servers[0].read_metrics()["tenantdb_engine_flushes_total"]
+               > flush_count, "the discard has begun")
+    account.move_to("s1")
+    assert discard.wait() == 0, discard.stderr.read()
+    assert cluster.servers[1].read_metrics()["tenantdb_change_log_bytes"] < 1_000_000

@@ -316,7 +316,22 @@ OperationResult export_snapshot(const ServerParts& server, Request& request) {
 }
 
 OperationResult restore_account(const ServerParts& server, Request& request) {
-  return Restore(server, request).run();
+  const json::object& parameters = request.get_parameters();
+  const auto is_source_quarantined = [&] {
+    if (!get_flag(parameters, "has_source")) {
+      return false;
+    }
+    const Result<LocalCopy> source = get_local_copy(server, get_text(parameters, "source"));
+    return source.ok() && source->account->get_quarantine_reason().has_value();
+  };
+  const bool was_source_quarantined = is_source_quarantined();
+  OperationResult result = Restore(server, request).run();
+  // The command repeats the request, which then reads the standby or only the change logs.
+  if (result.has_error(ErrorCode::kCorruption) && !was_source_quarantined &&
+      is_source_quarantined()) {
+    return Error{ErrorCode::kUnavailable, result.error().message};
+  }
+  return result;
 }
 
 }  // namespace tenantdb::server

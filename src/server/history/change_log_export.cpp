@@ -324,6 +324,10 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
       (damage && !damage->affects_tables)) {
     TDB_TRY(copy.account->discard_history());
   }
+  // The wait for readers can outlast a move. The command then repeats this on the new owner.
+  if (!is_standby) {
+    TDB_TRY(get_owned_copy(server, account_name));
+  }
   return json::object{{"retained_bytes", copy.account->get_statistics().log_bytes}};
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/annotation.h"
 #include "sql/catalog/stored_form.h"
 #include "sql/inspect/catch_errors.h"
 #include "txn/reservation_row.h"
@@ -11,11 +12,16 @@ namespace {
 
 using TablesByBinding = std::map<std::size_t, const Table*>;
 
+bool has_same_column_names(const Table& left, const Table& right) {
+  const auto get_name = [](const auto& column) -> const std::string& { return column.name; };
+  return std::ranges::equal(left.definition->columns, right.definition->columns, {}, get_name,
+                            get_name);
+}
+
 // The bindings that may have got the rows of `removed` from the same commit. The change logs do not
 // pair the tables of a rename across databases, or of a restore.
 std::vector<std::size_t> find_successors(const Table& removed,
                                          const TablesByBinding& added_tables) {
-  const auto get_column_name = [](const auto& column) -> const std::string& { return column.name; };
   std::vector<std::size_t> indexes;
   std::vector<std::size_t> local_indexes;
   std::optional<std::size_t> replacement_index;
@@ -24,8 +30,7 @@ std::vector<std::size_t> find_successors(const Table& removed,
     const bool has_same_name = removed.definition->name == added->definition->name;
     if (has_same_name && is_local) {
       replacement_index = index;
-    } else if (std::ranges::equal(removed.definition->columns, added->definition->columns, {},
-                                  get_column_name, get_column_name)) {
+    } else if (has_same_column_names(removed, *added)) {
       if (has_same_name) {
         return {index};
       }
@@ -52,6 +57,10 @@ Result<void> CounterHistory::add_record(const changelog::Record& record) {
       } else if (mutation.kind == Kind::kWrite && database == kSystemDatabase &&
                  mutation.space == txn::kReservationSpace) {
         add_reservation_write(mutation);
+      } else if (mutation.kind == Kind::kAnnotation) {
+        const Result<CommitAnnotation> annotation = decode_annotation(mutation.annotation);
+        is_restore_ |=
+            annotation.ok() && annotation->statement.starts_with(kRestoreStatementPrefix);
       } else if (mutation.kind == Kind::kDropDatabase) {
         removed_spaces_.insert({database, txn::kCatalogSpace});
       }
@@ -98,10 +107,23 @@ std::size_t CounterHistory::add_binding(const Table& table) {
   return index;
 }
 
+// A restored name that these commits have not ended is from before them, and so is its rename.
+void CounterHistory::link_to_dropped_tables(const Table& restored, std::size_t index) {
+  if (!is_restore_ || replaced_names_.contains(get_name(restored))) {
+    return;
+  }
+  for (const Table& dropped : dropped_tables_) {
+    if (has_same_column_names(dropped, restored)) {
+      successors_[dropped.get_row_space()].push_back(index);
+    }
+  }
+}
+
 void CounterHistory::finish_commit() {
   std::map<txn::Space, const Table*> removed_tables;
   for (const Table& table : old_tables_) {
     removed_tables[table.get_row_space()] = &table;
+    replaced_names_.insert(get_name(table));
   }
   TablesByBinding added_tables;
   for (const Table& table : new_tables_) {
@@ -109,6 +131,7 @@ void CounterHistory::finish_commit() {
     successors_[table.get_row_space()] = {index};
     if (removed_tables.erase(table.get_row_space()) == 0) {
       added_tables[index] = &table;
+      link_to_dropped_tables(table, index);
     }
   }
   // One ALTER TABLE can both copy and rename its table.
@@ -118,7 +141,11 @@ void CounterHistory::finish_commit() {
     const auto candidates = is_one_table ? std::vector{added_tables.begin()->first}
                                          : find_successors(*removed, added_tables);
     std::ranges::copy(candidates, std::back_inserter(successors_[space]));
+    if (candidates.empty()) {
+      dropped_tables_.push_back(*removed);
+    }
   }
+  is_restore_ = false;
   old_tables_.clear();
   new_tables_.clear();
 }

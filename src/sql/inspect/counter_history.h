@@ -12,8 +12,12 @@
 
 namespace tenantdb::sql {
 
+// An in-place restore's annotation is this and the sequence.
+inline constexpr std::string_view kRestoreStatementPrefix = "RESTORE TO SEQUENCE ";
+
 // The highest counter that a range of commits gives each table and its successors: the tables that
-// it is renamed or copied to, and later tables with its first or last name.
+// it is renamed or copied to, later tables with its first or last name, and those that a restore
+// may have brought back under an earlier name.
 class CounterHistory {
  public:
   Result<void> add_record(const changelog::Record& record);
@@ -39,6 +43,7 @@ class CounterHistory {
   void add_catalog_write(DatabaseId database, const changelog::Mutation& mutation);
   void add_reservation_write(const changelog::Mutation& mutation);
   TableName get_name(const Table& table) const;
+  void link_to_dropped_tables(const Table& restored, std::size_t index);
   std::size_t add_binding(const Table& table);
 
   std::map<txn::Space, std::uint64_t> counters_;
@@ -50,6 +55,9 @@ class CounterHistory {
   // The catalog images of the current commit.
   std::vector<Table> old_tables_;
   std::vector<Table> new_tables_;
+  bool is_restore_ = false;             // Of the current commit.
+  std::vector<Table> dropped_tables_;   // Removed without a successor.
+  std::set<TableName> replaced_names_;  // Of all catalog images that a commit has replaced.
   std::vector<Binding> bindings_;
   // Indexes of `bindings_`.
   std::map<TableName, std::size_t> first_bindings_;
