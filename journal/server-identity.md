@@ -76,11 +76,7 @@ These are designed, not built: a list with one member and roles that nothing ass
 additive. A record that uses one gets the next format version, which older servers refuse, so they come into use only
 once every registration announces support.
 
-**Members.** `standby` and `candidates` become `replicas`, a list of `{server, copy_id, role}`. Commits wait for each
-replica whose role is `standby` or `witness`; only a `standby` may take over. A witness also has `first_sequence`, from which it holds the log.
-The record gains `copy_count`, and `commits_alone`, which an owner writes before it acknowledges a commit on one disk.
-The first standby and the candidates keep their field numbers, so stored records decode into the list.
-With two standbys, the one that takes over first fences the other and adopts the longer log.
+**Members** have since been built, in another form: see [witnesses](witnesses.md).
 
 **One write for each pair.** The key `pairs/OWNER/STANDBY` holds `{owner_incarnation, standby_incarnation, term, fenced_side}`,
 and an account's record holds the `term` under which it was written. A failover or a standby's removal is one compare-and-swap that raises

@@ -12,6 +12,7 @@
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/replica_service.h"
+#include "cluster/replication/witness_service.h"
 #include "cluster/roles/controller_table.h"
 #include "cluster/roles/drop_expiry.h"
 
@@ -85,10 +86,12 @@ class Node::Implementation final : public Membership::Host {
   ReplicationContext replication;
   FailureDetector detector;
   OutgoingLinks links;
+  WitnessSelector witness_servers;
   NodeContext context;
   ControllerTable controllers;
   HistoryFetcher history_fetcher;
   CopyCheckService copy_check_service;
+  WitnessService witness_service;
   ReplicaService replica_service;
 
  private:
@@ -151,20 +154,14 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       detector(replication, {.on_peer_lost = [this] { wake_controllers(); },
                              .on_isolation = [this] { route_publisher.report_isolation(); }}),
       links(replication, detector),
-      context{replication,
-              registration,
-              lease,
-              pauses,
-              detector,
-              links,
-              peers,
-              routes,
-              route_publisher,
-              moves,
-              membership.get_local_records()},
+      witness_servers(replication, peers, links),
+      context{replication, registration,    lease, pauses,
+              detector,    links,           peers, witness_servers,
+              routes,      route_publisher, moves, membership.get_local_records()},
       controllers(context),
       history_fetcher(replication),
       copy_check_service(replication),
+      witness_service(replication),
       replica_service(replication, registration, detector,
                       std::bind_front(&Implementation::handle_attach, this)) {
   routes.get_addresses().suggest_address(identity.name, identity.peer_address);
@@ -199,6 +196,7 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   tasks.spawn("server lease", [this] { lease.run_renewals(context.stopped); });
   pauses.start(tasks, context.stopped);
   detector.start();
+  witness_service.start();
   replica_service.start();
   history_fetcher.start();
   tasks.spawn(
@@ -218,6 +216,14 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
         while (
             !context.stopped.wait_until(runtime.now() + DropExpiry::get_check_interval(options))) {
           expiry.advance_grace_periods(controllers.list_controllers());
+        }
+      },
+      Placement::kBulkLoop);
+  tasks.spawn(
+      "witness review",
+      [this] {
+        while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
+          witness_service.delete_retired_logs();
         }
       },
       Placement::kBulkLoop);
@@ -388,6 +394,9 @@ void Node::Implementation::handle_attach(const std::shared_ptr<IncomingLink>& li
   if (!record.ok() || record->owner.server == identity.name) {
     link->get_link().fail({ErrorCode::kInvalidArgument, "invalid record in an attach message"});
     return;
+  }
+  if (is_witness(*record, {identity.name, CopyId{attach.copy_id()}})) {
+    return witness_service.handle_attach(link, feed_id, std::move(*record), std::move(attach));
   }
   if (membership.get_inventory().is_unexplained(record->id) &&
       !has_role(record->name, record->id)) {
@@ -774,6 +783,7 @@ NodeStatistics Node::get_statistics() const {
           .sent_bytes = node.replication.sent_bytes,
           .failover_count = node.context.failover_count,
           .standby_removal_count = node.context.standby_removal_count,
+          .witness_count = node.witness_service.get_witness_count(),
           .disk_problem = node.disks.describe_problem()};
 }
 

@@ -14,6 +14,7 @@
 #include "cluster/roles/load_sampler.h"
 #include "cluster/routing/route_publisher.h"
 #include "cluster/routing/route_table.h"
+#include "cluster/witness_selector.h"
 
 namespace tenantdb::cluster {
 
@@ -26,6 +27,7 @@ struct NodeContext {
   FailureDetector& detector;
   OutgoingLinks& links;
   PeerSelector& peers;
+  WitnessSelector& witness_servers;
   RouteTable& routes;
   RoutePublisher& route_publisher;
   MoveTable& moves;

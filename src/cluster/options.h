@@ -9,12 +9,18 @@
 namespace tenantdb::cluster {
 
 class HistoryArchive;
+inline constexpr int kMaxCopyCount = 3;
 
 // The defaults keep the write stall after any single failure below 2 s; docs/replication.md adds up
 // the worst cases.
 struct ClusterOptions {
-  // 1 or 2. With 2, an account has a standby whenever another server can hold one.
+  // 1 to 3, unless an account's record has its own. All but one are standbys, as far as other
+  // servers can hold them.
   int copy_count = 2;
+  // Whether an owner that should have a standby commits although it finds not even a witness.
+  bool allows_commits_alone = true;
+  // A witness whose log has grown to this size is replaced by one with an empty log.
+  std::uint64_t max_witness_bytes = std::uint64_t{1} << 30;
   // The number of servers over which a server spreads its accounts' standbys.
   std::size_t peer_count = 8;
 

@@ -31,6 +31,12 @@ AccountRecord skip_handover_epoch(AccountRecord record) {
   return allows_handover(record) ? raise_epoch(std::move(record)) : record;
 }
 
+void retire_witness(AccountRecord& record) {
+  record.witness.reset();
+  record.is_owner_incomplete = false;
+  record.commits_alone = false;
+}
+
 // Retires every candidate but a move's destination.
 void retire_other_candidates(AccountRecord& record) {
   std::erase_if(record.candidates, [&](const CopyLocation& candidate) {
@@ -97,12 +103,36 @@ AccountRecord promote_standby(AccountRecord record, const std::string& server) {
     record = cancel_move(std::move(record));
   }
   record.owner.incarnation = {};
+  record.is_owner_incomplete = false;
   record.candidates.push_back(std::exchange(record.owner, extract_copy(record.standbys, server)));
   return raise_epoch(std::move(record));
 }
 
 AccountRecord remove_standby(AccountRecord record, const std::string& server) {
   record.candidates.push_back(extract_copy(record.standbys, server));
+  return raise_epoch(std::move(record));
+}
+
+AccountRecord assign_witness(AccountRecord record, std::optional<Witness> witness,
+                             bool may_commit_alone) {
+  // Earlier commits stay on one disk, and later ones until the owner has learned of the witness.
+  record.commits_alone = witness ? record.commits_alone : may_commit_alone;
+  record.witness = std::move(witness);
+  return record;
+}
+
+AccountRecord promote_predecessor(AccountRecord record) {
+  const std::string server = find_predecessor(record)->server;
+  CopyLocation former_owner = std::exchange(record.owner, extract_copy(record.candidates, server));
+  if (record.move) {
+    record = cancel_move(std::move(record));
+  }
+  former_owner.incarnation = {};
+  record.witness->predecessor = former_owner.copy_id;
+  const bool is_complete = !record.needs_recovery && !record.is_owner_incomplete;
+  (is_complete ? record.standbys : record.candidates).push_back(std::move(former_owner));
+  record.needs_recovery = false;
+  record.is_owner_incomplete = true;
   return raise_epoch(std::move(record));
 }
 
@@ -114,6 +144,7 @@ AccountRecord retire_standby(AccountRecord record, const std::string& server) {
 AccountRecord publish_candidate(AccountRecord record, const std::string& server,
                                 std::size_t standby_limit, const std::string& replaced_server) {
   CopyLocation candidate = extract_copy(record.candidates, server);
+  retire_witness(record);
   const bool is_for_move = is_destination(record, server);
   if (record.standbys.size() + 1 >= standby_limit) {
     retire_other_candidates(record);
@@ -144,6 +175,7 @@ AccountRecord retire_candidate(AccountRecord record, const std::string& server) 
 }
 
 AccountRecord retire_replicas(AccountRecord record) {
+  retire_witness(record);
   record.standbys.clear();
   record.candidates.clear();
   record.move.reset();

@@ -42,19 +42,28 @@ AccountRecord confirm_record(AccountRecord record, const std::string& server, Co
 AccountRecord promote_standby(AccountRecord record, const std::string& server);
 // By the owner. The standby on `server` becomes a candidate.
 AccountRecord remove_standby(AccountRecord record, const std::string& server);
+// By the owner of an account without a standby, also in the write that removes the last one. This
+// replaces any witness. Without one, the record allows commits on one disk if `may_commit_alone`.
+AccountRecord assign_witness(AccountRecord record, std::optional<Witness> witness,
+                             bool may_commit_alone);
+// By the witness's predecessor, once the owner has failed. The owner becomes the standby, since it
+// holds every committed record, unless the record says otherwise. Requires:
+// find_predecessor(record).
+AccountRecord promote_predecessor(AccountRecord record);
 // By the owner of an account that should have fewer copies.
 AccountRecord retire_standby(AccountRecord record, const std::string& server);
 // By the owner, once it waits for the candidate on `server` at every commit. With that, the account
 // has at most `standby_limit` standbys: the one on `replaced_server` is retired, or else the first.
-// At the limit, so are the other candidates, except a move's destination. If that is the one
-// published, the previous standby becomes a candidate, and so regains its role without a copy.
+// The witness is retired. At the limit, so are the other candidates, except a move's destination.
+// If that is the one published, the previous standby becomes a candidate, and so regains its role
+// without a copy.
 AccountRecord publish_candidate(AccountRecord record, const std::string& server,
                                 std::size_t standby_limit = 1,
                                 const std::string& replaced_server = "");
 // By the owner. Replaces any candidate on the same server.
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate);
 AccountRecord retire_candidate(AccountRecord record, const std::string& server);
-// By the owner: retires the standbys and the candidates, which ends any move.
+// By the owner: retires the standbys, the witness and the candidates, which ends any move.
 AccountRecord retire_replicas(AccountRecord record);
 
 // By the owner. A destination that has no copy yet gets the candidate `new_copy_id`.

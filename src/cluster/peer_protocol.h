@@ -20,6 +20,7 @@ inline constexpr char kTermConfirmationMethod[] = "cluster.v1.term_confirmation"
 inline constexpr char kCatchUpMethod[] = "cluster.v1.catch_up";
 inline constexpr char kFileMethod[] = "cluster.v1.files";
 inline constexpr char kHistoryMethod[] = "cluster.v1.history";
+inline constexpr char kWitnessMethod[] = "cluster.v1.witness";
 inline constexpr char kCopyCheckMethod[] = "cluster.v1.copy_check";
 inline constexpr char kRecordHintMethod[] = "cluster.v1.record_hint";
 inline constexpr char kRecordRewriteMethod[] = "cluster.v1.record_rewrite";

@@ -68,6 +68,24 @@ Result<std::vector<ServerRecord>> PeerSelector::list_peers() {
   return select_peers(identity_.zone, successors_, options_.peer_count, runtime_.get_wall_time());
 }
 
+Result<std::vector<ServerRecord>> PeerSelector::list_witness_peers(
+    const std::vector<std::string>& excluded_servers) {
+  const std::lock_guard guard(mutex_);
+  const Result<void> refreshed = refresh_successors();
+  std::vector<ServerRecord> servers;
+  std::ranges::copy_if(successors_, std::back_inserter(servers), [&](const ServerRecord& server) {
+    return server.supports_member_lists &&
+           std::ranges::count(excluded_servers, server.identity.name) == 0;
+  });
+  servers = select_peers(identity_.zone, servers, options_.peer_count, runtime_.get_wall_time());
+  // Commits are waiting, so an earlier list will do. A failed read is not cached for them.
+  if (servers.empty() && !refreshed.ok()) {
+    expiry_time_ = std::min(expiry_time_, runtime_.now() + options_.retry_interval);
+    return refreshed.error();
+  }
+  return servers;
+}
+
 Result<StandbyPlacement> PeerSelector::review_standby(const std::string& server,
                                                       std::size_t link_count) {
   TDB_ASSIGN(const std::vector<ServerRecord> peers, list_peers());

@@ -28,6 +28,9 @@ class PeerSelector {
                                   bool requires_other_zone, bool requires_member_lists = false);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
+  // The same, among those that can hold a witness and are not excluded.
+  Result<std::vector<ServerRecord>> list_witness_peers(
+      const std::vector<std::string>& excluded_servers);
   // Makes choose_peer() prefer the other servers for a while. If none of them can take a copy,
   // `server` is excluded only for ClusterOptions::placement_interval.
   void avoid_server(const std::string& server);

@@ -96,7 +96,8 @@ struct NodeStatistics {
   std::uint64_t sent_bytes = 0;      // Of snapshots and catch-up records, for moves and standbys.
   std::uint64_t failover_count = 0;  // Accounts that this server took over.
   std::uint64_t standby_removal_count = 0;
-  std::string disk_problem;  // Empty unless the disk is slow, failing or full.
+  std::uint64_t witness_count = 0;  // On this server, now.
+  std::string disk_problem;         // Empty unless the disk is slow, failing or full.
 };
 
 }  // namespace tenantdb::cluster

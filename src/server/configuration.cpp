@@ -214,9 +214,15 @@ void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
 }
 
 void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options) {
-  settings.add_integer("replication.copies", options.copy_count, 1, 2,
-                       "With 2, each account has a synchronous standby wherever another server "
-                       "can hold one.");
+  settings.add_integer("replication.copies", options.copy_count, 1, cluster::kMaxCopyCount,
+                       "The copies of each account, as far as servers can hold them. All but one "
+                       "are synchronous standbys.");
+  settings.add_flag("replication.allow_commits_alone", options.allows_commits_alone,
+                    "Whether an account that has lost its standbys commits although no other "
+                    "server can be its witness.");
+  settings.add_byte_count(
+      "replication.max_witness_bytes", options.max_witness_bytes, 1 << 10,
+      "A witness whose log reaches this size is replaced by one with an empty log.");
   settings.add_integer("replication.peer_count", options.peer_count, 1, 1000,
                        "The number of servers that hold the standbys of this server's accounts.");
   settings.add_duration("replication.heartbeat_interval", options.heartbeat_interval, 1ms,

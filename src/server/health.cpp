@@ -22,6 +22,17 @@ std::string_view find_problem(const cluster::CopyStatus& owner, int expected_cop
   return owner.lacks_history ? kMissingHistoryProblem : "";
 }
 
+DegradedAccount describe_owner(const cluster::CopyStatus& owner, std::string_view problem) {
+  DegradedAccount account{.name = owner.record.name,
+                          .problem = problem,
+                          .detail = owner.detail,
+                          .commits_alone = owner.record.commits_alone};
+  if (owner.record.witness) {
+    account.witness = owner.record.witness->location.server;
+  }
+  return account;
+}
+
 }  // namespace
 
 CopySummary summarize_copies(const std::vector<cluster::CopyStatus>& copies,
@@ -40,10 +51,11 @@ CopySummary summarize_copies(const std::vector<cluster::CopyStatus>& copies,
       continue;
     }
     ++summary.owner_count;
+    summary.alone_count += copy.record.commits_alone;
     summary.commits_per_second += copy.commits_per_second;
     if (const std::string_view problem = find_problem(copy, expected_copy_count);
         !problem.empty()) {
-      summary.degraded_accounts.push_back({copy.record.name, problem, copy.detail});
+      summary.degraded_accounts.push_back(describe_owner(copy, problem));
     }
   }
   return summary;

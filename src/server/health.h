@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,8 @@ struct DegradedAccount {
   std::string name;
   std::string_view problem;  // docs/cli.md lists the values.
   std::string detail;
+  std::optional<std::string> witness;  // Its server.
+  bool commits_alone = false;
 };
 
 struct CopySummary {
@@ -22,6 +25,7 @@ struct CopySummary {
   std::uint64_t standby_count = 0;
   std::uint64_t candidate_count = 0;
   std::uint64_t retired_count = 0;
+  std::uint64_t alone_count = 0;         // Owned accounts whose commits are on one disk.
   std::uint64_t commits_per_second = 0;  // Of the owned accounts.
   std::vector<DegradedAccount> degraded_accounts;
 };

@@ -262,6 +262,10 @@ std::string format_cluster_metrics(const CopySummary& copies,
                       statistics.failover_count);
   metrics.add_counter("tenantdb_standby_removals_total", "Standbys removed as silent or slow.",
                       statistics.standby_removal_count);
+  metrics.add_gauge("tenantdb_witnesses", "Accounts whose witness is on this server.",
+                    statistics.witness_count);
+  metrics.add_gauge("tenantdb_accounts_committing_alone",
+                    "Owned accounts whose commits are on one disk.", copies.alone_count);
   metrics.add_gauge("tenantdb_disk_degraded", "1 while the disk is slow, failing or full.",
                     statistics.disk_problem.empty() ? 0 : 1);
   return metrics.format();

@@ -347,7 +347,9 @@ json::object Service::describe_status() const {
     degraded_accounts.push_back({{"name", account.name},
                                  {"server", configuration_.name},
                                  {"problem", account.problem},
-                                 {"detail", account.detail}});
+                                 {"detail", account.detail},
+                                 {"witness", encode_optional(account.witness)},
+                                 {"commits_alone", account.commits_alone}});
   }
   json::array unexplained_copies;
   for (const cluster::UnexplainedCopy& copy : node_->get_membership().list_unexplained_copies()) {
@@ -359,6 +361,7 @@ json::object Service::describe_status() const {
   status.insert({{"unexplained_copies", std::move(unexplained_copies)},
                  {"owner_count", copies.owner_count},
                  {"standby_count", copies.standby_count},
+                 {"witness_count", node_->get_statistics().witness_count},
                  {"move_count", node_->list_moves().size()},
                  {"commits_per_second", copies.commits_per_second},
                  {"usable_disk_bytes", store_->get_disk_statistics().disk_usable_bytes},

@@ -169,6 +169,14 @@ struct OwnerOptions {
   Duration carried_age{};  // The time since they arrived.
 };
 
+// What protects an owner's commits. The default is for an owner whose commits wait for a standby.
+struct Redundancy {
+  bool is_last_full_copy = false;  // See StoreOptions::keeps_last_copy_serving.
+  bool refuses_commits = false;    // No second disk is available, and the configuration needs one.
+
+  bool operator==(const Redundancy&) const = default;
+};
+
 struct AccountStatistics {
   bool is_open = false;
   std::uint64_t commit_count = 0;     // Sequenced here as owner, since the store was opened.
@@ -241,6 +249,7 @@ class Account : public RecordExpander {
   // Turning it on affects the commits after the returned sequence, so publish a standby only once
   // it is durable through that one. Turning it off commits everything that waits.
   virtual Sequence set_acknowledgement_required(bool is_required) = 0;
+  virtual void set_redundancy(Redundancy redundancy) = 0;
   // The standby holds the commits through `sequence` durably. Never suspends.
   virtual void acknowledge(Sequence sequence) = 0;
   // Delays commits so that they average at most this many record bytes; 0 removes the limit.

@@ -23,6 +23,14 @@ std::unique_ptr<Disk> Machine::replace_disk(std::unique_ptr<Disk> disk) {
   return disk;
 }
 
+bool Machine::may_hold_commit(AccountId account, Sequence sequence, TimePoint time) const {
+  return end_time_ >= time ||
+         (is_listening_ &&
+          std::ranges::any_of(server_->store->list_copies(), [&](const auto& copy) {
+            return copy->get_key().account == account && copy->get_progress().durable >= sequence;
+          }));
+}
+
 bool Machine::call(const char* name, const std::function<void(Server&)>& function) {
   return is_ready_ && call_while_listening(name, function);
 }
@@ -187,6 +195,7 @@ void Machine::decommission() {
 
 void Machine::close_listener() {
   is_listening_ = false;
+  end_time_ = scheduler_.get_root().now();
   if (on_listener_closed) {
     on_listener_closed();
   }

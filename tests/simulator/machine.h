@@ -60,6 +60,10 @@ class Machine {
   bool is_decommissioned() const { return is_decommissioned_; }
   bool has_running_calls() const { return is_running() && call_count_ > 0; }
 
+  // Whether a copy or a witness's log holds `sequence` durably. Also true if a process has ended
+  // after `time`, since that may have acknowledged it.
+  bool may_hold_commit(AccountId account, Sequence sequence, TimePoint time) const;
+
   // Runs `function` as a task of the server. Returns false if the server is not ready or dies.
   bool call(const char* name, const std::function<void(Server&)>& function);
   // The same, but also while the server waits for the directory.
@@ -116,6 +120,7 @@ class Machine {
   bool is_listening_ = false;
   bool is_ready_ = false;
   bool is_decommissioned_ = false;
+  TimePoint end_time_ = TimePoint::min();  // Of the latest process that has ended.
   int start_count_ = 0;
   int boot_count_ = 0;
   std::size_t call_count_ = 0;  // Of the current server.

@@ -7,12 +7,13 @@ namespace {
 
 std::string describe_unconverged_record(const cluster::AccountRecord& record, int copy_count) {
   const auto member_count = std::ssize(record.standbys) + 1;
-  const char* problem = record.needs_recovery        ? "needs recovery"
-                        : record.move                ? "has a move"
-                        : !record.candidates.empty() ? "has a candidate"
-                        : member_count < copy_count  ? "lacks a standby"
-                        : member_count > copy_count  ? "has too many standbys"
-                                                     : nullptr;
+  const char* problem = record.needs_recovery                    ? "needs recovery"
+                        : record.move                            ? "has a move"
+                        : !record.candidates.empty()             ? "has a candidate"
+                        : member_count < copy_count              ? "lacks a standby"
+                        : member_count > copy_count              ? "has too many standbys"
+                        : record.witness || record.commits_alone ? "has a witness, or commits alone"
+                                                                 : nullptr;
   return problem == nullptr ? "" : fmt::format("[{} {}]", record.name, problem);
 }
 

@@ -1,7 +1,11 @@
 #include <algorithm>
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+
 #include "cli/commands/commands.h"
 #include "cli/password.h"
+#include "cluster/options.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -23,18 +27,27 @@ struct ListOptions {
   std::optional<std::uint64_t> limit;
 };
 
+struct PlacementOptions {
+  std::string name;
+  std::optional<std::string> copies;
+};
+
 json::object describe_placement(const cluster::AccountRecord& record) {
   json::array copies;
   for (const cluster::CopyLocation& member : cluster::list_full_members(record)) {
     copies.emplace_back(member.server);
   }
-  return {{"name", record.name},
-          {"server", record.owner.server},
-          {"standby",
-           record.standbys.empty() ? json::value() : json::value(record.standbys.front().server)},
-          {"copies", std::move(copies)},
-          {"epoch", to_number(record.epoch)},
-          {"moving_to", record.move ? json::value(record.move->destination) : json::value()}};
+  return {
+      {"name", record.name},
+      {"server", record.owner.server},
+      {"standby",
+       record.standbys.empty() ? json::value() : json::value(record.standbys.front().server)},
+      {"copies", std::move(copies)},
+      {"copy_count", record.copy_count > 0 ? json::value(record.copy_count) : json::value()},
+      {"witness", record.witness ? json::value(record.witness->location.server) : json::value()},
+      {"commits_alone", record.commits_alone},
+      {"epoch", to_number(record.epoch)},
+      {"moving_to", record.move ? json::value(record.move->destination) : json::value()}};
 }
 
 Result<void> run_create(Context& context, const AccountOptions& options) {
@@ -147,6 +160,32 @@ Result<void> run_list(Context& context, const ListOptions& options) {
   return {};
 }
 
+Result<void> run_placement(Context& context, const PlacementOptions& options) {
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  if (options.copies) {
+    int copy_count = 0;
+    if (options.copies != "default" && (!absl::SimpleAtoi(*options.copies, &copy_count) ||
+                                        copy_count < 1 || copy_count > cluster::kMaxCopyCount)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid --copies '{}': expected 1 to {}, or default", *options.copies,
+                        cluster::kMaxCopyCount);
+    }
+    TDB_TRY(cluster->call_owner(options.name, {"account/placement", {{"copy_count", copy_count}}}));
+  }
+  TDB_ASSIGN(const cluster::AccountRecord record, cluster->get_account(options.name));
+  std::vector<std::string> servers;
+  for (const cluster::CopyLocation& member : cluster::list_full_members(record)) {
+    servers.push_back(member.server);
+  }
+  print_result(
+      context, describe_placement(record),
+      fmt::format(
+          "Account {} is to have {} copies, and has complete ones on {}.", record.name,
+          record.copy_count > 0 ? std::to_string(record.copy_count) : "the default number of",
+          absl::StrJoin(servers, ", ")));
+  return {};
+}
+
 // A retired copy gets no feed, so its server cannot tell that the account has an owner.
 Result<void> check_owner_is_down(const ClusterClient& cluster, const AccountOptions& options) {
   const Result<cluster::AccountRecord> record = cluster.get_account(options.name);
@@ -228,6 +267,12 @@ void add_account_commands(Command root) {
   list.add_parameter("--limit", list_options.limit, "The most accounts").set_range(1, 1'000'000);
 
   add_drop_commands(group);
+  Command placement =
+      group.add_subcommand("placement", "Show or set the number of an account's copies");
+  placement.add_parameter(
+      "--copies", set_account_action(placement, run_placement).copies,
+      "1 to 3, or \"default\" for replication.copies; the owner adds or retires standbys");
+
   add_limits_command(group);
   add_access_commands(group);
 

@@ -106,7 +106,7 @@ void add_up_command(Command group) {
                      "The MySQL port of s0, 4000 by default; the other ports follow it")
       .set_range(1, 65535);
   command.add_parameter("--copies", options.copy_count, "Copies of each account, 2 by default")
-      .set_range(1, 2);
+      .set_range(1, 3);
   command
       .add_parameter("--etcd-members", options.layout.etcd_member_count,
                      "The number of etcd members, 1 by default")

@@ -44,8 +44,9 @@ json::object describe_server(const cluster::ServerRecord& server,
 }
 
 // By rising severity. An account does not serve from "not_serving" on.
-constexpr std::array<std::string_view, 6> kProblems = {
-    "missing_history", "no_standby", "damaged", "not_serving", "needs_recovery", "undecided"};
+constexpr std::array<std::string_view, 7> kProblems = {
+    "missing_history", "too_few_copies", "no_standby", "damaged",
+    "not_serving",     "needs_recovery", "undecided"};
 
 std::ptrdiff_t get_severity(std::string_view problem) {
   return std::ranges::find(kProblems, problem) - kProblems.begin();
@@ -71,7 +72,9 @@ Result<void> add_accounts_of_silent_server(const ClusterClient& cluster, const s
                      !accounts.contains(record.name))) {
       add_problem({{"name", record.name},
                    {"server", record.owner.server},
-                   {"problem", is_owner ? "not_serving" : "no_standby"},
+                   {"problem", is_owner                     ? "not_serving"
+                               : record.standbys.size() > 1 ? "too_few_copies"
+                                                            : "no_standby"},
                    {"detail", fmt::format("server={} is not ready", server)}},
                   accounts);
     }
@@ -105,9 +108,17 @@ void print_status_tables(const json::array& servers, json::array degraded_accoun
   print_line(fmt::format("Accounts that do not serve or lack a copy: {}{}", count,
                          count > kMaxPrintedAccounts ? " (--json lists all)" : ""));
   degraded_accounts.resize(std::min(count, kMaxPrintedAccounts));
-  print_table(
-      {{"ACCOUNT", "name"}, {"SERVER", "server"}, {"PROBLEM", "problem"}, {"DETAIL", "detail"}},
-      degraded_accounts);
+  for (json::value& account : degraded_accounts) {
+    if (json::object& row = account.as_object(); get_flag(row, "commits_alone")) {
+      row["witness"] = "none: commits alone";
+    }
+  }
+  print_table({{"ACCOUNT", "name"},
+               {"SERVER", "server"},
+               {"PROBLEM", "problem"},
+               {"WITNESS", "witness"},
+               {"DETAIL", "detail"}},
+              degraded_accounts);
 }
 
 void print_unexplained_copies(json::array copies) {

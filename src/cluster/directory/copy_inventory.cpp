@@ -161,7 +161,7 @@ Result<void> CopyInventory::mark_as_outdated(const Copies& copies, bool may_be_o
 
 std::map<AccountId, CopyInventory::StoredAccount> CopyInventory::list_stored_accounts() const {
   std::map<AccountId, StoredAccount> accounts;
-  for (const auto& copy : store_.list_copies()) {
+  for (const auto& copy : list_full_copies(store_)) {
     CopyLabel label = get_label(*copy);
     StoredAccount& account = accounts[copy->get_key().account];
     if (label.get_revision() >= account.label.get_revision()) {

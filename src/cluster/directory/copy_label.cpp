@@ -2,7 +2,7 @@
 
 #include "cluster/directory/directory.pb.h"
 #include "cluster/directory/record_codec.h"
-#include "txn/account.h"
+#include "txn/store.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -31,6 +31,7 @@ std::string encode_label(const CopyLabel& label) {
   message.set_revision(to_number(label.record->revision));
   message.set_may_be_outdated(label.may_be_outdated);
   message.set_has_diverged(label.has_diverged);
+  message.set_is_witness(label.is_witness);
   for (const CopyLocation& standby : label.pending_standbys) {
     encode_location(standby, *message.add_pending_standbys());
   }
@@ -52,7 +53,8 @@ Result<CopyLabel> decode_label(const std::string& metadata) {
   record.revision = Revision{message.revision()};
   CopyLabel label{.account_name = record.name,
                   .may_be_outdated = message.may_be_outdated(),
-                  .has_diverged = message.has_diverged()};
+                  .has_diverged = message.has_diverged(),
+                  .is_witness = message.is_witness()};
   label.record = std::move(record);
   for (const wire::CopyLocation& standby : message.pending_standbys()) {
     label.pending_standbys.push_back(decode_location(standby));
@@ -72,6 +74,16 @@ Result<void> set_label_flag(txn::Account& copy, bool CopyLabel::*flag, bool valu
 
 std::string get_account_name(const txn::Account& copy) {
   return get_label(copy).account_name;
+}
+
+bool is_witness_log(const txn::Account& copy) {
+  return copy.is_awaiting_snapshot() && get_label(copy).is_witness;
+}
+
+std::vector<std::shared_ptr<txn::Account>> list_full_copies(const txn::Store& store) {
+  std::vector<std::shared_ptr<txn::Account>> copies = store.list_copies();
+  std::erase_if(copies, [](const auto& copy) { return is_witness_log(*copy); });
+  return copies;
 }
 
 }  // namespace tenantdb::cluster

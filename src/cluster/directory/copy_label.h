@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,7 +10,8 @@
 
 namespace tenantdb::txn {
 class Account;
-}
+class Store;
+}  // namespace tenantdb::txn
 
 namespace tenantdb::cluster {
 
@@ -25,6 +27,8 @@ struct CopyLabel {
   bool may_be_outdated = false;
   // The copy is retired, and has commits that the owner lacked. Retention removes the evidence.
   bool has_diverged = false;
+  // The copy is a witness's log, which belongs to the WitnessService. `record` is never updated.
+  bool is_witness = false;
 
   // Ignores an older version.
   void update_record(const AccountRecord& version);
@@ -40,5 +44,8 @@ CopyLabel get_label(const txn::Account& copy);
 // A label without a record stores no flag.
 Result<void> set_label_flag(txn::Account& copy, bool CopyLabel::*flag, bool value);
 std::string get_account_name(const txn::Account& copy);
+bool is_witness_log(const txn::Account& copy);
+// All copies but the witnesses' logs.
+std::vector<std::shared_ptr<txn::Account>> list_full_copies(const txn::Store& store);
 
 }  // namespace tenantdb::cluster

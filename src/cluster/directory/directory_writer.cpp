@@ -17,8 +17,9 @@ constexpr std::size_t kMaxRunningBatches = 2;
 // that settles one of these.
 Priority choose_priority(const AccountRecord& before, const AccountRecord* after) {
   const bool is_urgent =
-      after != nullptr && (after->owner != before.owner ||
-                           after->standbys.size() < before.standbys.size() || *after == before);
+      after != nullptr &&
+      (after->owner != before.owner || after->standbys.size() < before.standbys.size() ||
+       (after->standbys.empty() && after->witness != before.witness) || *after == before);
   return is_urgent ? Priority::kUrgent : Priority::kNormal;
 }
 

@@ -112,7 +112,7 @@ Result<void> LocalRecords::save_records() {
   lock.unlock();
   std::set<AccountId> unused_ids = ids;
   std::vector<std::shared_ptr<txn::Account>> outdated_copies;
-  for (const auto& copy : ids.empty() ? decltype(outdated_copies)() : store_.list_copies()) {
+  for (const auto& copy : ids.empty() ? decltype(outdated_copies)() : list_full_copies(store_)) {
     if (const txn::CopyKey key = copy->get_key(); ids.contains(key.account)) {
       unused_ids.erase(key.account);
       const std::lock_guard guard(mutex_);

@@ -110,7 +110,7 @@ Result<ServerSurvey> Membership::survey_disk() {
   TDB_ASSIGN(ServerRecord record, registration_.suspend_registration());
   TDB_ASSIGN(const Generation generation, registration_.reserve_generation());
   const std::set<AccountId> active_ids = observe_confirmed_records();
-  const std::vector<std::shared_ptr<txn::Account>> copies = store_.list_copies();
+  const std::vector<std::shared_ptr<txn::Account>> copies = list_full_copies(store_);
   ServerSurvey survey{.server = std::move(record),
                       .generation = generation,
                       .copy_count = copy_count_,

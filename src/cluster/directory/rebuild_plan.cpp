@@ -90,6 +90,9 @@ std::vector<CopyLocation> list_members(const Evidence& evidence) {
     return {};
   }
   std::vector<CopyLocation> members = list_full_members(*evidence.newest);
+  if (const CopyLocation* predecessor = find_predecessor(*evidence.newest)) {
+    members.push_back(*predecessor);
+  }
   for (const SurveyedCopy* copy : evidence.copies) {
     if (copy->label.record && copy->label.record->revision == evidence.newest->revision) {
       std::ranges::copy(copy->label.pending_standbys, std::back_inserter(members));
@@ -203,9 +206,13 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
     return make_undecided("no present server holds a copy");
   }
   TDB_ASSIGN(Members members, find_members(evidence, fleet));
-  if (const SurveyedCopy* copy = evidence.newest != nullptr
-                                     ? find_forked_copy(*evidence.newest, evidence.copies)
-                                     : nullptr) {
+  // A member may have become the owner in order, which the comparison of the logs below finds.
+  Copies suspects = evidence.copies;
+  std::erase_if(suspects, [&, locations = list_members(evidence)](const SurveyedCopy* copy) {
+    return copy->location != record.owner && std::ranges::count(locations, copy->location) != 0;
+  });
+  if (const SurveyedCopy* copy =
+          evidence.newest != nullptr ? find_forked_copy(*evidence.newest, suspects) : nullptr) {
     return make_undecided(
         fmt::format("the logs conflict, since two owners have served: server={} other_server={}",
                     evidence.newest->owner.server, copy->location.server));
@@ -220,6 +227,14 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
   }
   const SurveyedCopy& best = choose_newest_copy(current_copies);
   TDB_TRY(check_holds_all_commits(best, current_copies, evidence));
+  // Without the former owner's copy, only the witness could show what the new one lacks.
+  if (record.is_owner_incomplete && best.last_epoch < evidence.newest->epoch &&
+      (record.standbys.empty() || !members.is_complete)) {
+    return make_undecided(
+        fmt::format("a takeover with a witness was interrupted: server={}", record.owner.server));
+  }
+  record.witness.reset();
+  record.is_owner_incomplete = false;
   record.owner = best.location;
   record.standbys.clear();
   record.candidates.clear();

@@ -60,6 +60,16 @@ void encode_members(const AccountRecord& record, wire::Account& message) {
                                  ? *message.mutable_members()->add_further_standbys()
                                  : *message.mutable_standby());
   }
+  if (record.witness) {
+    wire::Members& members = *message.mutable_members();
+    encode_location(record.witness->location, *members.mutable_witness());
+    members.set_witness_start(to_number(record.witness->start));
+    members.set_witness_predecessor(to_number(record.witness->predecessor));
+    members.set_is_owner_incomplete(record.is_owner_incomplete);
+  }
+  if (record.commits_alone) {
+    message.mutable_members()->set_commits_alone(true);
+  }
   if (message.has_members()) {
     message.mutable_members()->set_forced_epoch(get_forced_epoch(record.epoch));
   }
@@ -76,6 +86,13 @@ void decode_members(const wire::Account& message, AccountRecord& record) {
   for (const wire::CopyLocation& standby : members.further_standbys()) {
     record.standbys.push_back(decode_location(standby));
   }
+  if (members.has_witness()) {
+    record.witness = {decode_location(members.witness()), Sequence{members.witness_start()},
+                      CopyId{members.witness_predecessor()}};
+    record.is_owner_incomplete = members.is_owner_incomplete();
+  }
+  // Release 0.3.0 does not reset it when it publishes a standby.
+  record.commits_alone = members.commits_alone() && record.standbys.empty();
 }
 
 }  // namespace

@@ -26,6 +26,23 @@ bool is_standby(const AccountRecord& record, const CopyLocation& location) {
   return std::ranges::count(record.standbys, location) != 0;
 }
 
+bool is_witness(const AccountRecord& record, const CopyLocation& location) {
+  return record.witness && record.witness->location == location;
+}
+
+bool is_synchronous(const AccountRecord& record, const CopyLocation& location) {
+  return is_standby(record, location) || is_witness(record, location);
+}
+
+const CopyLocation* find_predecessor(const AccountRecord& record) {
+  if (!record.witness || !record.standbys.empty()) {
+    return nullptr;
+  }
+  const auto candidate =
+      std::ranges::find(record.candidates, record.witness->predecessor, &CopyLocation::copy_id);
+  return candidate == record.candidates.end() ? nullptr : &*candidate;
+}
+
 std::vector<CopyLocation> list_full_members(const AccountRecord& record) {
   std::vector<CopyLocation> members{record.owner};
   members.insert(members.end(), record.standbys.begin(), record.standbys.end());

@@ -64,7 +64,19 @@ struct DropState {
   bool operator==(const DropState&) const = default;
 };
 
-// The placement of one account. Its copies are on distinct servers.
+// A member that holds only the end of the log, while an account has no standby. Commits and reads
+// wait for it as for a standby. Its server may also hold a candidate.
+struct Witness {
+  CopyLocation location;
+  Sequence start{};  // Its log begins after this commit.
+  // The former member that held the commits through `start`, if there is one. As a candidate, only
+  // that copy may take over with the witness's log.
+  CopyId predecessor{};
+
+  bool operator==(const Witness&) const = default;
+};
+
+// The placement of one account. Its full copies are on distinct servers.
 struct AccountRecord {
   std::string name;
   AccountId id{};
@@ -74,6 +86,12 @@ struct AccountRecord {
   std::vector<CopyLocation> standbys;
   // The copies that are being brought up to date: a move's destination and the next standby.
   std::vector<CopyLocation> candidates;
+  std::optional<Witness> witness;
+  // The owner has taken over as the witness's predecessor, and may still lack that log.
+  bool is_owner_incomplete = false;
+  // The owner has found no witness. Only with this does it acknowledge commits that are on one
+  // disk.
+  bool commits_alone = false;
   std::optional<MoveRequest> move;
   int copy_count = 0;  // An operator's choice for this account; 0 selects the owner's default.
   // The only copy may lack acknowledged commits. It does not serve until an operator accepts it.
@@ -99,13 +117,18 @@ bool is_newer(const AccountRecord& record, const AccountRecord& other);
 // Whether the first standby is a move's destination. It may then be the owner already.
 bool allows_handover(const AccountRecord& record);
 bool is_standby(const AccountRecord& record, const CopyLocation& location);
+bool is_witness(const AccountRecord& record, const CopyLocation& location);
+// Whether commits wait for the replica at `location`, as a standby or as the witness.
+bool is_synchronous(const AccountRecord& record, const CopyLocation& location);
+// The candidate that may take over with the witness's log, or nullptr.
+const CopyLocation* find_predecessor(const AccountRecord& record);
 // The owner, and then the standbys.
 std::vector<CopyLocation> list_full_members(const AccountRecord& record);
 // The number of copies that the account should have.
 int get_copy_count(const AccountRecord& record, int default_count);
 // Whether it has as many standbys as that takes.
 bool has_all_standbys(const AccountRecord& record, int default_copy_count);
-// The servers on which `record` places a copy, the owner first.
+// The servers on which `record` places a full copy, the owner first.
 std::vector<std::string> get_copy_servers(const AccountRecord& record);
 
 // "NAME~ID", the name of a dropped account in its grace period. validate_name() refuses it.

@@ -55,4 +55,17 @@ AttachAction choose_attach_action(const LogComparison& comparison) {
                                : choose_candidate_action(comparison);
 }
 
+std::optional<Sequence> find_splice_point(const WitnessLog& log) {
+  const std::pair<bool, Sequence> common_commits[] = {{log.copy_has_head, log.head},
+                                                      {log.has_copy_head, log.copy_head},
+                                                      {log.has_copy_committed, log.copy_committed},
+                                                      {log.copy_has_start, log.start}};
+  for (const auto& [is_common, sequence] : common_commits) {
+    if (is_common && sequence >= log.copy_committed) {
+      return sequence;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace tenantdb::cluster

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "changelog/record.h"
 
@@ -45,5 +46,21 @@ enum class AttachAction : std::uint8_t {
 };
 
 AttachAction choose_attach_action(const LogComparison& comparison);
+
+// A witness's log, beside that of a full copy which is to continue from it.
+struct WitnessLog {
+  Sequence start{};  // It begins after this commit.
+  Sequence head{};
+  Sequence copy_head{};
+  Sequence copy_committed{};
+  bool has_copy_head = false;
+  bool has_copy_committed = false;
+  bool copy_has_start = false;
+  bool copy_has_head = false;
+};
+
+// The commit after which the copy's records must be replaced by the witness's, so that both logs
+// end alike. nullopt if the logs have a gap between them, or differ in a committed record.
+std::optional<Sequence> find_splice_point(const WitnessLog& log);
 
 }  // namespace tenantdb::cluster

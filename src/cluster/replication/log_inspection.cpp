@@ -4,7 +4,6 @@
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
-namespace {
 
 Result<bool> contains_head(txn::Account& account, const changelog::Head& head) {
   const Result<changelog::Head> own_head = account.find_head(head.sequence);
@@ -14,6 +13,8 @@ Result<bool> contains_head(txn::Account& account, const changelog::Head& head) {
   TDB_TRY(own_head);
   return *own_head == head;
 }
+
+namespace {
 
 Result<void> describe_records(txn::Account& account, const changelog::Head& base,
                               wire::AttachReply& attach_reply) {

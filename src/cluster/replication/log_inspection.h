@@ -8,6 +8,9 @@
 // Gathers the inputs of choose_attach_action() from the two copies.
 namespace tenantdb::cluster {
 
+// False also if that commit is no longer retained.
+Result<bool> contains_head(txn::Account& account, const changelog::Head& head);
+
 // On the replica. `account` is nullptr without a copy; `base` is that of the owner's Attach. It
 // reads only the records in doubt, so an idle account stays closed.
 Result<wire::AttachReply> describe_log(txn::Account* account, const changelog::Head& base);

@@ -39,6 +39,11 @@ void OutgoingFeed::start() {
   attach.set_durable(to_number(account_.get_progress().durable));
   attach.set_follows_handover(parameters_.follows_handover);
   attach.set_is_in_use(parameters_.is_in_use);
+  if (feeds_witness()) {
+    if (const auto start = account_.find_head(parameters_.record.witness->start); start.ok()) {
+      *attach.mutable_witness_start() = to_wire(*start);
+    }
+  }
   link_->send_message(get_id(), std::move(message));
   request_heartbeat();
   if (parameters_.follows_handover) {
@@ -54,6 +59,24 @@ Result<void> OutgoingFeed::continue_handover() {
   TDB_ASSIGN(auto records, account_.open_stream(base, txn::StreamEnd::kSequenced));
   parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
   report_replica(base, base, 0);
+  start_following(std::move(records));
+  return {};
+}
+
+// Commits are waiting, and the witness lacks only a few, so the link carries those too.
+Result<void> OutgoingFeed::continue_witness_log(const wire::AttachReply& attach_reply) {
+  const changelog::Head head = from_wire(attach_reply.head());
+  bool is_prefix = false;
+  if (attach_reply.state() == to_number(CopyState::kAwaitingSnapshot)) {
+    TDB_ASSIGN(is_prefix, contains_head(account_, head));
+  }
+  if (!is_prefix) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the witness's log cannot be continued: server={} witness_sequence={}",
+                      parameters_.replica.server, to_number(head.sequence));
+  }
+  TDB_ASSIGN(auto records, account_.open_stream(head.sequence, txn::StreamEnd::kSequenced));
+  report_replica(Sequence{attach_reply.durable()}, {}, 0);
   start_following(std::move(records));
   return {};
 }
@@ -216,7 +239,7 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
 
 void OutgoingFeed::start_catch_up(const wire::AttachReply& attach_reply) {
   const std::string& server = parameters_.replica.server;
-  const bool is_urgent = get_role(parameters_.record, server) == CopyRole::kStandby ||
+  const bool is_urgent = is_synchronous(parameters_.record, parameters_.replica) ||
                          is_destination(parameters_.record, server);
   TaskPool& pool = is_urgent ? context_.urgent_catch_ups : context_.other_catch_ups;
   if (!is_urgent && pool.is_full()) {
@@ -303,8 +326,17 @@ void OutgoingFeed::report_replica(Sequence durable, Sequence applied,
   parameters_.quorum->record_durable(parameters_.replica.copy_id, get_id(), durable);
   std::unique_lock lock(lock_);
   status_.durable = std::max(status_.durable, durable);
+  // A witness applies nothing, so it has no backlog.
+  const bool was_witness_full = status_.witness_bytes > context_.options.max_witness_bytes;
+  if (feeds_witness()) {
+    status_.witness_bytes = std::max(status_.witness_bytes, unapplied_bytes);
+    applied = durable;
+  }
   status_.applied = std::max(status_.applied, applied);
   status_.backlog_bytes = durable > get_successor(applied) ? unapplied_bytes : 0;
+  if (!was_witness_full && status_.witness_bytes > context_.options.max_witness_bytes) {
+    watched_sequence_ = watched_sequence_.value_or(durable);
+  }
   if (watched_sequence_ && status_.durable >= *watched_sequence_) {
     watched_sequence_.reset();
     lock.unlock();
@@ -313,6 +345,9 @@ void OutgoingFeed::report_replica(Sequence durable, Sequence applied,
 }
 
 Result<void> OutgoingFeed::catch_up_replica(const wire::AttachReply& attach_reply) {
+  if (feeds_witness()) {
+    return continue_witness_log(attach_reply);
+  }
   const std::lock_guard guard(parameters_.progress->mutex);
   TDB_TRY(streams_.sleep_for(Duration::zero()));
   TDB_ASSIGN(LogComparison comparison, compare_logs(account_, attach_reply));

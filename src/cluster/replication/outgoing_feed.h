@@ -21,6 +21,7 @@ struct FeedStatus {
   Sequence durable{};                  // On the replica, from kCatchingUp on.
   Sequence applied{};
   std::uint64_t backlog_bytes = 0;  // Unapplied on the replica, unless that is a single commit.
+  std::uint64_t witness_bytes = 0;  // The size of a witness's log.
   Duration round_trip{};
   bool is_peer_draining = false;
   bool is_peer_disk_confirmed = false;        // False until the first heartbeat.
@@ -86,6 +87,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void start_catch_up(const wire::AttachReply& attach_reply);
   Result<void> catch_up_replica(const wire::AttachReply& attach_reply);
   Result<void> continue_handover();
+  Result<void> continue_witness_log(const wire::AttachReply& attach_reply);
+  bool feeds_witness() const { return is_witness(parameters_.record, parameters_.replica); }
   void start_following(std::unique_ptr<txn::CommitStream> records);
   // Whether the replica has left a commit unacknowledged for too long.
   bool check_stall(Sequence durable, TimePoint now) TDB_REQUIRES(lock_);

@@ -8,7 +8,7 @@ Result<void> Quorum::start_serving(Epoch epoch, std::string_view carried_transac
                                    Duration carried_age) {
   std::unique_lock lock(mutex_);
   const txn::OwnerOptions options{.epoch = epoch,
-                                  .requires_acknowledgement = !required_copies_.empty(),
+                                  .requires_acknowledgement = requires_acknowledgement(),
                                   .confirmer = confirmer_,
                                   .carried_transactions = carried_transactions,
                                   .carried_age = carried_age};
@@ -34,17 +34,19 @@ void Quorum::stop_serving(TimePoint decision_deadline) {
   publish_watermark();
 }
 
-Sequence Quorum::set_required_copies(std::vector<CopyId> copies) {
+Sequence Quorum::set_required_copies(std::vector<CopyId> copies, bool holds_commits) {
   const std::lock_guard guard(mutex_);
+  const bool required_acknowledgement = requires_acknowledgement();
+  holds_commits_ = holds_commits;
   if (copies != required_copies_) {
-    const bool was_empty = std::exchange(required_copies_, std::move(copies)).empty();
+    required_copies_ = std::move(copies);
     update_confirmer();
-    if (is_serving_) {
-      if (was_empty != required_copies_.empty()) {
-        account_->set_acknowledgement_required(was_empty);
-      }
-      publish_watermark();
+  }
+  if (is_serving_) {
+    if (required_acknowledgement != requires_acknowledgement()) {
+      account_->set_acknowledgement_required(!required_acknowledgement);
     }
+    publish_watermark();
   }
   return account_->get_progress().sequenced.sequence;
 }

@@ -12,8 +12,8 @@
 namespace tenantdb::cluster {
 
 // Makes an owner's commits wait for the acknowledgements of its required replicas, and its reads
-// for their confirmations. Those are the standby and, from before it is published, the next
-// standby. Thread-safe.
+// for their confirmations. Those are the standbys, the witness and, from before it is published,
+// the next standby. Thread-safe.
 class Quorum {
  public:
   // See ReadConfirmer for `on_wait`.
@@ -31,8 +31,9 @@ class Quorum {
   // commits until the next call; see Account::become_replica().
   void stop_serving(TimePoint decision_deadline = TimePoint::min());
 
-  // Returns a sequence after which no commit completes without all of `copies`.
-  Sequence set_required_copies(std::vector<CopyId> copies);
+  // Returns a sequence after which no commit completes without all of `copies`. With
+  // `holds_commits`, none completes while there are no such copies.
+  Sequence set_required_copies(std::vector<CopyId> copies, bool holds_commits = false);
 
   // Forgets what earlier feeds acknowledged, since the replica may have restarted from an old disk.
   void begin_feed(CopyId copy, FeedId feed);
@@ -48,6 +49,9 @@ class Quorum {
   };
 
   Member* find_member(CopyId copy, FeedId feed) TDB_REQUIRES(mutex_);
+  bool requires_acknowledgement() const TDB_REQUIRES(mutex_) {
+    return holds_commits_ || !required_copies_.empty();
+  }
   void update_confirmer() TDB_REQUIRES(mutex_);
   void publish_watermark() TDB_REQUIRES(mutex_);
 
@@ -56,6 +60,7 @@ class Quorum {
   Mutex mutex_;
   std::map<CopyId, Member> members_ TDB_GUARDED_BY(mutex_);
   std::vector<CopyId> required_copies_ TDB_GUARDED_BY(mutex_);
+  bool holds_commits_ TDB_GUARDED_BY(mutex_) = false;
   bool is_serving_ TDB_GUARDED_BY(mutex_) = false;
   bool is_deciding_tail_ TDB_GUARDED_BY(mutex_) = false;
 };

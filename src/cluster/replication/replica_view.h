@@ -45,6 +45,7 @@ struct ReplicaView {
   std::uint64_t pinned_snapshot_bytes = 0;
   std::uint64_t pinned_tail_bytes = 0;
   bool exceeds_pinned_budget = false;
+  std::uint64_t witness_bytes = 0;  // As in FeedStatus, but kept when a feed ends.
   std::uint64_t lag_commits = 0;
   std::optional<std::uint64_t> lag_bytes;  // An estimate of what it has yet to replay.
   std::uint64_t write_rate_limit = 0;      // In bytes per second; 0 for none.

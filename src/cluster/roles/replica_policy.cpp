@@ -64,11 +64,22 @@ OwnerDecision choose_owner_action(const OwnerView& view) {
       return {OwnerAction::kRemoveStandby, standby.server};
     }
   }
+  if (view.is_current && view.standbys.empty() &&
+      (view.witness == WitnessState::kMissing || view.witness == WitnessState::kFailed)) {
+    return {OwnerAction::kReplaceWitness};
+  }
   const bool are_standbys_ready = std::ranges::all_of(
       view.standbys,
       [](const StandbyView& standby) { return standby.state == ReplicaState::kReady; });
+  // A takeover with a witness has made the former owner the standby, and that has returned.
+  if (view.is_current && !view.standbys.empty() && are_standbys_ready &&
+      view.witness != WitnessState::kNotNeeded) {
+    return {OwnerAction::kRetireWitness};
+  }
   if (!view.is_serving) {
-    return {are_standbys_ready ? OwnerAction::kStartServing : OwnerAction::kWait};
+    return {view.is_current && are_standbys_ready && view.witness != WitnessState::kJoining
+                ? OwnerAction::kStartServing
+                : OwnerAction::kWait};
   }
   for (const CandidateView& candidate : view.candidates) {
     if (candidate.promotion != PromotionState::kNone) {
@@ -76,7 +87,8 @@ OwnerDecision choose_owner_action(const OwnerView& view) {
     }
   }
   if (view.copy_count == 1 && !view.has_move &&
-      !(view.standbys.empty() && view.candidates.empty())) {
+      !(view.standbys.empty() && view.candidates.empty() &&
+        view.witness == WitnessState::kNotNeeded)) {
     return {OwnerAction::kRetireReplicas};
   }
   if (std::ssize(view.standbys) >= view.copy_count && !view.has_move && are_standbys_ready) {
@@ -90,6 +102,9 @@ OwnerDecision choose_owner_action(const OwnerView& view) {
         action != OwnerAction::kWait) {
       return {action, candidate.server};
     }
+  }
+  if (view.witness == WitnessState::kSought) {
+    return {OwnerAction::kReplaceWitness};
   }
   const bool needs_standby =
       view.copy_count > 1 &&

@@ -31,6 +31,16 @@ struct StandbyView {
   bool is_misplaced = false;
 };
 
+enum class WitnessState : std::uint8_t {
+  kNotNeeded,
+  kMissing,   // Commits wait until a witness is named, or the record allows them without one.
+  kDeferred,  // The owner serves without one, and is not due to look for one.
+  kSought,    // It serves without one, and is due to look again.
+  kJoining,
+  kReady,
+  kFailed,  // It is lost or unusable, or its log is too long.
+};
+
 struct OwnerView {
   int copy_count = 2;
   // The owner is known to hold every committed record. After a restart that takes a comparison with
@@ -38,6 +48,7 @@ struct OwnerView {
   bool is_current = false;
   bool is_serving = false;
   std::vector<StandbyView> standbys;
+  WitnessState witness = WitnessState::kNotNeeded;
   std::vector<CandidateView> candidates;
   bool has_move = false;
   bool has_move_converged = false;  // Its destination may become the standby, for the cutover.
@@ -52,6 +63,8 @@ enum class OwnerAction : std::uint8_t {
   kWait,
   kStartServing,
   kRemoveStandby,
+  kReplaceWitness,  // Also names the first one.
+  kRetireWitness,
   kRetireStandby,
   kRetireReplicas,
   kAddCandidate,

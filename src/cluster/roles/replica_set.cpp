@@ -39,13 +39,8 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
       const int failure_count =
           entry == trackers_.end() ? 0 : entry->second.get_copy_failure_count();
       const bool has_failed_copy = trackers_.erase(location.server) > 0;
-      const OutgoingFeed::Parameters parameters{
-          .replica = location,
-          .base = base_,
-          .follows_handover = std::exchange(follows_handover_, false),
-          .account = account_,
-          .quorum = quorum_,
-          .notify_owner = actor_.make_waker()};
+      OutgoingFeed::Parameters parameters = make_feed_parameters(location);
+      parameters.follows_handover = std::exchange(follows_handover_, false);
       entry = trackers_.try_emplace(location.server, context_, actor_, parameters).first;
       if (has_failed_copy) {
         entry->second.inherit_copy_failures(failure_count);
@@ -62,7 +57,38 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
     TDB_PROBE("cluster.write_rate_limit_changed");
     account_->set_write_rate_limit(rate_limit);
   }
-  return next_time;
+  return std::min(next_time, update_witness_feed(record, is_owner_current));
+}
+
+OutgoingFeed::Parameters ReplicaSet::make_feed_parameters(const CopyLocation& replica) const {
+  return {.replica = replica,
+          .base = base_,
+          .account = account_,
+          .quorum = quorum_,
+          .notify_owner = actor_.make_waker()};
+}
+
+TimePoint ReplicaSet::update_witness_feed(const AccountRecord& record, bool is_owner_current) {
+  if (witness_tracker_ && !is_witness(record, witness_tracker_->get_location())) {
+    // This lets the witness delete its log without asking the directory.
+    if (OutgoingFeed* const feed = witness_tracker_->get_following_feed()) {
+      feed->send_record(record);
+    }
+    witness_tracker_.reset();
+  }
+  // A witness takes its log for complete once it has caught up with a feed.
+  if (!record.witness || !is_owner_current) {
+    return kNoDeadline;
+  }
+  if (!witness_tracker_) {
+    witness_tracker_.emplace(context_, actor_, make_feed_parameters(record.witness->location));
+  }
+  return witness_tracker_->update(record, is_owner_current);
+}
+
+std::optional<ReplicaView> ReplicaSet::get_witness_view() const {
+  return witness_tracker_ ? std::optional(witness_tracker_->make_view(/*is_standby=*/true))
+                          : std::nullopt;
 }
 
 void ReplicaSet::poll_feeds() {
@@ -97,8 +123,8 @@ void ReplicaSet::report_cutover_end(Duration delay) {
   }
 }
 
-void ReplicaSet::set_required_copies(const std::vector<CopyId>& copies) {
-  quorum_sequence_ = quorum_->set_required_copies(copies);
+void ReplicaSet::set_required_copies(const std::vector<CopyId>& copies, bool holds_commits) {
+  quorum_sequence_ = quorum_->set_required_copies(copies, holds_commits);
   for (const auto& [server, tracker] : trackers_) {
     if (OutgoingFeed* const feed = tracker.get_following_feed()) {
       feed->watch_durable(quorum_sequence_);

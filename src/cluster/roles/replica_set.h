@@ -27,14 +27,18 @@ class ReplicaSet {
   void poll_feeds();
   // The standbys come first.
   std::vector<ReplicaView> list_views(const AccountRecord& record) const;
+  std::optional<ReplicaView> get_witness_view() const;
   // Requires: the replica's latest view has a following feed.
   OutgoingFeed& get_following_feed(const std::string& server) const;
   // Tells the source of a hand-over when its pause has ended.
   void report_cutover_end(Duration delay);
 
-  void set_required_copies(const std::vector<CopyId>& copies);
+  void set_required_copies(const std::vector<CopyId>& copies, bool holds_commits);
 
  private:
+  OutgoingFeed::Parameters make_feed_parameters(const CopyLocation& replica) const;
+  TimePoint update_witness_feed(const AccountRecord& record, bool is_owner_current);
+
   NodeContext& context_;
   const std::shared_ptr<txn::Account> account_;
   const std::shared_ptr<Quorum> quorum_;
@@ -45,6 +49,7 @@ class ReplicaSet {
   Sequence quorum_sequence_{};  // Later commits wait for all required copies.
   std::uint64_t rate_limit_ = 0;
   std::map<std::string, ReplicaTracker> trackers_;  // By server.
+  std::optional<ReplicaTracker> witness_tracker_;
 };
 
 }  // namespace tenantdb::cluster

@@ -77,8 +77,9 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
     status_ = {};
     poll_feed();
   }
-  const bool is_standby = get_role(record, parameters_.replica.server) == CopyRole::kStandby;
-  is_destination_ = record.move && record.move->destination == parameters_.replica.server;
+  const bool is_standby = is_synchronous(record, parameters_.replica);
+  is_destination_ = record.move && record.move->destination == parameters_.replica.server &&
+                    !is_witness(record, parameters_.replica);
   if (feed_) {
     feed_->set_eager(!is_standby || is_destination_);
   }
@@ -107,6 +108,7 @@ void ReplicaTracker::poll_feed() {
   const FeedStatus previous = std::exchange(status_, feed_->get_status());
   const std::uint64_t copied_bytes = parameters_.progress->copied_bytes;
   supports_member_lists_ = status_.supports_member_lists.value_or(supports_member_lists_);
+  witness_bytes_ = std::max(witness_bytes_, status_.witness_bytes);
   const bool is_following = status_.phase == FeedPhase::kFollowing;
   if (is_following || previous.phase == FeedPhase::kFollowing) {
     following_time_ = progress_time_ = now;
@@ -126,7 +128,7 @@ void ReplicaTracker::poll_feed() {
     copy_failure_count_ +=
         error_->code == ErrorCode::kIoError || error_->code == ErrorCode::kCorruption ? 1 : 0;
     close_feed();
-    const bool is_standby = cluster::is_standby(parameters_.record, parameters_.replica);
+    const bool is_standby = is_synchronous(parameters_.record, parameters_.replica);
     if (error_->code == ErrorCode::kCorruption && (is_standby || has_followed_)) {
       corruption_ = error_;
     }
@@ -270,6 +272,7 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .pinned_tail_bytes = tail_bytes_.get_size(),
           .exceeds_pinned_budget =
               context_.replication.transfers.get_disk_pressure() == DiskPressure::kAbortTransfers,
+          .witness_bytes = witness_bytes_,
           .lag_commits = get_lag_commits(),
           .lag_bytes = throttle_.get_lag_bytes(),
           .write_rate_limit = throttle_.get_rate_limit(),

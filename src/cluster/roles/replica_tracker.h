@@ -24,7 +24,7 @@ class ReplicaTracker {
   // Only takes in the feed's status.
   void poll_feed();
 
-  // `is_standby` selects the stricter timeout.
+  // `is_standby` selects the stricter timeout, which also applies to a witness.
   ReplicaView make_view(bool is_standby) const;
   const CopyLocation& get_location() const { return parameters_.replica; }
   std::uint64_t get_write_rate_limit() const { return throttle_.get_rate_limit(); }
@@ -72,6 +72,7 @@ class ReplicaTracker {
   // Of the failure that reached kMaxCopyFailures, or else of this copy's first failure.
   std::optional<TimePoint> copy_failure_time_;
   TimePoint progress_time_;
+  std::uint64_t witness_bytes_ = 0;
   std::uint64_t observed_copied_bytes_ = 0;
   TransferScheduler::PinnedBytes tail_bytes_;
   WriteThrottle throttle_;

@@ -102,7 +102,7 @@ void RoleExecutor::observe() {
   if (std::exchange(watched_owner_, record.owner.copy_id) != record.owner.copy_id) {
     detach_time_.reset();
   }
-  if (machine_.get_state() == RoleState::kFollowing && machine_.get_role() == CopyRole::kStandby &&
+  if (machine_.get_state() == RoleState::kFollowing && machine_.is_successor() &&
       !observation.is_attached) {
     detach_time_ = detach_time_.value_or(observation.now);
     observation.has_owner_failed = context_.detector.has_peer_failed(
@@ -126,6 +126,10 @@ void RoleExecutor::observe() {
     const txn::Progress progress = get_account().get_progress();
     observation.is_synced = progress.durable == progress.sequenced.sequence;
     observation.replicas = replicas_->list_views(record);
+    observation.witness = replicas_->get_witness_view();
+  }
+  if (copies_.get_named_copy()) {
+    observation.committed = get_account().get_progress().committed;
   }
   // This comes last, so that a feed that fails because of local damage costs no standby.
   observation.health = copies_.get_health();
@@ -277,7 +281,9 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
   std::string published_server;
   if (action.after) {
     for (const CopyLocation& standby : action.after->standbys) {
-      published_server = is_standby(action.before, standby) ? published_server : standby.server;
+      if (!is_standby(action.before, standby) && standby != action.before.owner) {
+        published_server = standby.server;
+      }
     }
   }
   const auto link = published_server.empty() ? nullptr : context_.links.open_link(published_server);
@@ -297,6 +303,29 @@ void RoleExecutor::perform(const action::ChooseServer& action) {
     return [server = context.peers.choose_peer(excluded_servers, action.requires_other_zone,
                                                action.requires_member_lists)](
                RoleMachine& machine) { machine.handle_server_choice(server); };
+  });
+}
+
+void RoleExecutor::perform(const action::ChooseWitness& action) {
+  if (!action.failed_server.empty()) {
+    context_.witness_servers.record_failure(action.failed_server);
+  }
+  start_request([&context = context_]() -> Event {
+    return [server = context.witness_servers.choose_server()](RoleMachine& machine) {
+      machine.handle_witness_choice(server);
+    };
+  });
+}
+
+void RoleExecutor::perform(const action::FetchWitnessLog& action) {
+  start_request([&context = context_.replication, record = machine_.get_record(),
+                 copy = copies_.get_named_copy(), action]() -> Event {
+    const Result<void> result = fetch_witness_log(context, record, *copy, action.purpose);
+    if (!result.ok()) {
+      log_debug("cannot continue from the witness: account={}: {}", record.name,
+                result.error().message);
+    }
+    return [result](RoleMachine& machine) { machine.handle_witness_fetch(result); };
   });
 }
 
@@ -344,7 +373,8 @@ void RoleExecutor::perform(const action::BeginOwnership& action) {
 
 void RoleExecutor::perform(const action::SetQuorum& action) {
   get_account().set_epoch(action.epoch);
-  replicas_->set_required_copies(action.required_copies);
+  get_account().set_redundancy(action.redundancy);
+  replicas_->set_required_copies(action.required_copies, action.holds_commits);
 }
 
 void RoleExecutor::perform(const action::StartServing& /*action*/) {
@@ -393,6 +423,9 @@ void RoleExecutor::perform(const action::ReportChange& action) {
     case RecordChange::kStandbyRemoval:
       TDB_PROBE("cluster.standby_removed");
       ++context_.standby_removal_count;
+      return log_warning("{}", action.message);
+    case RecordChange::kWitnessChange:
+      TDB_PROBE("cluster.witness_changed");
       return log_warning("{}", action.message);
     case RecordChange::kCandidateRenewal:
       TDB_PROBE("cluster.candidate_renewed");

@@ -64,6 +64,8 @@ class RoleExecutor {
   void perform(const action::ReadRecord& action);
   void perform(const action::WriteRecord& action);
   void perform(const action::ChooseServer& action);
+  void perform(const action::ChooseWitness& action);
+  void perform(const action::FetchWitnessLog& action);
   void perform(const action::ReviewStandby& action);
   void perform(const action::SendRecord& action);
   void perform(const action::AvoidServer& action);

@@ -8,6 +8,7 @@
 
 #include "cluster/ownership.h"
 #include "cluster/replication/replica_view.h"
+#include "cluster/replication/witness_fetch.h"
 
 // The values that go into a RoleMachine and come out of it.
 namespace tenantdb::cluster {
@@ -27,12 +28,13 @@ struct Observation {
   std::uint64_t random_number = 0;          // For a new identifier.
   CopyHealth health = CopyHealth::kIntact;  // Of the copy that the record names.
   bool is_synced = true;                    // Its whole log is durable.
+  Sequence committed{};
   bool is_disk_hung = false;
   bool has_unconfirmed_disk = false;  // See Registration.
   Departure departure = Departure::kNone;
 
   bool is_attached = false;       // The owner's feed is open.
-  bool has_owner_failed = false;  // See FailureDetector; only for a standby without a feed.
+  bool has_owner_failed = false;  // See FailureDetector; only for a copy that may take over.
   bool is_owner_lost =
       false;  // That verdict rests on a probe, before which the directory answered.
   // The owner may have removed this standby in a state that the directory lacks; see PauseMonitor.
@@ -40,7 +42,8 @@ struct Observation {
   // The latest feed has made every record that its owner had committed durable here.
   bool has_caught_up = false;
 
-  std::vector<ReplicaView> replicas;  // Of an owner.
+  std::vector<ReplicaView> replicas;   // Of an owner.
+  std::optional<ReplicaView> witness;  // Of a current owner.
 };
 
 // An operator's request; see Node.
@@ -69,6 +72,7 @@ enum class RecordChange : std::uint8_t {
   kConfirmation,
   kTakeover,
   kStandbyRemoval,
+  kWitnessChange,
   kCandidateRenewal,
   kCommand,
   kOther,
@@ -89,6 +93,12 @@ struct ChooseServer {  // handle_server_choice()
   std::vector<std::string> excluded_servers;
   bool requires_other_zone = false;
   bool requires_member_lists = false;  // See ServerRecord.
+};
+struct ChooseWitness {        // handle_witness_choice()
+  std::string failed_server;  // It has just failed as a member. May be empty.
+};
+struct FetchWitnessLog {  // handle_witness_fetch()
+  WitnessFetch purpose = WitnessFetch::kCheck;
 };
 struct ReviewStandby {  // handle_standby_review()
   std::string server;
@@ -116,6 +126,8 @@ struct BeginOwnership {
 struct SetQuorum {
   Epoch epoch{};
   std::vector<CopyId> required_copies;
+  bool holds_commits = false;  // They wait although no copy is required.
+  txn::Redundancy redundancy;
 
   bool operator==(const SetQuorum&) const = default;
 };
@@ -149,11 +161,11 @@ struct FinishCommand {
 
 }  // namespace action
 
-using Action = std::variant<action::ReadRecord, action::WriteRecord, action::ChooseServer,
-                            action::ReviewStandby, action::SendRecord, action::AvoidServer,
-                            action::CloseFeed, action::BeginOwnership, action::SetQuorum,
-                            action::StartServing, action::EndOwnership, action::PublishOwner,
-                            action::SendProbe, action::Fence, action::Unfence, action::SendHandover,
-                            action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
+using Action = std::variant<
+    action::ReadRecord, action::WriteRecord, action::ChooseServer, action::ChooseWitness,
+    action::FetchWitnessLog, action::ReviewStandby, action::SendRecord, action::AvoidServer,
+    action::CloseFeed, action::BeginOwnership, action::SetQuorum, action::StartServing,
+    action::EndOwnership, action::PublishOwner, action::SendProbe, action::Fence, action::Unfence,
+    action::SendHandover, action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
 
 }  // namespace tenantdb::cluster

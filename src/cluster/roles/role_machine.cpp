@@ -19,7 +19,7 @@ bool is_legal_transition(RoleState from, RoleState to) {
     case kFollowing:
       return from != kFenced;
     case kBlocked:
-      return from == kConfirming || from == kFollowing;
+      return from == kConfirming || from == kFollowing || from == kAttaching;
     case kAttaching:
       return from == kBlocked || from == kFollowing;
     case kServing:
@@ -133,6 +133,12 @@ void RoleMachine::check_invariants() const {
         !ownership_ || std::ranges::count(ownership_->quorum.required_copies, standby.copy_id) == 1,
         "commits wait for each standby");
   }
+  check(!ownership_ || !record_.witness ||
+            std::ranges::count(ownership_->quorum.required_copies,
+                               record_.witness->location.copy_id) == 1,
+        "commits wait for the witness");
+  check(!ownership_ || !is_unprotected() || ownership_->quorum.holds_commits,
+        "no commit completes on one disk unless the record allows that");
   check(state_ != kFenced || (cutover_ && allows_handover(record_) && !has_unanswered_write()),
         "a fence needs a published destination and no unanswered write");
   check(state_ != kHandedOver || (cutover_ && !record_.is_stored && role == CopyRole::kStandby),
@@ -169,7 +175,7 @@ TimePoint RoleMachine::advance() {
       advance_following();
       break;
     case kBlocked:
-      if (input_.health == CopyHealth::kIntact && !record_.needs_recovery) {
+      if (input_.health == CopyHealth::kIntact && !record_.needs_recovery && complete_log()) {
         begin_ownership(/*follows_handover=*/false);
       }
       break;
@@ -220,9 +226,11 @@ bool RoleMachine::may_be_for_successor(const AccountRecord& record) const {
   }
   // A standby refuses a replaced process.
   const std::vector<CopyId>& copies = ownership_->quorum.required_copies;
-  const bool keeps_replica = std::ranges::any_of(record.standbys, [&](const CopyLocation& standby) {
-    return std::ranges::count(copies, standby.copy_id) != 0;
-  });
+  const auto is_required = [&](const CopyLocation& replica) {
+    return std::ranges::count(copies, replica.copy_id) != 0;
+  };
+  const bool keeps_replica = std::ranges::any_of(record.standbys, is_required) ||
+                             (record.witness && is_required(record.witness->location));
   // A successor raises the epoch and names itself before it acts as the owner.
   const bool names_this_process =
       record.epoch == record_.epoch || (record.owner.incarnation == input_.incarnation &&
@@ -241,6 +249,8 @@ void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool 
   const bool has_other_owner = exists && record->owner != record_.owner;
   is_dropped_ = !exists;
   if (exists) {
+    // The witness's predecessor has missed the commits since its removal.
+    is_current_ &= !(record->is_owner_incomplete && record->owner.server == server_ && !was_owner);
     record_ = *record;
   }
   if (!has_same_copy) {
@@ -301,6 +311,7 @@ void RoleMachine::write_record(std::optional<AccountRecord> next, RecordChange c
   }
   if (next && next->owner.server == server_) {
     next->owner.incarnation = input_.incarnation;
+    next->is_owner_incomplete &= !(ownership_ && is_current_);
   }
   send_write(std::move(next), {change, std::move(message)});
 }
@@ -411,7 +422,7 @@ Result<void> RoleMachine::handle_attach(const AccountRecord& record, CopyId copy
   if (state_ == kHandedOver) {
     enter_state(kFollowing);
   }
-  if (state_ != kFollowing) {
+  if (state_ != kFollowing || (request_ && request_->witness_fetch)) {
     return make_error(ErrorCode::kAborted, "the copy cannot follow: account={} server={} state={}",
                       record_.name, server_, get_state_name(state_));
   }
@@ -451,11 +462,13 @@ void RoleMachine::advance_following() {
   if (poll_time_ == kNoDeadline) {
     poll_time_ = input_.now + options_.standby_timeout;
   }
-  const bool may_take_over = get_role() == CopyRole::kStandby && is_current_;
+  const bool is_current_standby = get_role() == CopyRole::kStandby && is_current_;
+  const bool may_take_over =
+      is_current_standby || (get_role() == CopyRole::kCandidate && is_successor());
   if (check_timer(poll_time_)) {
     // The owner may lack this version, which the directory may be unable to give it.
     emit(action::SendRecord{record_.owner.server});
-    if (!may_take_over) {
+    if (!is_current_standby) {
       read_record();
     }
     poll_time_ = input_.now + poll_interval_;
@@ -463,13 +476,26 @@ void RoleMachine::advance_following() {
                                                                     : options_.handover_timeout);
   }
   check_timer(may_take_over ? input_.now + options_.retry_interval : poll_time_);
+  if (may_take_over && is_takeover_due() && !input_.is_disk_hung &&
+      !input_.may_have_missed_removal) {
+    take_over();
+  }
+}
+
+void RoleMachine::take_over() {
+  const bool is_standby = get_role() == CopyRole::kStandby;
   // With the directory down, no takeover is left pending that could depose an owner that returns.
-  if (may_take_over && is_takeover_due() && (input_.is_owner_lost || verify_directory()) &&
-      !input_.is_disk_hung && !input_.may_have_missed_removal) {
-    const AccountRecord next = promote_standby(record_, server_);
-    write_record(next, RecordChange::kTakeover,
-                 fmt::format("took over: account={} previous_owner={} epoch={}", next.name,
-                             record_.owner.server, to_number(next.epoch)));
+  if (!can_write() || !(is_standby || check_witness_log()) ||
+      !(input_.is_owner_lost || verify_directory())) {
+    return;
+  }
+  AccountRecord next =
+      is_standby ? promote_standby(record_, server_) : promote_predecessor(record_);
+  if (add_witness(next, record_.owner.copy_id, record_.owner.server)) {
+    std::string message =
+        fmt::format("took over: account={} previous_owner={} epoch={}{}", next.name,
+                    record_.owner.server, to_number(next.epoch), describe_protection(next));
+    write_record(std::move(next), RecordChange::kTakeover, std::move(message));
   }
 }
 
@@ -577,6 +603,10 @@ std::optional<Result<void>> RoleMachine::advance_recovery() {
   }
   if (state_ != kRetired) {
     require_confirmation(CopyHealth::kIntact);
+  }
+  const bool is_named = state_ != kRetired && find_copy_id(record_, server_) == command_->copy_id;
+  if (is_named && !extend_log()) {
+    return std::nullopt;
   }
   const AccountRecord next = force_owner(record_, {server_, command_->copy_id});
   write_record(next, RecordChange::kCommand,

@@ -33,8 +33,9 @@ std::string_view get_state_name(RoleState state);
 // reads no clock. The caller passes an Observation and an event, carries out the resulting actions
 // in order, and calls advance() until that yields none.
 //
-// role_machine.cpp follows the record, role_machine_owner.cpp keeps an owner's replicas, and
-// role_machine_cutover.cpp moves the account.
+// role_machine.cpp follows the record, role_machine_owner.cpp keeps an owner's replicas,
+// role_machine_witness.cpp names and uses witnesses, and role_machine_cutover.cpp moves the
+// account.
 class RoleMachine {
  public:
   struct DirectoryReply {
@@ -55,6 +56,8 @@ class RoleMachine {
   bool is_serving() const { return state_ == RoleState::kServing || state_ == RoleState::kFenced; }
   // Whether the copy is known to hold every committed record.
   bool is_current() const { return is_current_; }
+  // Whether the record lets this copy take over: as a standby, or as the witness's predecessor.
+  bool is_successor() const;
   // Whether no command or request is running, and no write can still apply.
   bool is_settled() const { return !request_ && !command_ && !has_unanswered_write(); }
   // Whether it serves and has its standby, or has found that it cannot have one now.
@@ -91,6 +94,9 @@ class RoleMachine {
 
   void handle_directory_reply(const Result<DirectoryReply>& reply);
   void handle_server_choice(const Result<std::string>& server);
+  // nullopt if no server can be the witness.
+  void handle_witness_choice(const Result<std::optional<std::string>>& server);
+  void handle_witness_fetch(const Result<void>& result);
   void handle_standby_review(StandbyPlacement placement);
   void handle_serving_result(const Result<void>& result);
   // The value is whether open transactions remain to be sent ahead.
@@ -104,6 +110,20 @@ class RoleMachine {
     std::string renewed_server;
     bool was_uncertain = false;     // An earlier write could still apply when it began.
     bool must_be_repeated = false;  // A read that is due again after a failure.
+    std::optional<WitnessFetch> witness_fetch;
+    Revision revision = kAbsent;  // Of the record on which that fetch is based.
+  };
+  // The latest results of the requests that concern a witness.
+  struct WitnessResults {
+    std::optional<std::string> chosen_server;
+    TimePoint choice_expiry_time = TimePoint::min();
+    // The rest describe the latest fetch.
+    WitnessFetch purpose = WitnessFetch::kCheck;
+    Revision revision = kAbsent;
+    bool has_succeeded = false;
+    TimePoint fetch_time = TimePoint::min();  // The next one does not begin before it.
+    Duration fetch_interval{};
+    std::string fetch_error;
   };
   // The state of the cutover, from the fence until the move has ended or is retried.
   struct Cutover {
@@ -120,9 +140,13 @@ class RoleMachine {
     std::string chosen_server;  // This owner has placed a candidate there.
     std::map<CopyId, StandbyPlacement> standby_placements;  // Of those that have been reviewed.
     CopyId reviewed_standby{};                              // The latest.
-    TimePoint review_time = kNoDeadline;       // When to review those again that are not final.
-    TimePoint choice_time = TimePoint::min();  // No server is chosen before it.
-    TimePoint start_time = TimePoint::min();   // Serving is not attempted before it.
+    TimePoint review_time = kNoDeadline;        // When to review those again that are not final.
+    TimePoint choice_time = TimePoint::min();   // No server is chosen before it.
+    TimePoint witness_time = TimePoint::min();  // Likewise, for an account without a witness.
+    bool has_found_no_witness = false;
+    TimePoint begin_time;
+    TimePoint protection_time = TimePoint::min();  // Until then, commits wait for a first standby.
+    TimePoint start_time = TimePoint::min();       // Serving is not attempted before it.
     std::string last_error;
   };
 
@@ -143,6 +167,7 @@ class RoleMachine {
   void advance_following();
   // Whether the standby has waited long enough for those before it in the record to take over.
   bool is_takeover_due();
+  void take_over();
   void advance_retired();
   // Returns nullopt until the command has a result.
   std::optional<Result<void>> advance_command();
@@ -178,12 +203,30 @@ class RoleMachine {
   bool awaits_disk_confirmation(const ReplicaView& candidate) const;
   OwnerView make_owner_view();
   void apply_decision(const OwnerDecision& decision, const OwnerView& view);
+  void remove_failed_standby(const ReplicaView& standby);
   void publish_standby(const std::string& server, const OwnerView& view);
   void renew_candidate(const std::string& server);
   void move_away();
   void choose_server();
   void review_standby();
   StandbyPlacement get_standby_placement(const CopyLocation& standby) const;
+
+  // Whether the record names no second disk for commits, and does not allow them on one.
+  bool is_unprotected() const;
+  // Whether it will stay so until another server is available.
+  bool refuses_commits() const;
+  // Adds a witness to `next` if that needs one, with the log after the committed records, which
+  // `predecessor` holds. Returns false until a server has been chosen.
+  bool add_witness(AccountRecord& next, CopyId predecessor, const std::string& failed_server);
+  void replace_witness();
+  // These return whether the copy may go on to take over, to own the account, or to be recovered.
+  bool check_witness_log();
+  bool complete_log();
+  bool extend_log();
+  void fetch_witness_log(WitnessFetch purpose);
+  bool has_recent_fetch(WitnessFetch purpose) const;
+  WitnessState get_witness_state();
+  static std::string describe_protection(const AccountRecord& record);
 
   void write_move(const std::string& destination, RecordChange change);
   // Makes `move_` reflect the record, and reports a move that has ended.
@@ -210,6 +253,7 @@ class RoleMachine {
   std::optional<TimePoint> owner_failure_time_;  // In kFollowing.
   TimePoint poll_time_;                          // In kFollowing and kRetired.
   Duration poll_interval_;
+  WitnessResults witness_results_;
   std::optional<Move> move_;
   std::optional<Cutover> cutover_;
   std::optional<Command> command_;

@@ -35,7 +35,8 @@ void RoleMachine::advance_move() {
     write_record(cancel_move(record_));
   } else if (step == Move::Step::kSendFirstProbe || step == Move::Step::kSendProbe) {
     emit(action::SendProbe{.is_first = step == Move::Step::kSendFirstProbe});
-  } else if (step == Move::Step::kCutOver && allows_handover(record_) && !has_unanswered_write()) {
+  } else if (step == Move::Step::kCutOver && allows_handover(record_) && !record_.witness &&
+             !has_unanswered_write()) {
     cutover_ = Cutover{.fence_time = input_.now};
     enter_state(RoleState::kFenced);
     emit(action::Fence{.may_roll_back = move_->record_fence(input_.now)});

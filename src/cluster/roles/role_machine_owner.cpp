@@ -25,20 +25,30 @@ bool must_leave(const ReplicaView& standby) {
 
 void RoleMachine::begin_ownership(bool follows_handover) {
   enter_state(RoleState::kAttaching);
-  ownership_ = Ownership{.inherited_replicas = record_.candidates};
+  ownership_ = Ownership{.inherited_replicas = record_.candidates, .begin_time = input_.now};
+  // A new account has no clients yet, and normally gets its standby at once.
+  if (record_.epoch == Epoch{1}) {
+    ownership_->protection_time = input_.now + options_.get_feed_timeout();
+  }
   std::ranges::copy(record_.standbys, std::back_inserter(ownership_->inherited_replicas));
   emit(action::BeginOwnership{follows_handover});
   update_quorum();
 }
 
 void RoleMachine::update_quorum() {
-  is_current_ |= record_.standbys.empty();
+  is_current_ |= record_.standbys.empty() && !record_.is_owner_incomplete;
   action::SetQuorum quorum{.epoch = record_.epoch};
   for (const CopyLocation& standby : record_.standbys) {
     quorum.required_copies.push_back(standby.copy_id);
   }
   if (ownership_->promoted_candidate) {
     quorum.required_copies.push_back(ownership_->promoted_candidate->copy_id);
+  }
+  quorum.holds_commits = is_unprotected();
+  quorum.redundancy = {.is_last_full_copy = quorum.required_copies.empty(),
+                       .refuses_commits = refuses_commits()};
+  if (record_.witness) {
+    quorum.required_copies.push_back(record_.witness->location.copy_id);
   }
   if (quorum != ownership_->quorum) {
     emit(ownership_->quorum = std::move(quorum));
@@ -80,6 +90,12 @@ void RoleMachine::advance_owner() {
   if (!is_current_ && !compare_with_standbys()) {
     return;
   }
+  // An incomplete owner asks the witness again if the former owner does not answer either.
+  if (!is_current_ && record_.is_owner_incomplete &&
+      check_timer(ownership_->begin_time + options_.placement_interval +
+                  options_.get_feed_timeout())) {
+    return enter_state(RoleState::kBlocked);
+  }
   const OwnerView view = make_owner_view();
   // The standby closes its feed before it serves, so this copy may serve until it learns the
   // result. One that has returned with an old disk follows before it holds every committed record.
@@ -103,6 +119,13 @@ void RoleMachine::advance_owner() {
     write_record(record_);
   }
   apply_decision(decision, view);
+  if (state_ == RoleState::kServing &&
+      (record_.is_owner_incomplete ||
+       (record_.commits_alone && view.witness == WitnessState::kReady))) {
+    AccountRecord next = record_;
+    next.commits_alone &= view.witness != WitnessState::kReady;
+    write_record(std::move(next));
+  }
   if (state_ == RoleState::kServing) {
     review_standby();
     advance_move();
@@ -138,6 +161,7 @@ OwnerView RoleMachine::make_owner_view() {
   OwnerView view{.copy_count = get_copy_count(),
                  .is_current = is_current_,
                  .is_serving = is_serving(),
+                 .witness = get_witness_state(),
                  .has_move = record_.move.has_value(),
                  .has_move_converged = move_ && move_->has_converged(),
                  .allows_handover = allows_handover(record_),
@@ -190,16 +214,11 @@ void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView&
     case OwnerAction::kCancelPromotion:
       return;
     case OwnerAction::kRemoveStandby:
-      // An owner that can send but not receive would remove the standby and never learn of it,
-      // which leaves nobody to serve.
-      if (verify_directory() && !input_.is_disk_hung) {
-        const AccountRecord next = remove_standby(record_, server);
-        write_record(
-            next, RecordChange::kStandbyRemoval,
-            fmt::format("removed the standby: account={} standby={} epoch={}: {}", next.name,
-                        server, to_number(next.epoch), find_replica(server)->delay_reason));
-      }
-      return;
+      return remove_failed_standby(*find_replica(server));
+    case OwnerAction::kReplaceWitness:
+      return replace_witness();
+    case OwnerAction::kRetireWitness:
+      return write_record(assign_witness(record_, std::nullopt, /*may_commit_alone=*/false));
     case OwnerAction::kRetireStandby:
       return write_record(retire_standby(record_, server));
     case OwnerAction::kRetireReplicas:
@@ -225,6 +244,22 @@ void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView&
     case OwnerAction::kMoveAway:
       return move_away();
   }
+}
+
+void RoleMachine::remove_failed_standby(const ReplicaView& standby) {
+  const std::string& server = standby.location.server;
+  AccountRecord next = remove_standby(record_, server);
+  // An owner that can send but not receive would remove the standby and never learn of it, which
+  // leaves nobody to serve.
+  if (!verify_directory() || input_.is_disk_hung ||
+      !add_witness(next, standby.location.copy_id,
+                   standby.state == ReplicaState::kLost ? server : "")) {
+    return;
+  }
+  std::string message =
+      fmt::format("removed the standby: account={} standby={} epoch={}{}: {}", next.name, server,
+                  to_number(next.epoch), describe_protection(next), standby.delay_reason);
+  write_record(std::move(next), RecordChange::kStandbyRemoval, std::move(message));
 }
 
 void RoleMachine::publish_standby(const std::string& server, const OwnerView& view) {
@@ -284,6 +319,7 @@ void RoleMachine::handle_server_choice(const Result<std::string>& server) {
     const bool is_last_server =
         server.has_error(ErrorCode::kNotFound) && !input_.has_unconfirmed_disk;
     ownership_->last_error = server.error().message;
+    ownership_->protection_time = TimePoint::min();
     if (input_.has_unconfirmed_disk) {
       ownership_->last_error += "; " + describe_unconfirmed_disk(server_);
     }
@@ -351,13 +387,18 @@ void RoleMachine::handle_standby_review(StandbyPlacement placement) {
 }
 
 bool RoleMachine::is_placement_settled() const {
-  return is_serving() && (has_all_standbys(record_, options_.copy_count) ||
-                          ownership_->choice_time > input_.now || !describe_delay().empty());
+  return is_serving() && (!is_unprotected() || refuses_commits()) &&
+         (has_all_standbys(record_, options_.copy_count) || ownership_->choice_time > input_.now ||
+          !describe_delay().empty());
 }
 
 std::string RoleMachine::describe_delay() const {
   if (state_ == RoleState::kConfirming) {
     return "confirming the record in the directory";
+  }
+  if (!witness_results_.fetch_error.empty() && witness_results_.revision == record_.revision &&
+      witness_results_.purpose != WitnessFetch::kExtend && !input_.is_attached && !is_serving()) {
+    return fmt::format("cannot continue from the witness: {}", witness_results_.fetch_error);
   }
   if (state_ == RoleState::kHandedOver ||
       (state_ == RoleState::kFollowing && !input_.is_attached)) {

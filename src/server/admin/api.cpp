@@ -27,6 +27,7 @@ constexpr Operation kOperations[] = {
     {"account/kill", kill_sessions, true},
     {"account/limits", update_account_limits, true},
     {"account/password", set_password, true},
+    {"account/placement", set_copy_count, true},
     {"account/record", read_record},
     {"account/recover", recover_account, true},
     {"account/repair", repair_account, true},

@@ -71,6 +71,18 @@ OperationResult move_standby(const ServerParts& server, Request& request) {
   return json::object();
 }
 
+OperationResult set_copy_count(const ServerParts& server, Request& request) {
+  const std::uint64_t copy_count = get_number(request.get_parameters(), "copy_count");
+  if (copy_count > cluster::kMaxCopyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "too many copies: copy_count={} maximum={}",
+                      copy_count, cluster::kMaxCopyCount);
+  }
+  TDB_TRY(server.node.set_copy_count(get_text(request.get_parameters(), "account"),
+                                     static_cast<int>(copy_count),
+                                     server.runtime.now() + kOperationTimeout));
+  return json::object();
+}
+
 OperationResult list_peers(const ServerParts& server, Request& /*request*/) {
   TDB_ASSIGN(const auto peers, server.node.list_peers());
   json::array names;

@@ -71,6 +71,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   void become_replica(TimePoint decision_deadline = TimePoint::min()) override;
   void set_epoch(Epoch epoch) override { policy_.set_epoch(epoch); }
   Sequence set_acknowledgement_required(bool is_required) override;
+  void set_redundancy(Redundancy redundancy) override { log_.set_redundancy(redundancy); }
   void acknowledge(Sequence sequence) override { log_.decide_through(sequence, true); }
   void set_write_rate_limit(std::uint64_t bytes_per_second) override;
 

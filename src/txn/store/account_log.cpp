@@ -350,7 +350,7 @@ Sequence AccountLog::set_acknowledgement_required(bool is_required) {
 
 bool AccountLog::is_owner_with_standby() const {
   const std::lock_guard guard(lock_);
-  return term_ != nullptr && requires_acknowledgement_;
+  return term_ != nullptr && requires_acknowledgement_ && !get_redundancy().is_last_full_copy;
 }
 
 void AccountLog::decide_through(Sequence sequence, bool as_owner) {

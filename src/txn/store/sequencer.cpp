@@ -127,6 +127,10 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
     return make_error(ErrorCode::kResourceExhausted,
                       "the account may not commit: commits_per_second=0");
   }
+  if (log_.get_redundancy().refuses_commits) {
+    return Error{ErrorCode::kResourceExhausted,
+                 "no second server can hold the commit: replication.allow_commits_alone=false"};
+  }
   policy_.limit_commit_rate(max_commits_per_second, *term_);
   policy_.limit_large_commits(byte_count, *term_);
   policy_.limit_compaction_backlog(byte_count, storage_->get_engine(), *term_);

@@ -38,7 +38,7 @@ Result<std::size_t> read_history(ScriptedCluster& cluster, const std::string& se
   };
   Result<std::size_t> result = Error{ErrorCode::kInternal, "no copy: server=" + server};
   cluster.get_machine(server).call("script", [&](Server& process) {
-    if (const auto copies = process.store->list_copies(); !copies.empty()) {
+    if (const auto copies = cluster::list_full_copies(*process.store); !copies.empty()) {
       result = read_logs(*copies.front());
     }
   });

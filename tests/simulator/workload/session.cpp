@@ -135,6 +135,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Result<void> run_on_owner(Server& server, txn::Account& account) {
     TDB_ASSIGN(const auto manager, account.get_transactions());
+    manager_ = manager.get();
     const Epoch owner_epoch = account.get_first_owner_epoch();
     // No seed loses a commit, so this must never stop an account.
     TDB_TRY(server.node->get_router().check_watermark(account_.id, watermark_));
@@ -192,16 +193,31 @@ class Session : public std::enable_shared_from_this<Session> {
     }
     CommitAttempt& attempt = history_.commits[transaction.get_id()];
     attempt = {changes, Outcome::kUnknown, server.process.get_name(), history_.advance_clock()};
+    const TimePoint start_time = world_.root.now();
+    const bool was_alone = world_.get_record(account_).commits_alone;
     const Result<void> status = transaction.commit();
     has_tried_commit_ = !status.has_error(ErrorCode::kNotOwner);
     attempt.end = history_.advance_clock();
     if (status.ok()) {
       TDB_PROBE("workload.commit_acknowledged");
       attempt.outcome = Outcome::kAcknowledged;
+      if (world_.scenario.cluster.copy_count > 1 && !was_alone) {
+        check_second_disk(server, manager_->get_visible_sequence(), start_time);
+      }
     } else if (!status.has_error(ErrorCode::kOutcomeUnknown)) {
       attempt.outcome = Outcome::kRolledBack;
     }
     return status;
+  }
+
+  // P6, for the commit that `owner` has just acknowledged.
+  void check_second_disk(Server& owner, Sequence sequence, TimePoint start_time) {
+    const auto holder_count = std::ranges::count_if(world_.machines, [&](const Machine& machine) {
+      return machine.may_hold_commit(account_.id, sequence, start_time);
+    });
+    TDB_CHECK(holder_count >= 2 || world_.get_record(account_).commits_alone,
+              "P6: a commit is on one disk, which the record does not allow: account={} process={}",
+              account_.name, owner.process.get_name());
   }
 
   void record_confirmed_reads() {
@@ -233,6 +249,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t next_statement_ = 0;
   std::optional<TransactionId> carried_id_;
   cluster::CommitWatermark watermark_;
+  txn::TransactionManager* manager_ = nullptr;  // Of the running call of run_on_owner().
   Changes changes_;
   // The locking reads of writes, which count once a later read or the transaction has ended.
   std::vector<Observation> provisional_reads_;

@@ -66,6 +66,23 @@ TEST_F(RebuildPlanTest, LaterEpochWinsOverALongerLogAndTheRecordsOwner) {
   EXPECT_EQ(plan_.contents.logins.at("web").account_id, kId);
 }
 
+TEST_F(RebuildPlanTest, PendingStandbyThatHasBecomeTheOwnerIsNoFork) {
+  add_copy("a", make_record(3, "a", "c"), 3, 100).label.pending_standbys = {make_location("b")};
+  add_copy("b", make_record(2, "c"), 4, 120).committed = Sequence{120};
+  add_copy("c", make_record(3, "a", "c"), 3, 100);
+  EXPECT_EQ(decide_owner(true), "b");
+}
+
+TEST_F(RebuildPlanTest, PredecessorOfAWitnessMayHaveTakenOver) {
+  AccountRecord record = remove_standby(make_record(2, "a", "b"), "b");
+  record.witness = {make_location("c"), Sequence{90}, make_location("b").copy_id};
+  add_copy("a", record, 3, 100);
+  EXPECT_THAT(decide_owner(false), HasSubstr("absent server may hold a newer copy: server=b"));
+  add_copy("b", make_record(1, "a", "b"), 4, 101);
+  EXPECT_EQ(decide_owner(false), "b");
+  EXPECT_FALSE(plan_.contents.accounts.at("shop").witness);
+}
+
 TEST_F(RebuildPlanTest, EpochExceedsThatOfALostRebuildAlthoughTheLogIsUnreadable) {
   SurveyedCopy& copy = add_copy("a", make_record(2, "a"), 2, 100);
   ASSERT_EQ(decide_owner(true), "a");

@@ -13,10 +13,11 @@ namespace {
 using enum RoleState;
 
 constexpr std::array<std::string_view, std::variant_size_v<Action>> kActionNames = {
-    "read",         "write",         "choose_server", "review_standby", "send_record",
-    "avoid_server", "close_feed",    "own",           "set_quorum",     "serve",
-    "disown",       "publish_owner", "probe",         "fence",          "unfence",
-    "hand_over",    "report",        "end_move",      "end_command"};
+    "read",           "write",       "choose_server", "choose_witness", "fetch_witness_log",
+    "review_standby", "send_record", "avoid_server",  "close_feed",     "own",
+    "set_quorum",     "serve",       "disown",        "publish_owner",  "probe",
+    "fence",          "unfence",     "hand_over",     "report",         "end_move",
+    "end_command"};
 const Error kNoReply{ErrorCode::kOutcomeUnknown, "the request timed out"};
 
 // One machine, whose surroundings a test scripts.
@@ -52,6 +53,10 @@ class ScriptedServer {
   std::string answer_read() {
     return handle(&RoleMachine::handle_directory_reply,
                   RoleMachine::DirectoryReply{.record = machine.get_record()});
+  }
+
+  std::string answer_witness_choice(std::optional<std::string> server) {
+    return handle(&RoleMachine::handle_witness_choice, Result<std::optional<std::string>>(server));
   }
 
   std::string apply_write() {
@@ -203,6 +208,8 @@ TEST(RoleMachineTest, UnansweredSourceSendsTheRecordAndThenTakesTheAccountBack) 
   EXPECT_EQ(source.advance(), "send_record");
   EXPECT_EQ(source.advance(source.options.retry_interval), "send_record read");
   source.answer_read();
+  EXPECT_EQ(source.advance(), "choose_witness");
+  source.answer_witness_choice(std::nullopt);
   EXPECT_EQ(source.advance(), "write");
   EXPECT_EQ(source.apply_write(), "close_feed end_move report");
   EXPECT_EQ(source.get_last<action::ReportMoveEnd>().status.phase, MovePhase::kFailed);
@@ -246,6 +253,8 @@ TEST(RoleMachineTest, StandbyFollowsWhileItsTakeoverIsUnansweredAndClosesTheFeed
   standby.observation = {.has_owner_failed = true};
   EXPECT_EQ(standby.advance(), "read");
   standby.answer_read();
+  EXPECT_EQ(standby.advance(), "choose_witness");
+  standby.answer_witness_choice("c");
   EXPECT_EQ(standby.advance(), "write");
   standby.handle(&RoleMachine::handle_directory_reply, kNoReply);
   const AccountRecord record = standby.machine.get_record();
@@ -264,7 +273,7 @@ TEST(RoleMachineTest, RestartedStandbyConfirmsAndDoesNotTakeOverUntilItHasCaught
   standby.observation.has_owner_failed = true;
   EXPECT_EQ(standby.advance(), "");
   standby.observation.has_caught_up = true;
-  EXPECT_EQ(standby.advance(), "write");
+  EXPECT_EQ(standby.advance(), "choose_witness");
 }
 
 TEST(RoleMachineTest, RestartedOwnerYieldsToALongerLog) {

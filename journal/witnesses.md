@@ -1,0 +1,43 @@
+# Witnesses and three copies
+
+## Problem
+
+After the removal of its standby, an account acknowledged commits on one disk until a whole new copy existed. At `fa871b1`, killing a
+standby and losing the owner 5 s later lost 978 and 967 acknowledged commits in two runs, about all of those 5 s.
+For a full server, the new copies take from 20 minutes to hours.
+
+## Invariants
+
+1. Each standby that the record names holds every committed record. The witness holds every committed record after its start.
+   Commits and reads wait for a member from before it can enable a takeover until its removal is in the directory.
+2. An owner that should have a standby acknowledges a commit on one disk only while the record has `commits_alone`.
+   With a record that has no standby, no witness and no such flag, commits wait.
+3. A witness is *current* once, in this process, it has made durable all that a current owner had sequenced when a feed began.
+   It never stores that, since its disk may be an old image.
+4. The predecessor becomes the owner by a compare-and-swap that marks it as incomplete and makes the former owner its standby.
+   It becomes current by fencing a current witness and making its log end exactly like the witness's, or by comparing logs with that standby.
+5. A fenced witness refuses feeds of earlier epochs. The fence is in memory, so a witness reads the directory before it accepts a
+   record that is older than its process, or than a log that it has deleted.
+6. A hand-over is sent only once every other standby holds the whole log, since the destination commits that log without asking.
+   A takeover by another standby than the destination skips the hand-over's epoch.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| The record | One list of `{server, copy, role}` | Rejected. With three servers, the witness and the next standby are on the same one, so a server no longer has one role. The record has a list of standbys, and a witness with its start and predecessor. |
+| The witness's storage | A new file format | Not needed. A copy that awaits its snapshot already takes records into the shared WAL, spills them to files and never applies them. |
+| The witness's process | A controller with a fourth role | Rejected for the same reason as the list. It also confirms no record after a restart, so a restarted server writes nothing for its witnesses. |
+| Order of a takeover | Fence and fetch, then the compare-and-swap | Needs a durable fence: otherwise the witness restarts, the owner goes on, and the delayed write applies. It also changes the predecessor's log while its record may be stale. If it has meanwhile been published, that discards acknowledged commits. |
+| | The compare-and-swap, then fence and fetch | Chosen, after a check that changes nothing. Keeping the former owner as the standby means that a failed fetch strands nothing. |
+| Who may take over | Any candidate whose log connects | Safe for the commits, but a rebuild of the directory would not find such an owner in any label. Only the predecessor may. |
+| The predecessor's own tail | Keep what follows the witness's head | Wrong. It may be a commit that a later owner has reported as not committed. |
+| Idle accounts | Name a witness at the first commit | An idle account would then need an operator after the second failure. |
+| Three copies | A quorum of two | Not built. It breaks invariant 1, on which every takeover relies. |
+
+## Wrong guesses
+
+- A removed standby that is merely cut off from the owner sees a failed owner too, and would depose it at once. The check therefore
+  requires that the witness has lost its feed as well.
+- The first takeover on the simulator never happened: the write looked like the publication of the lost owner, and waited for a check of its process.
+- The first 500 seeds passed with that bug, since their lost owners all return. The scripted tests found it.

@@ -1,0 +1,100 @@
+#include "cluster/replication/witness_service.h"
+
+#include "base/probe.h"
+#include "cluster/directory/copy_label.h"
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// Logs that are created or deleted at the same time share one WAL sync.
+constexpr std::size_t kMaxWorkerCount = 128;
+constexpr Duration kReceiveTimeout = 10s;
+
+}  // namespace
+
+WitnessService::WitnessService(ReplicationContext& context)
+    : context_(context),
+      attach_tasks_(context.tasks, "witness attach", Placement::kRoleLoop, kMaxWorkerCount) {
+  context.rpc.register_stream_handler(kWitnessMethod,
+                                      std::bind_front(&WitnessService::serve_request, this));
+}
+
+void WitnessService::start() {
+  const std::vector<std::shared_ptr<txn::Account>> copies = context_.store.list_copies();
+  const std::lock_guard guard(mutex_);
+  min_trusted_revision_ = get_start_revision(context_.directory.get_incarnation());
+  for (const auto& copy : copies) {
+    if (is_witness_log(*copy)) {
+      witnesses_[copy->get_key()] = std::make_shared<StoredWitness>(
+          context_, get_label(*copy).record.value(), copy, min_trusted_revision_);
+    }
+  }
+  is_started_ = true;
+}
+
+std::shared_ptr<StoredWitness> WitnessService::open_witness(const AccountRecord& record) {
+  std::shared_ptr<StoredWitness>& witness =
+      witnesses_[{record.id, record.witness->location.copy_id}];
+  if (!witness) {
+    witness = std::make_shared<StoredWitness>(context_, record, nullptr, min_trusted_revision_);
+  }
+  return witness;
+}
+
+void WitnessService::handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
+                                   AccountRecord record, wire::Attach attach) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<StoredWitness> witness = open_witness(record);
+  lock.unlock();
+  auto feed = std::make_shared<IncomingFeed>(context_, link, feed_id, record.name, witness);
+  if (!link->get_link().add_endpoint(feed).ok()) {
+    return;
+  }
+  attach_tasks_.submit([witness, feed, record = std::move(record), attach = std::move(attach)] {
+    if (const Result<void> result = witness->attach_feed(feed, record, attach); !result.ok()) {
+      feed->reject(result.error());
+    }
+  });
+}
+
+Result<void> WitnessService::serve_request(net::RpcStream& stream) {
+  wire::WitnessRequest request;
+  TDB_TRY(receive_message(stream, request, context_.runtime.now() + kReceiveTimeout));
+  TDB_ASSIGN(const AccountRecord record, from_wire(request.record()));
+  std::unique_lock lock(mutex_);
+  if (!is_started_ || !record.witness ||
+      record.witness->location.server != context_.identity.name) {
+    return make_error(ErrorCode::kUnavailable, "not the witness: account={} server={}", record.name,
+                      context_.identity.name);
+  }
+  const std::shared_ptr<StoredWitness> witness = open_witness(record);
+  lock.unlock();
+  return witness->serve_request(request, record, stream);
+}
+
+void WitnessService::delete_retired_logs() {
+  const TimePoint now = context_.runtime.now();
+  std::vector<std::pair<txn::CopyKey, std::shared_ptr<StoredWitness>>> due_witnesses;
+  {
+    const std::lock_guard guard(mutex_);
+    std::ranges::copy_if(witnesses_, std::back_inserter(due_witnesses),
+                         [&](const auto& entry) { return entry.second->is_review_due(now); });
+  }
+  run_in_parallel(context_.runtime, due_witnesses.size(), kMaxWorkerCount, [&](std::size_t index) {
+    const auto& [key, witness] = due_witnesses[index];
+    if (const auto revision = witness->review_record(); revision && witness->delete_log().ok()) {
+      TDB_PROBE("cluster.witness_log_deleted");
+      const std::lock_guard guard(mutex_);
+      min_trusted_revision_ = std::max(min_trusted_revision_, *revision);
+      witnesses_.erase(key);
+    }
+  });
+}
+
+std::size_t WitnessService::get_witness_count() const {
+  const std::lock_guard guard(mutex_);
+  return witnesses_.size();
+}
+
+}  // namespace tenantdb::cluster

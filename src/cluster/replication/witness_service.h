@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/replication/stored_witness.h"
+
+namespace tenantdb::cluster {
+
+// The witnesses on this server. They have no controller and no task of their own. Thread-safe.
+class WitnessService {
+ public:
+  // Registers the RPC handler.
+  explicit WitnessService(ReplicationContext& context);
+
+  // Call it once the server has joined the cluster, before any feed can attach.
+  void start();
+  // Opens the feed that `attach` asks for, on `link`. Never suspends. Requires: `record` names the
+  // witness that `attach` addresses.
+  void handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
+                     AccountRecord record, wire::Attach attach);
+  // Deletes the logs that no record names any more. Call it about once a second.
+  void delete_retired_logs();
+  std::size_t get_witness_count() const;
+
+ private:
+  std::shared_ptr<StoredWitness> open_witness(const AccountRecord& record) TDB_REQUIRES(mutex_);
+  Result<void> serve_request(net::RpcStream& stream);
+
+  ReplicationContext& context_;
+  mutable ThreadMutex mutex_;
+  std::map<txn::CopyKey, std::shared_ptr<StoredWitness>> witnesses_ TDB_GUARDED_BY(mutex_);
+  bool is_started_ TDB_GUARDED_BY(mutex_) = false;
+  // Every fence of a record from this revision on is in `witnesses_`.
+  Revision min_trusted_revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
+  TaskPool attach_tasks_;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,138 @@
+"""A second machine fails while an account lacks a copy (P6), and three copies lose two."""
+
+import itertools
+import shutil
+import threading
+import time
+from contextlib import contextmanager
+
+import pymysql
+import pytest
+
+from harness.background import run_in_background
+from harness.polling import wait_until
+
+# No new standby is copied while a test runs.
+SLOW_REPAIR = {"replication.rebuild_delay": "10min"}
+
+
+def create_shop(cluster):
+    account = cluster.create_account("shop", server="s0")
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)")
+    return account
+
+
+def get_placement(cluster):
+    return cluster.run_json("account", "show", "shop", "--placement")
+
+
+@contextmanager
+def record_inserts(account):
+    """Inserts through the gateway during the block, and yields the acknowledged identifiers."""
+    acknowledged_ids = []
+    ids = itertools.count()
+    id_lock = threading.Lock()
+
+    def insert_rows(stop_event):
+        while not stop_event.is_set():
+            try:
+                with account.connect("shop", server="g0") as connection:
+                    while not stop_event.is_set():
+                        with id_lock:
+                            row_id = next(ids)
+                        connection.cursor().execute(f"INSERT INTO orders VALUES ({row_id})")
+                        acknowledged_ids.append(row_id)
+            except pymysql.MySQLError:
+                time.sleep(0.05)
+
+    with run_in_background(*[insert_rows] * 4):
+        wait_for_inserts(acknowledged_ids)
+        yield acknowledged_ids
+
+
+def wait_for_inserts(acknowledged_ids, count=300):
+    expected_count = len(acknowledged_ids) + count
+    wait_until(lambda: len(acknowledged_ids) >= expected_count, "further acknowledged inserts")
+
+
+def destroy_server(server):
+    server.kill()
+    shutil.rmtree(server.data_directory)
+
+
+def find_missing_ids(account, acknowledged_ids):
+    return set(acknowledged_ids) - {row[0] for row in account.execute("SELECT id FROM shop.orders")}
+
+
+@pytest.mark.parametrize("first_role", ["standby", "server"])
+def test_returning_member_and_witness_hold_every_commit(make_cluster, first_role):
+    cluster = make_cluster(gateway_count=1, settings=SLOW_REPAIR)
+    account = create_shop(cluster)
+    first = cluster.get_server(get_placement(cluster)[first_role])
+    with record_inserts(account) as acknowledged_ids:
+        first.kill()
+        wait_until(lambda: get_placement(cluster)["witness"])
+        wait_for_inserts(acknowledged_ids)
+        [degraded] = cluster.run_json("status")["degraded_accounts"]
+        assert degraded["witness"] == get_placement(cluster)["witness"]
+        assert not degraded["commits_alone"]
+        destroy_server(cluster.get_server(account.get_owner()))
+        first.start()
+        wait_for_inserts(acknowledged_ids)
+    assert account.get_owner() == first.name
+    assert not find_missing_ids(account, acknowledged_ids)
+    account.verify()
+
+
+@pytest.mark.parametrize("allows_commits_alone", [True, False])
+def test_owner_without_a_second_server(make_cluster, allows_commits_alone):
+    cluster = make_cluster(
+        server_count=2, settings={"replication.allow_commits_alone": allows_commits_alone}
+    )
+    account = create_shop(cluster)
+    cluster.get_server("s1").kill()
+    wait_until(lambda: not get_placement(cluster)["standby"])
+    assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(0,)]
+    [degraded] = cluster.run_json("status")["degraded_accounts"]
+    assert degraded["commits_alone"] == allows_commits_alone
+    if allows_commits_alone:
+        assert "commits alone" in cluster.run("status").stdout
+        account.execute("INSERT INTO shop.orders VALUES (1)")
+    else:
+        with pytest.raises(pymysql.MySQLError, match="allow_commits_alone"):
+            account.execute("INSERT INTO shop.orders VALUES (1)")
+    cluster.get_server("s1").start()
+    wait_until(lambda: get_placement(cluster)["standby"])
+    account.execute("INSERT INTO shop.orders VALUES (2)")
+    assert not get_placement(cluster)["commits_alone"]
+
+
+@pytest.mark.parametrize("survivor_index", [0, 1, 2])
+def test_three_copies_survive_two_lost_disks(make_cluster, survivor_index):
+    cluster = make_cluster(server_count=4, copies=3, gateway_count=1)
+    account = create_shop(cluster)
+    lost_names = account.get_status()["copies"]
+    survivor = lost_names.pop(survivor_index)
+    assert len(lost_names) == 2
+    with record_inserts(account) as acknowledged_ids:
+        for name in lost_names:
+            cluster.get_server(name).pause()
+        for name in lost_names:
+            destroy_server(cluster.get_server(name))
+        wait_for_inserts(acknowledged_ids)
+    assert account.get_owner() == survivor
+    assert not find_missing_ids(account, acknowledged_ids)
+
+
+def test_copy_count_changes_under_load(make_cluster):
+    cluster = make_cluster(gateway_count=1)
+    account = create_shop(cluster)
+    with record_inserts(account) as acknowledged_ids:
+        for copies, expected_count in [(3, 3), (1, 1), (3, 3), ("default", 2)]:
+            cluster.run("account", "placement", "shop", "--copies", copies)
+            wait_until(lambda: len(get_placement(cluster)["copies"]) == expected_count)
+            assert len(account.verify()["copies"]) == expected_count
+    assert sorted(acknowledged_ids) == list(range(len(acknowledged_ids)))
+    assert not find_missing_ids(account, acknowledged_ids)
+    refusal = cluster.run("account", "placement", "shop", "--copies", 4, check=False)
+    assert "expected 1 to 3" in refusal.stderr

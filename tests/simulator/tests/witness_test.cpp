@@ -1,0 +1,277 @@
+#include <gtest/gtest.h>
+
+#include "cluster/ownership.h"
+#include "simulator/tests/scripted_cluster.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+// No new standby is copied during the test, unless it waits for that.
+Scenario make_scenario(std::size_t server_count) {
+  Scenario scenario = make_scripted_scenario(server_count, 2);
+  scenario.cluster.rebuild_delay = 60s;
+  return scenario;
+}
+
+// Creates "shop" on s0, and returns its standby's machine.
+Machine& create_shop(ScriptedCluster& cluster) {
+  cluster.create_account("shop", "s0");
+  return cluster.get_machine(cluster.get_record("shop").standbys.at(0).server);
+}
+
+// Returns the witness's machine, once that has had time to attach.
+Machine& wait_for_witness(ScriptedCluster& cluster) {
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").witness.has_value(); }));
+  cluster.root.sleep_for(500ms);
+  return cluster.get_machine(cluster.get_record("shop").witness.value().location.server);
+}
+
+bool wait_until_writable(ScriptedCluster& cluster, Duration timeout = 30s) {
+  return cluster.wait_until(
+      [&] { return cluster.insert_key("shop", cluster.generate_bytes(8)).ok(); }, timeout);
+}
+
+TEST(WitnessTest, ReturningMemberTakesOverWithEveryCommit) {
+  for (const bool loses_owner_first : {false, true}) {
+    ScriptedCluster::run(make_scenario(3), [&](ScriptedCluster& cluster) {
+      Machine* first = &create_shop(cluster);
+      Machine* second = &cluster.get_machine("s0");
+      if (loses_owner_first) {
+        std::swap(first, second);
+      }
+      Writer writer(cluster, "shop");
+      cluster.root.sleep_for(200ms);
+      first->cut_power(std::nullopt);
+      const std::string witness = wait_for_witness(cluster).get_name();
+      cluster.root.sleep_for(4s);
+      EXPECT_LT(writer.get_longest_stall(), 500ms);
+      second->cut_power(std::nullopt);
+      first->start();
+      ASSERT_TRUE(wait_until_writable(cluster));
+      writer.stop();
+      EXPECT_EQ(cluster.get_record("shop").owner.server, first->get_name());
+      EXPECT_EQ(writer.count_missing_keys(), 0);
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }, 90s));
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies(witness) == 1; }));
+    });
+  }
+}
+
+TEST(WitnessTest, ReplacedOwnerNeitherCommitsNorReads) {
+  ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    const AccountId id = cluster.get_record("shop").id;
+    standby.kill(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    cluster.isolate_host("s0");
+    standby.start();
+    ASSERT_TRUE(cluster.wait_until(
+        [&] { return cluster.insert_key_locally(standby.get_name(), id, "new").ok(); }));
+    // Neither the witness's memory nor the new owner is left to tell the former one.
+    standby.kill(std::nullopt);
+    witness.cut_power(10ms);
+    cluster.root.sleep_for(1s);
+    cluster.fabric.unblock_all_links();
+    cluster.fabric.block_link("s0", kDirectoryHost);
+    cluster.root.sleep_for(3s);
+    cluster.get_machine("s0").call("read", [](Server& server) {
+      const auto manager = server.store->list_copies().at(0)->get_transactions();
+      EXPECT_FALSE(manager.ok() && (*manager)->confirm_ownership().ok());
+    });
+    EXPECT_FALSE(cluster.insert_key_locally("s0", id, "stale").ok());
+  });
+}
+
+TEST(WitnessTest, RemovedStandbyDoesNotDeposeAnOwnerThatFeedsTheWitness) {
+  ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
+    const std::string standby = create_shop(cluster).get_name();
+    cluster.fabric.block_link("s0", standby);
+    cluster.fabric.block_link(standby, "s0");
+    wait_for_witness(cluster);
+    const cluster::AccountRecord record = cluster.get_record("shop");
+    cluster.root.sleep_for(20s);
+    EXPECT_EQ(cluster.get_record("shop"), record);
+  });
+}
+
+TEST(WitnessTest, RestartedWitnessServesOnlyAnOperatorsRecovery) {
+  ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Writer writer(cluster, "shop");
+    standby.cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    witness.cut_power(10ms);
+    standby.start();
+    writer.stop();
+    cluster.root.sleep_for(20s);
+    EXPECT_EQ(cluster.get_record("shop").owner.server, "s0");
+    cluster
+        .call_node(standby.get_name(),
+                   [](cluster::Node& node, TimePoint deadline) {
+                     return node.recover_account("shop", deadline);
+                   })
+        .value();
+    ASSERT_TRUE(wait_until_writable(cluster));
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(WitnessTest, SuccessorOfALostWitnessInheritsItsLog) {
+  ScriptedCluster::run(make_scenario(4), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Writer writer(cluster, "shop");
+    standby.cut_power(std::nullopt);
+    Machine& first_witness = wait_for_witness(cluster);
+    first_witness.cut_power(std::nullopt);
+    cluster.root.sleep_for(1s);
+    EXPECT_NE(&wait_for_witness(cluster), &first_witness);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    standby.start();
+    ASSERT_TRUE(wait_until_writable(cluster));
+    writer.stop();
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(WitnessTest, RestartedOwnerRecoversFromAnImageThatNoWatermarkReveals) {
+  ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
+    create_shop(cluster).cut_power(std::nullopt);
+    wait_for_witness(cluster);
+    Machine& owner = cluster.get_machine("s0");
+    cluster.fabric.block_link("s0", kDirectoryHost);
+    std::unique_ptr<Disk> image = owner.get_disk().take_image();
+    cluster.insert_key("shop", "after the image").value();
+    owner.cut_power(100ms);
+    owner.replace_disk(std::move(image));
+    cluster.fabric.unblock_all_links();
+    ASSERT_TRUE(wait_until_writable(cluster));
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"after the image"}), 0);
+  });
+}
+
+TEST(WitnessTest, LogIsBounded) {
+  Scenario scenario = make_scenario(3);
+  scenario.cluster.max_witness_bytes = 256 << 10;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    create_shop(cluster).cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    Writer writer(cluster, "shop", 20ms, 4 << 10);
+    cluster.root.sleep_for(20s);
+    writer.stop();
+    EXPECT_EQ(writer.get_error_count(), 0);
+    EXPECT_LT(writer.get_longest_stall(), 100ms);
+    cluster.root.sleep_for(3s);
+    witness.call("inspect", [](Server& server) {
+      const auto copies = server.store->list_copies();
+      ASSERT_EQ(copies.size(), 1);
+      EXPECT_LE(copies.front()->get_statistics().unapplied_bytes, 256 << 10);
+    });
+  });
+}
+
+TEST(WitnessTest, OwnerWithoutAnotherServerRecordsThatOrRefusesCommits) {
+  for (const bool allows_commits_alone : {true, false}) {
+    Scenario scenario = make_scenario(3);
+    scenario.cluster.allows_commits_alone = allows_commits_alone;
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Machine& third = cluster.get_machine(standby.get_name() == "s1" ? "s2" : "s1");
+      cluster.insert_key("shop", "before").value();
+      standby.cut_power(std::nullopt);
+      third.cut_power(std::nullopt);
+      cluster.root.sleep_for(3s);
+      EXPECT_EQ(cluster.get_record("shop").commits_alone, allows_commits_alone);
+      const Result<void> result = cluster.insert_key("shop", "alone");
+      EXPECT_TRUE(allows_commits_alone ? result.ok()
+                                       : result.has_error(ErrorCode::kResourceExhausted));
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"before"}), 0);
+      third.start();
+      wait_for_witness(cluster);
+      EXPECT_FALSE(cluster.get_record("shop").commits_alone);
+      EXPECT_TRUE(cluster.insert_key("shop", "after").ok());
+    });
+  }
+}
+
+enum class Phase : std::uint8_t { kJoining, kLeaving, kMove, kTakeover };
+enum class Member : std::uint8_t { kOwner, kPredecessor, kWitness };
+
+// Cuts the power of `member` at the `step`-th `action` of its machine during `phase`. Returns
+// whether there was such a step.
+bool run_with_power_loss(Phase phase, Member member, Action action, std::uint64_t step) {
+  bool has_lost_power = false;
+  Scenario scenario = make_scenario(3);
+  const auto script = [&](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Machine& owner = cluster.get_machine("s0");
+    Machine& third = cluster.get_machine(standby.get_name() == "s1" ? "s2" : "s1");
+    Machine& target = member == Member::kOwner     ? owner
+                      : member == Member::kWitness ? third
+                                                   : standby;
+    Writer writer(cluster, "shop", 100ms);
+    cluster.root.sleep_for(200ms);
+    standby.kill(std::nullopt);
+    if (phase != Phase::kJoining) {
+      wait_for_witness(cluster);
+    }
+    target.set_trigger(action, step, [&] {
+      has_lost_power = true;
+      target.cut_power(step % 2 == 0 ? 50ms : 1s);
+    });
+    if (phase == Phase::kTakeover) {
+      owner.kill(std::nullopt);
+    }
+    if (phase == Phase::kMove) {
+      std::ignore = cluster.start_move("shop", third.get_name());
+    } else if (phase != Phase::kJoining) {
+      standby.start();
+    }
+    cluster.wait_until(
+        [&] {
+          const cluster::AccountRecord record = cluster.get_record("shop");
+          return has_lost_power || (phase == Phase::kJoining   ? record.witness.has_value()
+                                    : phase == Phase::kLeaving ? !record.witness
+                                                               : record.owner.server != "s0" &&
+                                                                     !record.is_owner_incomplete);
+        },
+        5s);
+    cluster.root.sleep_for(30ms);
+    target.clear_trigger();
+    cluster.root.sleep_for(1500ms);
+    owner.start();
+    standby.start();
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }, 120s));
+    ASSERT_TRUE(wait_until_writable(cluster));
+    writer.stop();
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  };
+  ScriptedCluster::run(scenario, script, step);
+  return has_lost_power;
+}
+
+class WitnessFaultTest : public testing::TestWithParam<Phase> {};
+
+TEST_P(WitnessFaultTest, PowerLossAtEachStepLosesNoCommit) {
+  std::uint64_t fault_count = 0;
+  for (const Member member : {Member::kOwner, Member::kPredecessor, Member::kWitness}) {
+    for (const Action action :
+         {Action::kDiskChange, Action::kNetworkSend, Action::kDirectoryCommit}) {
+      for (std::uint64_t step = 1; !HasFailure(); ++step, ++fault_count) {
+        SCOPED_TRACE(
+            fmt::format("member={} action={} step={}", to_number(member), to_number(action), step));
+        if (!run_with_power_loss(GetParam(), member, action, step)) {
+          break;
+        }
+      }
+    }
+  }
+  EXPECT_GT(fault_count, 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, WitnessFaultTest,
+                         testing::Values(Phase::kJoining, Phase::kLeaving, Phase::kMove,
+                                         Phase::kTakeover));
+
+}  // namespace
+}  // namespace tenantdb::simulator
