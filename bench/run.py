@@ -95,6 +95,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--moves", type=int, default=200, help="moves per run")
     add("--waves", type=int, default=10, help="cron waves per run of `density`")
     add("--wave-seconds", type=float, default=60, help="the time between those waves")
+    add("--idle-seconds", type=float, default=60, help="the pause before its first pages")
     add("--faults", type=int, default=5, help="failures per run")
     add("--idle-accounts", type=int, default=2250, help="of the failing server in `dense-*`")
     add("--think-seconds", type=float, default=0, help="pause in the mover's transactions")
@@ -188,6 +189,7 @@ def run_benchmarks(arguments: argparse.Namespace, network: EmulatedNetwork | Non
                 heavy_loads=arguments.heavy_loads, heavy_scale=arguments.heavy_scale,
                 sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,
                 wave_count=arguments.waves, wave_seconds=arguments.wave_seconds,
+                idle_seconds=arguments.idle_seconds,
             ), arguments.cluster)
         if arguments.json:
             print(json.dumps({"benchmark": benchmark, "results": results}))

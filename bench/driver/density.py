@@ -171,7 +171,7 @@ def measure_system(options: Options, name: str) -> Figures:
             figures |= measure_idle_server(options, system)
             figures["closed_page_p50_ms"] = measure_first_pages(system, names)
         figures |= measure_waves(options, system, group, counter_directory)
-        time.sleep(options.wave_seconds)
+        time.sleep(options.idle_seconds)
         figures["idle_page_p50_ms"] = measure_first_pages(system, names)
         if isinstance(system, TenantDb):
             figures |= measure_crash(options, system, group, names)

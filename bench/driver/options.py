@@ -47,6 +47,7 @@ class Options:
     mysqld_path: str
     wave_count: int
     wave_seconds: float
+    idle_seconds: float
 
     def scale_count(self, count: int) -> int:
         return max(1, round(count * self.scale))
