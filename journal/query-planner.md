@@ -58,6 +58,29 @@ rows by arrival again, because an index may have supplied the `ORDER BY`.
 With the threshold temporarily set to one key, 61,320 generated statements showed no difference from
 MariaDB. The speed of the spilled path was not measured.
 
+## Statements that were hundreds of times slower
+
+A comparison of 242 untuned statements with MariaDB found missing rules. The first ratio is `fa871b1`'s, at 50,000 posts. The second is one
+run at 15,000 posts on an overloaded machine. The two show which scans are gone, and are no measurement of a gain.
+
+| Statement | Rule | Before | After |
+|---|---|---|---|
+| A join on a key with one frequent value in the middle of its index; a recursive join on `parent_id` | Rows per key | 5,951; 753 | 0.4; 0.4 |
+| `HAVING` on a group key; a filter on a window's partition | Pushdown | 812; 588 | 0.5; 0.4 |
+| `OR` in a join; twelve disjuncts | Unions for each outer row, and of 64 | 428; 117 | 0.3; 0.4 |
+| `1 = 0 OR …`; `NOT flag`; `NOT IN` | Constant disjuncts and negations | 411; 63; 57 | 0.6; 0.3; 0.2 |
+| `COUNT(DISTINCT key)` | Skip scan | 188 | 1.9 |
+| `DISTINCT` over a join; `LEFT JOIN … IS NULL` | Stop at the first match | 162; 71 | 0.3; 0.5 |
+
+The two joins need opposite corrections. Keys from the index's ends missed a frequent key in the first, and overweighted the frequent `0` in the second.
+Sampling rows alone would see only that `0`. So the estimate is the rows divided by the distinct keys, with frequent keys counted apart.
+
+Plans are cached with parameters in place of literals, so constants cannot be folded when a statement is analyzed. A constant disjunct is a leaf of the predicate instead.
+Unions for each outer row and the early exits apply only to plain reads, so locking statements lock what they did.
+
+Still over 10 times slower: `COUNT(*)` of MyISAM tables, an order that follows a one-row table, `MIN` and `MAX` for each group, `EXISTS` with two correlations,
+`(a, b) IN (SELECT …)` and common terms under `OR`. Statistics are sampled again after a move.
+
 ## Checking
 
 Random joins, outer joins, subqueries and groupings over random indexes were first compared with

@@ -34,7 +34,8 @@ struct StepState {
   std::string hash_key;
   std::uint64_t probe_count = 0;
   bool has_run = false;
-  bool has_match = false;  // Of an outer join.
+  bool has_match = false;        // Of an outer join.
+  bool rejects_matches = false;  // Of an outer join's end.
 };
 
 bool has_from(const Query& query) {
@@ -56,6 +57,23 @@ std::vector<VirtualTableFilter> list_filters(const Source& source, Execution& ex
   return filters;
 }
 
+// Whether `step` ends an outer join, and then requires a NOT NULL column of it to be NULL.
+bool rejects_matches(std::span<const JoinStep> steps, std::size_t step) {
+  const JoinStep& end = steps[step];
+  // A nested outer join could supply the NULL.
+  if (end.kind != JoinStep::Kind::kEndOuterJoin || end.partner + 2 != step) return false;
+  const Source* source = steps[step - 1].source;
+  return source != nullptr && source->kind == Source::Kind::kTable &&
+         std::ranges::count(end.filters, Volatility::kPerCall, &Expression::volatility) == 0 &&
+         std::ranges::any_of(end.filters, [&](const Expression* filter) {
+           const std::optional<Slot> slot = filter->kind() == ExpressionKind::kIsNull
+                                                ? get_slot(*filter->arguments().front())
+                                                : std::nullopt;
+           return slot && *slot - source->first_slot < source->column_count &&
+                  !source->definition->columns[*slot - source->first_slot].type.is_nullable;
+         });
+}
+
 // Runs the steps of a join order as nested loops. It lives as long as the execution, so that a
 // subquery keeps its cursors and hash tables from one run to the next.
 class JoinRunner {
@@ -68,6 +86,7 @@ class JoinRunner {
     for (std::size_t step = 1; step < steps_.size(); ++step) {
       states_[step] = execution.statement_arena->create<StepState>();
     }
+    if (steps_.size() > 2 && !execution.has_locking_reads()) find_early_exits();
   }
 
   bool run(Continuation consume) {
@@ -90,6 +109,21 @@ class JoinRunner {
   }
 
  private:
+  void find_early_exits() {
+    for (std::size_t step = 1; step < steps_.size(); ++step) {
+      states_[step]->rejects_matches = rejects_matches(steps_, step);
+    }
+    const auto is_distinct = [&](const JoinStep& step) {
+      return step.source != nullptr &&
+             (make_source_set(step.source - join_.sources.data()) & join_.distinct_sources) != 0;
+    };
+    std::size_t step = steps_.size() - 1;
+    while (step > 0 && !is_distinct(steps_[step])) --step;
+    if (join_.distinct_sources != ~SourceSet{0} && step + 1 < steps_.size()) {
+      last_distinct_step_ = step;
+    }
+  }
+
   // A derived table may assign user variables. The query around it reads their final values, and
   // the other derived tables read those of one without FROM, such as (SELECT @rank := 0).
   void materialize_volatile_sources() {
@@ -107,7 +141,15 @@ class JoinRunner {
   bool finish_step(std::size_t step) {
     if (!execution_.are_all_true(steps_[step].filters)) return true;
     if (!execution_.are_all_true(steps_[step].constant_filters)) return false;
-    return step + 1 == steps_.size() ? (*consume_)() : run_step(step + 1);
+    if (step + 1 == steps_.size()) {
+      if (!(*consume_)()) return false;
+      resume_step_ = last_distinct_step_;
+      return !resume_step_;
+    }
+    if (run_step(step + 1)) return true;
+    if (!resume_step_ || *resume_step_ < step) return false;
+    resume_step_.reset();
+    return true;
   }
 
   bool run_step(std::size_t step) {
@@ -115,6 +157,10 @@ class JoinRunner {
     if (definition.kind == JoinStep::Kind::kBeginOuterJoin) return run_outer_join(step);
     if (definition.kind == JoinStep::Kind::kEndOuterJoin) {
       states_[definition.partner]->has_match = true;
+      if (states_[step]->rejects_matches) {
+        resume_step_ = definition.partner - 1;
+        return false;
+      }
       return finish_step(step);
     }
     if (!definition.hash_keys.empty()) return probe_hash_table(step);
@@ -231,6 +277,9 @@ class JoinRunner {
   const std::vector<JoinStep>& steps_;
   const std::span<StepState*> states_;
   const Continuation* consume_ = nullptr;
+  std::optional<std::size_t> last_distinct_step_;  // Later steps need only one row for each of its.
+  // While set, returning false only ends the loops after this step.
+  std::optional<std::size_t> resume_step_;
 };
 
 }  // namespace

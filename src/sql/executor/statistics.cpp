@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstdlib>
+#include <map>
 
 #include "base/coding.h"
 #include "sql/executor/execution.h"
@@ -14,6 +15,9 @@ namespace {
 
 constexpr char kCacheKeyPrefix = '#';
 constexpr std::size_t kSamplesPerEnd = 8;
+constexpr std::uint64_t kRowSampleCount = 16;
+// In a smaller table, a wrong estimate costs less than sampling its rows.
+constexpr std::uint64_t kMinSampledRowCount = 1000;
 
 constexpr std::uint64_t kMinRememberedRangeSize = 8;
 constexpr std::int64_t kRangeSizeLifetime = kMicrosecondsPerSecond;
@@ -24,6 +28,26 @@ struct RangeSize {
   double key_count = 0;
 };
 
+// Returns the key at `index` / `count` of the distance from `first` to `last`.
+std::string interpolate_key(std::string_view first, std::string_view last, std::uint64_t index,
+                            std::uint64_t count) {
+  const std::size_t prefix_size = std::ranges::mismatch(first, last).in1 - first.begin();
+  const auto read_number = [&](std::string_view key) {
+    std::uint64_t number = 0;
+    for (std::size_t offset = prefix_size; offset < prefix_size + sizeof number; ++offset) {
+      number = number << 8 | (offset < key.size() ? static_cast<unsigned char>(key[offset]) : 0);
+    }
+    return number;
+  };
+  const std::uint64_t number =
+      read_number(first) + (read_number(last) - read_number(first)) / count * index;
+  std::string key(first.substr(0, prefix_size));
+  for (int shift = 56; shift >= 0; shift -= 8) key.push_back(static_cast<char>(number >> shift));
+  return key;
+}
+
+// Estimates the rows divided by the distinct keys. The keys of rows from all over the table reveal
+// the frequent ones, and the keys at both ends of the index include the rare ones.
 class KeySampler {
  public:
   KeySampler(txn::Transaction& transaction, const Table& table, const IndexOption& index,
@@ -34,31 +58,90 @@ class KeySampler {
         space_(get_index_space(table, index)),
         parts_(index.parts.data(), part_count) {}
 
-  double estimate_rows_per_key() {
-    const auto cursor = transaction_.open_cursor(space_, {});
-    for (std::size_t sample = 0; sample < 2 * kSamplesPerEnd; ++sample) {
-      const bool is_forward = sample % 2 == 0;
-      cursor->reset(remaining_.view(),
-                    is_forward ? txn::Direction::kForward : txn::Direction::kReverse);
-      if (!get_or_throw(cursor->next()) || !sample_key(cursor->value(), is_forward)) break;
+  double estimate_rows_per_key(std::uint64_t table_row_count) {
+    sample_ends();
+    if (table_row_count >= kMinSampledRowCount) sample_rows();
+    const auto row_count = static_cast<double>(table_row_count);
+    double null_row_count = 0;
+    KeyTotals frequent;
+    KeyTotals rare;
+    for (const auto& [prefix, key] : keys_) {
+      if (key.has_null) {
+        null_row_count += key.row_count;
+      } else if (key.row_count >= row_count / kRowSampleCount) {
+        frequent.add(key.row_count, 1);
+      } else {
+        // A row sample meets a key in proportion to its rows.
+        rare.add(key.row_count, key.is_at_end ? 1 : 1 / key.row_count);
+      }
     }
-    return key_count_ == 0 ? 1 : std::max(1.0, row_count_ / key_count_);
+    const double rare_row_count =
+        rare.key_count == 0
+            ? 0
+            : std::max(rare.row_count, row_count - null_row_count - frequent.row_count);
+    const double key_count =
+        frequent.key_count + rare_row_count * rare.key_count / std::max(1.0, rare.row_count);
+    return key_count == 0 ? 1 : std::max(1.0, (frequent.row_count + rare_row_count) / key_count);
   }
 
  private:
-  // Counts the rows with the same key as this entry, and removes them from the remaining range.
-  bool sample_key(std::string_view entry, bool is_forward) {
-    std::string buffer;
-    txn::Transaction::OptionalValue stored = entry;
-    if (!index_.is_row_space) {
-      stored =
-          get_or_throw(transaction_.get(table_.get_row_space(), get_entry_row_key(entry), buffer));
+  struct SampledKey {
+    double row_count = 1;
+    bool has_null = false;
+    bool is_at_end = false;
+  };
+  struct KeyTotals {
+    double row_count = 0;
+    double key_count = 0;
+
+    void add(double key_row_count, double weight) {
+      row_count += weight * key_row_count;
+      key_count += weight;
     }
-    if (!stored) return false;
+  };
+
+  void sample_ends() {
+    const auto cursor = transaction_.open_cursor(space_, {});
+    engine::OwnedKeyRange remaining;
+    std::string buffer;
+    for (std::size_t sample = 0; sample < 2 * kSamplesPerEnd; ++sample) {
+      const bool is_forward = sample % 2 == 0;
+      cursor->reset(remaining.view(),
+                    is_forward ? txn::Direction::kForward : txn::Direction::kReverse);
+      if (!get_or_throw(cursor->next())) return;
+      const txn::Transaction::OptionalValue row =
+          index_.is_row_space
+              ? cursor->value()
+              : get_or_throw(transaction_.get(table_.get_row_space(),
+                                              get_entry_row_key(cursor->value()), buffer));
+      if (!row) return;
+      const std::string prefix = sample_key(*row, /*is_at_end=*/true);
+      const std::string end = txn::get_prefix_end(prefix);
+      (is_forward ? remaining.lower : remaining.upper) = is_forward ? end : prefix;
+      if (end.empty() || !remaining.view().is_below_upper(remaining.lower)) return;
+    }
+  }
+
+  void sample_rows() {
+    const auto cursor = transaction_.open_cursor(table_.get_row_space(), {});
+    if (!get_or_throw(cursor->next())) return;
+    const std::string first(cursor->key());
+    cursor->reset({}, txn::Direction::kReverse);
+    if (!get_or_throw(cursor->next())) return;
+    const std::string last(cursor->key());
+    for (std::uint64_t sample = 1; sample <= kRowSampleCount; ++sample) {
+      const std::string key = interpolate_key(first, last, sample, kRowSampleCount + 1);
+      cursor->reset({.lower = key}, txn::Direction::kForward);
+      if (get_or_throw(cursor->next())) sample_key(cursor->value(), /*is_at_end=*/false);
+    }
+  }
+
+  // Counts the rows with the same key as this one, and returns that key.
+  std::string sample_key(std::string_view stored_row, bool is_at_end) {
     Arena arena;
     const TableDefinition& definition = *table_.definition;
     std::vector<Value> row(definition.columns.size());
-    decode_row(*stored, definition, row, arena);
+    decode_row(stored_row, definition, row, arena);
 
     std::string prefix;
     bool has_null = false;
@@ -67,14 +150,12 @@ class KeySampler {
       append_key_part(prefix, row[part.column_index], definition.columns[part.column_index].type,
                       part);
     }
-    const std::string end = txn::get_prefix_end(prefix);
-    if (!has_null) {
-      row_count_ +=
-          static_cast<double>(get_or_throw(transaction_.estimate_key_count(space_, {prefix, end})));
-      ++key_count_;
+    if (!keys_.contains(prefix)) {
+      const std::uint64_t row_count = get_or_throw(
+          transaction_.estimate_key_count(space_, {prefix, txn::get_prefix_end(prefix)}));
+      keys_[prefix] = {std::max(1.0, static_cast<double>(row_count)), has_null, is_at_end};
     }
-    (is_forward ? remaining_.lower : remaining_.upper) = is_forward ? end : prefix;
-    return !end.empty() && remaining_.view().is_below_upper(remaining_.lower);
+    return prefix;
   }
 
   txn::Transaction& transaction_;
@@ -82,9 +163,7 @@ class KeySampler {
   const IndexOption& index_;
   const txn::Space space_;
   const std::span<const KeyPart> parts_;
-  engine::OwnedKeyRange remaining_;
-  double row_count_ = 0;
-  double key_count_ = 0;
+  std::map<std::string, SampledKey> keys_;
 };
 
 }  // namespace
@@ -113,7 +192,7 @@ double get_rows_per_key(CatalogCache& cache, const Table& table, const IndexOpti
   // early.
   return *cache.find_entry<double>(key, [&](txn::Transaction& transaction) {
     return std::make_shared<const double>(
-        KeySampler(transaction, table, index, part_count).estimate_rows_per_key());
+        KeySampler(transaction, table, index, part_count).estimate_rows_per_key(row_count));
   });
 }
 

@@ -8,8 +8,8 @@
 
 namespace tenantdb::sql {
 
-// Estimates how many rows share a value of the index's first `part_count` parts, from the keys at
-// both ends of the index. The estimate is cached until `row_count` has doubled or halved.
+// Estimates how many rows share a value of the index's first `part_count` parts, from a sample of
+// its keys. The estimate is cached until `row_count` has doubled or halved.
 double get_rows_per_key(CatalogCache& cache, const Table& table, const IndexOption& index,
                         std::size_t part_count, std::uint64_t row_count);
 

@@ -161,7 +161,8 @@ bool TableReader::read_ranges(Continuation consume) {
 void TableReader::visit_entries(const IndexOption& index, const Predicate& predicate,
                                 absl::FunctionRef<void(const txn::Cursor&)> visit) {
   IndexRangeList ranges;
-  build_index_ranges(source_, index, predicate, {}, execution_, ranges);
+  build_index_ranges(source_, index, predicate, {path_.available_sources, path_.reads_outer_row},
+                     execution_, ranges);
   for (const IndexRange& range : ranges) {
     const auto cursor = open_index_cursor(table_, *index.index, range.keys, options_, execution_);
     while (get_or_throw(cursor->next())) {

@@ -46,6 +46,7 @@ class NamedAggregate final : public Aggregate {
     return definition_.create(*this, arena);
   }
 
+  bool is_distinct() const override { return call_.is_distinct; }
   bool can_merge() const override {
     return !call_.is_distinct && call_.name != "group_concat" && !call_.name.starts_with("json_");
   }

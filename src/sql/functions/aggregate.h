@@ -36,6 +36,7 @@ class Aggregate {
   // must not be rewound between rows.
   virtual Accumulator* create_accumulator(Arena& arena) const = 0;
   virtual bool can_merge() const = 0;
+  virtual bool is_distinct() const = 0;
 
   AggregateKind kind() const { return kind_; }
   const Type& type() const { return type_; }

@@ -13,6 +13,7 @@ using Method = AccessPath::Method;
 
 // Of more ranges than this, an evenly spaced sample is estimated.
 constexpr std::size_t kMaxEstimatedRanges = 8;
+constexpr std::size_t kMaxUnionDisjunctCount = 64;
 constexpr double kUnknownRowCount = 100;
 constexpr double kUnknownRangeSelectivity = 0.3;
 constexpr double kUnknownFilterSelectivity = 0.5;
@@ -28,6 +29,10 @@ bool mentions_column(const Predicate& predicate, std::uint32_t column, Availabil
   return std::ranges::any_of(predicate.children, [&](const Predicate& child) {
     return mentions_column(child, column, availability);
   });
+}
+
+bool is_constant(const Predicate& predicate) {
+  return predicate.is_constant && std::ranges::all_of(predicate.children, is_constant);
 }
 
 // The number of values that the predicate allows in `column`, unless it allows a range.
@@ -101,7 +106,7 @@ SourceEstimator::SourceEstimator(const Source& source, PlanContext& context)
     row_bytes_ = static_cast<double>(statistics.byte_count) / row_count_;
     estimate_constant_ranges();
     materialize_cheap_subqueries();
-    consider_range_unions();
+    consider_range_unions({}, constant_path_);
     consider_intersections();
     if (source.required_match != nullptr) {
       const double match_count = std::max(1.0, row_count_ * kMatchSelectivity);
@@ -159,23 +164,29 @@ void SourceEstimator::materialize_cheap_subqueries() {
 }
 
 // For `a = 1 OR b = 2`, reads each disjunct through its own index.
-void SourceEstimator::consider_range_unions() {
+void SourceEstimator::consider_range_unions(Availability availability,
+                                            AccessPath& best_path) const {
   for (const Predicate& disjunction : source_.predicate.children) {
     if (disjunction.kind != Predicate::Kind::kOr ||
-        disjunction.children.size() > kMaxEstimatedRanges ||
+        disjunction.children.size() > kMaxUnionDisjunctCount ||
+        (availability.has_outer_row && is_constant(disjunction)) ||
         std::ranges::any_of(source_.indexes, [&](const IndexOption& index) {
           return index.searchable_part_count != 0 &&
-                 restricts_column(disjunction, index.parts.front().column_index, {});
+                 restricts_column(disjunction, index.parts.front().column_index, availability);
         })) {
       continue;
     }
-    AccessPath path{
-        .method = Method::kRangeUnion, .index = &source_.indexes.front(), .row_count = 0};
+    AccessPath path{.method = Method::kRangeUnion,
+                    .index = &source_.indexes.front(),
+                    .available_sources = availability.sources,
+                    .reads_outer_row = availability.has_outer_row,
+                    .row_count = 0};
     for (const Predicate& disjunct : disjunction.children) {
       const IndexOption* best_index = nullptr;
       RangeEstimate best;
       for (const IndexOption& index : source_.indexes) {
-        const std::optional<RangeEstimate> ranges = estimate_ranges(index, disjunct);
+        const std::optional<RangeEstimate> ranges =
+            estimate_disjunct(index, disjunct, availability);
         if (ranges && (best_index == nullptr || ranges->row_count < best.row_count)) {
           best_index = &index;
           best = *ranges;
@@ -187,9 +198,19 @@ void SourceEstimator::consider_range_unions() {
       path.cost += best.seek_cost + best.row_count * (kEntryScanCost + kSortCost + kRowFetchCost);
     }
     if (path.union_indexes.size() == disjunction.children.size()) {
-      keep_cheaper(constant_path_, std::move(path));
+      keep_cheaper(best_path, std::move(path));
     }
   }
+}
+
+std::optional<SourceEstimator::RangeEstimate> SourceEstimator::estimate_disjunct(
+    const IndexOption& index, const Predicate& disjunct, Availability availability) const {
+  if (index.searchable_part_count == 0 ||
+      !restricts_column(disjunct, index.parts.front().column_index, availability)) {
+    return std::nullopt;
+  }
+  const std::optional<RangeEstimate> ranges = estimate_ranges(index, disjunct);
+  return ranges ? *ranges : estimate_dependent_ranges(index, disjunct, availability);
 }
 
 // For `a = 1 AND b = 2`, finds the rows in both indexes, assuming that the two are independent.
@@ -263,8 +284,13 @@ SourceEstimator::RangeEstimate SourceEstimator::estimate_dependent_search(
   if (!path.equalities.empty()) {
     return {context_.estimate_rows_per_key(source_, index, path.equalities.size()), kSeekCost};
   }
-  const std::optional<double> point_count = count_points(
-      source_.predicate, index.parts.front().column_index, {path.available_sources, true});
+  return estimate_dependent_ranges(index, source_.predicate, {path.available_sources, true});
+}
+
+SourceEstimator::RangeEstimate SourceEstimator::estimate_dependent_ranges(
+    const IndexOption& index, const Predicate& predicate, Availability availability) const {
+  const std::optional<double> point_count =
+      count_points(predicate, index.parts.front().column_index, availability);
   if (!point_count) return {row_count_ * kUnknownRangeSelectivity, kSeekCost};
   return {*point_count * context_.estimate_rows_per_key(source_, index, 1),
           *point_count * kSeekCost};
@@ -307,6 +333,10 @@ AccessPath SourceEstimator::choose_path(SourceSet available) const {
         restricts_column(source_.predicate, index.parts.front().column_index, {available, true})) {
       keep_cheaper(best, estimate_path(option, available, false));
     }
+  }
+  if (source_.kind == Source::Kind::kTable && source_.required_match == nullptr &&
+      !context_.locks_rows(source_)) {
+    consider_range_unions({available, true}, best);
   }
   return best;
 }

@@ -46,13 +46,18 @@ class SourceEstimator {
 
   void estimate_constant_ranges();
   void materialize_cheap_subqueries();
-  void consider_range_unions();
+  void consider_range_unions(Availability availability, AccessPath& best_path) const;
+  std::optional<RangeEstimate> estimate_disjunct(const IndexOption& index,
+                                                 const Predicate& disjunct,
+                                                 Availability availability) const;
   void consider_intersections();
   bool is_covered_by_pair(const IndexOption& first, const IndexOption& second) const;
   std::optional<RangeEstimate> estimate_ranges(const IndexOption& index,
                                                const Predicate& predicate) const;
   AccessPath estimate_path(std::size_t option, SourceSet available, bool is_constant) const;
   RangeEstimate estimate_dependent_search(const AccessPath& path) const;
+  RangeEstimate estimate_dependent_ranges(const IndexOption& index, const Predicate& predicate,
+                                          Availability availability) const;
   double get_row_cost(const IndexOption& index) const;
 
   const Source& source_;

@@ -148,6 +148,12 @@ void choose_desired_order(QueryBlock& block) {
   }
 }
 
+bool ignores_duplicates(const AggregateSlot& entry) {
+  const Aggregate& aggregate = *entry.aggregate;
+  return aggregate.is_distinct() || aggregate.kind() == AggregateKind::kMinimum ||
+         aggregate.kind() == AggregateKind::kMaximum;
+}
+
 // Whether, of the rows of one table whose used columns have equal keys, only the first matters.
 // Such strings can still differ, which an expression or a condition could notice.
 bool ignores_duplicate_rows(const QueryBlock& block) {
@@ -155,7 +161,12 @@ bool ignores_duplicate_rows(const QueryBlock& block) {
     const std::optional<Slot> slot = get_slot(*value);
     return slot && block.join.sources.front().has_slot(*slot);
   };
-  if (block.join.sources.size() != 1 || !block.aggregates.empty() || block.is_volatile ||
+  const auto ignores_equal_keys = [&](const AggregateSlot& entry) {
+    return ignores_duplicates(entry) &&
+           std::ranges::all_of(entry.aggregate->arguments(), is_column);
+  };
+  if (block.join.sources.size() != 1 || block.is_volatile ||
+      !std::ranges::all_of(block.aggregates, ignores_equal_keys) ||
       (block.is_grouped ? !std::ranges::all_of(block.group_by, is_column, &SortKey::expression)
                         : !block.is_distinct || !block.windows.empty() || block.having ||
                               !std::ranges::all_of(block.distinct_keys, is_column))) {
@@ -169,6 +180,21 @@ bool ignores_duplicate_rows(const QueryBlock& block) {
            return column < source.column_count &&
                   source.definition->columns[column].type.is_string();
          });
+}
+
+SourceSet find_distinct_sources(const QueryBlock& block, const SlotList& result_slots) {
+  const bool removes_duplicates = block.is_grouped
+                                      ? std::ranges::all_of(block.aggregates, ignores_duplicates)
+                                      : block.is_distinct && block.windows.empty();
+  if (!removes_duplicates || block.is_volatile) return ~SourceSet{0};
+  SourceSet sources = 0;
+  for (std::size_t index = 0; index < block.join.sources.size(); ++index) {
+    const Source& source = block.join.sources[index];
+    if (std::ranges::any_of(result_slots, [&](Slot slot) { return source.has_slot(slot); })) {
+      sources |= make_source_set(index);
+    }
+  }
+  return sources;
 }
 
 }  // namespace
@@ -205,6 +231,7 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, Plan& pl
   use.add(block.group_by);
   const SlotList result_slots = use.slots;
 
+  if (!use.is_volatile) push_down_having(block);
   use.add(block.join.nest);
   for (const Source& source : block.join.sources) {
     use.slots.insert(use.slots.end(), source.outer_slots.begin(), source.outer_slots.end());
@@ -214,6 +241,7 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, Plan& pl
   block.join.is_correlated = !block.outer_slots.empty();
 
   block.join.ignores_duplicate_rows = ignores_duplicate_rows(block);
+  block.join.distinct_sources = find_distinct_sources(block, result_slots);
   choose_desired_order(block);
   analyze_join(block.join, result_slots, factory);
   push_down_conditions(block.join, factory, plan);

@@ -56,6 +56,7 @@ struct Predicate {
     kIsNotNull,
     kLike,
     kInSubquery,
+    kConstant,  // Only in a kOr: `operand` is the condition, and no column is involved.
   };
 
   Kind kind = Kind::kAnd;
@@ -234,6 +235,8 @@ struct Join {
   bool is_modified = false;  // It reads the rows of an UPDATE or DELETE.
   bool is_correlated = false;
   bool ignores_duplicate_rows = false;  // The consumer needs one row per value of the used columns.
+  // Of the rows that agree in these sources, the consumer needs only the first.
+  SourceSet distinct_sources = ~SourceSet{0};
   // An order of the rows that would spare the consumer a sort.
   std::vector<SortKey> desired_order;
   // Given that order, the consumer reads only as many rows as these add up to. Empty for all rows.

@@ -83,6 +83,10 @@ class RangeBuilder {
         return append_boxes(child, boxes) && boxes.size() <= kMaxIntervalCount;
       });
     }
+    if (predicate.kind == Predicate::Kind::kConstant) {
+      const Value value = evaluate_operand(predicate, context_);
+      return value.is_null() || value.as_integer() == 0;
+    }
     for (std::size_t part = 0; part < width_; ++part) {
       if (index_.parts[part].column_index == predicate.column) {
         return availability_.includes(predicate) && append_leaf(predicate, part, boxes);

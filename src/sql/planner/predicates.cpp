@@ -24,6 +24,21 @@ Kind mirror_comparison(Kind kind) {
   }
 }
 
+// Each negated value of a list multiplies the ranges of the others.
+constexpr std::size_t kMaxNegatedListSize = 64;
+
+// What a bare column in a condition is compared with.
+class ZeroNode final : public Expression {
+ public:
+  ZeroNode() : Expression(ExpressionKind::kLiteral, make_integer_type(TypeId::kInt)) {}
+  Value evaluate(EvaluationContext& /*context*/) const override { return Value::from_integer(0); }
+};
+
+const Expression& get_zero() {
+  static const ZeroNode zero;
+  return zero;
+}
+
 // Collects the children of a conjunction or a disjunction.
 class Junction {
  public:
@@ -61,9 +76,11 @@ class PredicateExtractor {
     const ExpressionList& arguments = condition.arguments();
     switch (condition.kind()) {
       case ExpressionKind::kAnd:
-        return extract_junction(Kind::kAnd, arguments);
+        return extract_junction(Kind::kAnd, arguments, &PredicateExtractor::extract);
       case ExpressionKind::kOr:
-        return extract_junction(Kind::kOr, arguments);
+        return extract_disjunction(arguments);
+      case ExpressionKind::kNot:
+        return extract_negation(*arguments[0]);
       case ExpressionKind::kEqual:
         return extract_comparison(Kind::kEqual, *arguments[0], *arguments[1]);
       case ExpressionKind::kNullSafeEqual:
@@ -77,8 +94,10 @@ class PredicateExtractor {
       case ExpressionKind::kGreaterOrEqual:
         return extract_comparison(Kind::kGreaterOrEqual, *arguments[0], *arguments[1]);
       case ExpressionKind::kNotEqual:
-        return combine(Kind::kOr, extract_comparison(Kind::kLess, *arguments[0], *arguments[1]),
-                       extract_comparison(Kind::kGreater, *arguments[0], *arguments[1]));
+        return extract_inequality(*arguments[0], *arguments[1]);
+      case ExpressionKind::kColumn:
+        return condition.type().is_integer() ? extract_inequality(condition, get_zero())
+                                             : std::nullopt;
       case ExpressionKind::kBetween:
         return combine(Kind::kAnd,
                        extract_comparison(Kind::kGreaterOrEqual, *arguments[0], *arguments[1]),
@@ -104,12 +123,82 @@ class PredicateExtractor {
   }
 
  private:
-  std::optional<Predicate> extract_junction(Kind kind, const ExpressionList& arguments) const {
+  using Extraction = std::optional<Predicate> (PredicateExtractor::*)(const Expression&) const;
+
+  // What it implies that `condition` is false, and not NULL.
+  std::optional<Predicate> extract_negation(const Expression& condition) const {
+    const ExpressionList& arguments = condition.arguments();
+    switch (condition.kind()) {
+      case ExpressionKind::kNot:
+        return extract(*arguments[0]);
+      case ExpressionKind::kAnd:
+        return extract_junction(Kind::kOr, arguments, &PredicateExtractor::extract_negation);
+      case ExpressionKind::kOr:
+        return extract_junction(Kind::kAnd, arguments, &PredicateExtractor::extract_negation);
+      case ExpressionKind::kEqual:
+        return extract_inequality(*arguments[0], *arguments[1]);
+      case ExpressionKind::kNotEqual:
+        return extract_comparison(Kind::kEqual, *arguments[0], *arguments[1]);
+      case ExpressionKind::kLess:
+        return extract_comparison(Kind::kGreaterOrEqual, *arguments[0], *arguments[1]);
+      case ExpressionKind::kLessOrEqual:
+        return extract_comparison(Kind::kGreater, *arguments[0], *arguments[1]);
+      case ExpressionKind::kGreater:
+        return extract_comparison(Kind::kLessOrEqual, *arguments[0], *arguments[1]);
+      case ExpressionKind::kGreaterOrEqual:
+        return extract_comparison(Kind::kLess, *arguments[0], *arguments[1]);
+      case ExpressionKind::kBetween:
+        return combine(Kind::kOr, extract_comparison(Kind::kLess, *arguments[0], *arguments[1]),
+                       extract_comparison(Kind::kGreater, *arguments[0], *arguments[2]));
+      case ExpressionKind::kIn:
+        return extract_negated_list(arguments);
+      case ExpressionKind::kIsNull:
+        return make_leaf(Kind::kIsNotNull, *arguments[0], nullptr);
+      case ExpressionKind::kIsNotNull:
+        return make_leaf(Kind::kNullSafeEqual, *arguments[0], nullptr);
+      case ExpressionKind::kColumn:
+        return condition.type().is_integer() ? make_leaf(Kind::kEqual, condition, &get_zero())
+                                             : std::nullopt;
+      default:
+        return std::nullopt;
+    }
+  }
+
+  std::optional<Predicate> extract_junction(Kind kind, const ExpressionList& arguments,
+                                            Extraction extraction) const {
     Junction junction(kind);
     for (const ExpressionPtr& argument : arguments) {
-      if (!junction.admits_every_row()) junction.add(extract(*argument));
+      if (!junction.admits_every_row()) junction.add((this->*extraction)(*argument));
     }
     return junction.finish();
+  }
+
+  // A constant disjunct, as in `? IS NULL OR id = ?`, is decided for each execution.
+  std::optional<Predicate> extract_disjunction(const ExpressionList& arguments) const {
+    if (std::ranges::all_of(arguments, &Expression::is_statement_constant)) return std::nullopt;
+    return extract_junction(Kind::kOr, arguments, &PredicateExtractor::extract_disjunct);
+  }
+
+  std::optional<Predicate> extract_disjunct(const Expression& condition) const {
+    if (!condition.is_statement_constant() || !condition.type().is_integer()) {
+      return extract(condition);
+    }
+    return Predicate{.kind = Kind::kConstant, .column = UINT32_MAX, .operand = &condition};
+  }
+
+  std::optional<Predicate> extract_inequality(const Expression& left,
+                                              const Expression& right) const {
+    return combine(Kind::kOr, extract_comparison(Kind::kLess, left, right),
+                   extract_comparison(Kind::kGreater, left, right));
+  }
+
+  std::optional<Predicate> extract_negated_list(const ExpressionList& arguments) const {
+    if (arguments.size() > kMaxNegatedListSize + 1) return std::nullopt;
+    Junction values(Kind::kAnd);
+    for (std::size_t index = 1; index < arguments.size(); ++index) {
+      values.add(extract_inequality(*arguments.front(), *arguments[index]));
+    }
+    return values.finish();
   }
 
   // The first `column_count` arguments equal those of one of the following rows.
@@ -236,6 +325,7 @@ bool is_null_rejecting(const Expression& condition, const Join& join, SourceSet 
 }
 
 bool restricts_column(const Predicate& predicate, std::uint32_t column, Availability availability) {
+  if (predicate.kind == Kind::kConstant) return true;  // Unless it is true.
   if (predicate.is_leaf()) return predicate.column == column && availability.includes(predicate);
   const auto restricts = [&](const Predicate& child) {
     return restricts_column(child, column, availability);

@@ -56,16 +56,25 @@ std::optional<ColumnCondition> match_condition(const Expression& condition, cons
   return ColumnCondition{name, *slot - source.first_slot, arguments};
 }
 
+bool is_group_key(const QueryBlock& block, Slot slot) {
+  return block.rollup_slots.empty() && std::ranges::any_of(block.group_by, [&](const SortKey& key) {
+           return get_slot(*key.expression) == slot;
+         });
+}
+
 // Whether filtering the join's rows by `output` removes only whole rows of the block's result.
 bool can_filter_before(const QueryBlock& block, const Expression& output) {
   const std::optional<Slot> slot = get_slot(output);
-  if (!slot || block.limit || block.is_volatile || !block.windows.empty() ||
-      !block.rollup_slots.empty() || find_dependencies(output, block.join).sources == 0) {
+  if (!slot || block.limit || block.is_volatile ||
+      find_dependencies(output, block.join).sources == 0) {
     return false;
   }
-  return !block.is_grouped || std::ranges::any_of(block.group_by, [&](const SortKey& key) {
-    return get_slot(*key.expression) == slot;
-  });
+  const auto is_partition_key = [&](const WindowFunction& window) {
+    return std::ranges::any_of(window.partition_by,
+                               [&](const ExpressionPtr& key) { return get_slot(*key) == slot; });
+  };
+  return std::ranges::all_of(block.windows, is_partition_key) &&
+         (!block.is_grouped || is_group_key(block, *slot));
 }
 
 void push_into_query(Query& query, const std::vector<ColumnCondition>& conditions,
@@ -151,6 +160,24 @@ void push_nest_conditions(Join& join, JoinNest& nest, const ExpressionFactory& f
 }
 
 }  // namespace
+
+void push_down_having(QueryBlock& block) {
+  if (!block.having) return;
+  JoinNest having;
+  add_conditions(having, block.having);
+  std::vector<JoinCondition>& conditions = block.join.nest.conditions;
+  for (const JoinCondition& conjunct : having.conditions) {
+    const Expression& expression = *conjunct.expression;
+    const auto is_on_group_key = [&](const Source& source) {
+      const std::optional<ColumnCondition> match = match_condition(expression, source);
+      return match && is_group_key(block, source.first_slot + match->column);
+    };
+    if (std::ranges::any_of(block.join.sources, is_on_group_key) &&
+        std::ranges::count(conditions, conjunct.expression, &JoinCondition::expression) == 0) {
+      conditions.push_back(conjunct);
+    }
+  }
+}
 
 void push_down_conditions(Join& join, const ExpressionFactory& factory, Plan& plan) {
   push_nest_conditions(join, join.nest, factory, plan);

@@ -10,4 +10,7 @@ namespace tenantdb::sql {
 // where they can reach an index, and analyzes that query again.
 void push_down_conditions(Join& join, const ExpressionFactory& factory, Plan& plan);
 
+// Adds the conjuncts of HAVING that compare a group key with constants to the join's conditions.
+void push_down_having(QueryBlock& block);
+
 }  // namespace tenantdb::sql
