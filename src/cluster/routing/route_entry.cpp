@@ -98,6 +98,7 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_route(TimePoint deadline) {
     use_time_ = context_.runtime.now();
     if (watched_owner_ != route->server) {
       update_watches(lock);
+      report_demand();  // As the query of another router would.
     }
   }
   return route;
@@ -306,9 +307,6 @@ void RouteEntry::update_watches(Lock& lock) {
            !(has_new_owner && server == watched_owner_);
   });
   lock.unlock();
-  if (has_new_owner) {
-    report_demand();  // As the query of another router would.
-  }
   for (const std::string& server : servers) {
     context_.watcher.watch_server(server, shared_from_this());
   }

@@ -37,7 +37,7 @@ struct RoutingContext {
   // In a server, receives the name of an owner that some router cannot reach. It must not suspend.
   std::function<void(const std::string&)> report_silence = [](const std::string&) {};
   // In a server, receives an account that a client waits for or is about to use. It must not
-  // suspend.
+  // suspend. Only a client's call or a query leads to it, since it locks the ControllerTable.
   std::function<void(const RouteEntry&)> report_demand = [](const RouteEntry&) {};
   // In a server, receives the proof that an owner lacks commits. It must not suspend.
   std::function<void(const AccountRecord&, CommitWatermark)> report_missing_commits;
