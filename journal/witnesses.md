@@ -33,6 +33,8 @@ For a full server, the new copies take from 20 minutes to hours.
 | Who may take over | Any candidate whose log connects | Safe for the commits, but a rebuild of the directory would not find such an owner in any label. Only the predecessor may. |
 | The predecessor's own tail | Keep what follows the witness's head | Wrong. It may be a commit that a later owner has reported as not committed. |
 | Idle accounts | Name a witness at the first commit | An idle account would then need an operator after the second failure. |
+| The archive | The owner fills the witness back to the archived position | Rejected. Commits would wait for up to an upload interval of records, on every busy account at once. The owner uploads at once instead, which closes the same gap without a stall, but not while the archive is down. |
+| | Name the restored copy as the predecessor first | Rejected. A failed restore would have cost the real predecessor its right. One write names the finished copy and promotes it. |
 | Three copies | A quorum of two | Not built. It breaks invariant 1, on which every takeover relies. |
 
 ## Wrong guesses

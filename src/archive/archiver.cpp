@@ -27,7 +27,7 @@ Archiver::Archiver(Dependencies dependencies, ArchiveOptions options, std::strin
       collector_(parts_.repository, parts_.directory, options_, server_, *this),
       tasks_(runtime_) {
   const auto run_cycles = [this] {
-    for (TimePoint next_time = runtime_.now(); !stopped_.wait_until(next_time);) {
+    for (TimePoint next_time = runtime_.now(); wait_for_cycle(next_time);) {
       next_time = runtime_.now() + options_.upload_interval;
       const Result<void> result = run_cycle();
       const std::lock_guard guard(mutex_);
@@ -51,6 +51,19 @@ Archiver::Archiver(Dependencies dependencies, ArchiveOptions options, std::strin
   };
   tasks_.spawn("archive-collector", collect_garbage, Placement::kBulkLoop);
   tasks_.spawn("archiver", run_cycles, Placement::kBulkLoop);
+}
+
+// A new witness's log begins at the last commit, so the archive should reach that one at once.
+bool Archiver::wait_for_cycle(TimePoint time) {
+  constexpr Duration kPollInterval = 100ms;
+  while (!stopped_.wait_until(std::min(time, runtime_.now() + kPollInterval))) {
+    const cluster::NodeStatistics statistics = parts_.node.get_statistics();
+    const std::uint64_t count = statistics.failover_count + statistics.standby_removal_count;
+    if (std::exchange(lost_member_count_, count) != count || runtime_.now() >= time) {
+      return true;
+    }
+  }
+  return false;
 }
 
 ArchiveStatus Archiver::get_status() const {

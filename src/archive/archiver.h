@@ -86,6 +86,8 @@ class Archiver final : private GarbageCollector::Host {
 
   std::shared_ptr<const Ownerships> get_ownerships() const;
   std::shared_ptr<txn::Account> find_owned_copy(const Ownership& ownership) const;
+  // Returns false if the archiver has stopped.
+  bool wait_for_cycle(TimePoint time);
   Result<void> run_cycle();
   Result<void> load_cluster_id();
 
@@ -116,6 +118,7 @@ class Archiver final : private GarbageCollector::Host {
   std::atomic<bool> is_state_changed_ = true;
   // Only the pack task uses these.
   std::uint64_t copies_hash_ = 0;  // Of the stored copies and their roles.
+  std::uint64_t lost_member_count_ = 0;
   TimePoint refresh_time_;
   std::optional<TimePoint> state_time_;      // When the state was last published.
   std::map<AccountId, std::string> owners_;  // Of the accounts that have a replica here.

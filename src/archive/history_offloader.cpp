@@ -1,5 +1,7 @@
 #include "archive/history_offloader.h"
 
+#include "archive/restore.h"
+
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
@@ -84,6 +86,25 @@ Result<HistoryOffloader::FoundRange> HistoryOffloader::find_range(txn::Account& 
                     own_head,
                     timeline,
                     listing.confirmations};
+}
+
+Result<std::shared_ptr<txn::Account>> HistoryOffloader::restore_copy(
+    txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
+    Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) {
+  TDB_ASSIGN(const ArchivedAccount source,
+             find_latest_state(repository_, key.account, {servers.begin(), servers.end()}));
+  const Sequence target = source.chain.end.sequence;
+  if (target < min_sequence) {
+    return make_error(ErrorCode::kNotFound,
+                      "the archive ends too early: sequence={} min_sequence={}", to_number(target),
+                      to_number(min_sequence));
+  }
+  TDB_ASSIGN(auto copy, store_.create_copy(
+                            key, {.metadata = metadata,
+                                  .snapshot_head = source.base ? std::optional(source.base->head)
+                                                               : std::nullopt}));
+  TDB_TRY(fill_copy(repository_, source, target, store_, *copy, check_cancelled));
+  return copy;
 }
 
 SequenceRange HistoryOffloader::find_omittable_range(txn::CopyKey key,

@@ -25,6 +25,9 @@ class HistoryOffloader final : public cluster::HistoryArchive {
 
   SequenceRange find_omittable_range(txn::CopyKey key, const std::string& peer_address,
                                      absl::FunctionRef<bool()> is_cancelled) override;
+  Result<std::shared_ptr<txn::Account>> restore_copy(
+      txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
+      Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) override;
 
  private:
   // Commits of a copy that this server has found in segments.

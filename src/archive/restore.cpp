@@ -11,16 +11,9 @@ namespace {
 
 constexpr std::size_t kAppendBytes = std::size_t{1} << 20;
 
-Result<void> add_account(Repository& repository, AccountListing listing,
-                         const std::vector<PackEntry>& packed, WallTime time, RestorePlan& plan) {
-  if (listing.is_purged) {
-    return {};
-  }
-  std::map<std::string, std::string> names_by_pack;
-  for (const PackEntry& entry : packed) {
-    listing.extents.push_back(entry.extent);
-    names_by_pack[entry.extent.key] = entry.account_name;
-  }
+// The newest history, and its last snapshot from before `time`.
+Result<ArchivedAccount> find_state(Repository& repository, const AccountListing& listing,
+                                   WallTime time) {
   const Tip tip = find_tip(listing);
   ArchivedAccount account;
   TDB_ASSIGN(account.chain, find_chain(repository, listing, tip.head, tip.timeline));
@@ -31,6 +24,20 @@ Result<void> add_account(Repository& repository, AccountListing listing,
       account.base = snapshot;
     }
   }
+  return account;
+}
+
+Result<void> add_account(Repository& repository, AccountListing listing,
+                         const std::vector<PackEntry>& packed, WallTime time, RestorePlan& plan) {
+  if (listing.is_purged) {
+    return {};
+  }
+  std::map<std::string, std::string> names_by_pack;
+  for (const PackEntry& entry : packed) {
+    listing.extents.push_back(entry.extent);
+    names_by_pack[entry.extent.key] = entry.account_name;
+  }
+  TDB_ASSIGN(ArchivedAccount account, find_state(repository, listing, time));
   const Extent* last = nullptr;
   for (const Chain::Link& link : account.chain.links) {
     if (link.extent.first_time <= time &&
@@ -85,6 +92,19 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
     yield_if_due();
   }
   return plan;
+}
+
+Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId account,
+                                          const std::set<std::string>& servers) {
+  TDB_ASSIGN(const auto objects, repository.list_objects(get_account_prefix(account)));
+  AccountListing listing = parse_listing(account, objects);
+  TDB_TRY(add_packed_extents(repository, servers, account, listing));
+  TDB_ASSIGN(ArchivedAccount state, find_state(repository, listing, WallTime::max()));
+  if (!state.chain.is_restorable()) {
+    return make_error(ErrorCode::kNotFound, "the archived history has a gap: account_id={:016x}",
+                      to_number(account));
+  }
+  return state;
 }
 
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,

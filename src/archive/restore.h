@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "archive/chain.h"
 #include "archive/snapshots.h"
 #include "txn/store.h"
@@ -22,6 +24,9 @@ struct RestorePlan {
 
 // Finds the accounts that existed at `time`, which is WallTime::max() for the latest state.
 Result<RestorePlan> plan_restore(Repository& repository, WallTime time);
+// The latest state of one account, with the commits that `servers` have only packed so far.
+Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId account,
+                                          const std::set<std::string>& servers);
 // Returns the commit before the first one after `time`. Reads and checks the log up to it.
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time);

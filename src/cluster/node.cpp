@@ -13,6 +13,7 @@
 #include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/replica_service.h"
 #include "cluster/replication/witness_service.h"
+#include "cluster/roles/archive_takeover.h"
 #include "cluster/roles/controller_table.h"
 #include "cluster/roles/drop_expiry.h"
 
@@ -92,6 +93,7 @@ class Node::Implementation final : public Membership::Host {
   HistoryFetcher history_fetcher;
   CopyCheckService copy_check_service;
   WitnessService witness_service;
+  ArchiveTakeover archive_takeover;
   ReplicaService replica_service;
 
  private:
@@ -162,6 +164,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       history_fetcher(replication),
       copy_check_service(replication),
       witness_service(replication),
+      archive_takeover(context, controllers),
       replica_service(replication, registration, detector,
                       std::bind_front(&Implementation::handle_attach, this)) {
   routes.get_addresses().suggest_address(identity.name, identity.peer_address);
@@ -223,7 +226,8 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
       "witness review",
       [this] {
         while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
-          witness_service.delete_retired_logs();
+          witness_service.review_witnesses(
+              std::bind_front(&ArchiveTakeover::review_witness, &archive_takeover));
         }
       },
       Placement::kBulkLoop);

@@ -42,6 +42,9 @@ struct ClusterOptions {
   WallTime certificate_expiry = WallTime::max();  // Of this server; see DiskMonitor.
   // How long an owner waits for a lost standby to return before it copies to another server.
   Duration rebuild_delay = 10s;
+  // How long a witness is without its owner before its server restores the account from the
+  // archive.
+  Duration restore_delay = 10s;
   // The timeout of one directory request.
   Duration directory_timeout = 500ms;
   // How soon a step is repeated that the directory or a peer has failed.

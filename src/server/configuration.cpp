@@ -245,6 +245,9 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
                         "taking this long, and eight times as long as those of most peers.");
   settings.add_duration("replication.rebuild_delay", options.rebuild_delay, 0s,
                         "How long an owner waits for a lost standby before it copies elsewhere.");
+  settings.add_duration("replication.restore_delay", options.restore_delay, 0s,
+                        "How long a witness waits for a lost owner or its former standby before it "
+                        "takes over with the archive.");
   settings.add_duration("replication.drop_grace_period", options.drop_grace_period, 1s,
                         "How long a dropped account keeps its copies for `account undrop`.");
   settings.add_duration("replication.directory_timeout", options.directory_timeout, 10ms,

@@ -29,6 +29,8 @@ DegradedAccount describe_owner(const cluster::CopyStatus& owner, std::string_vie
                           .commits_alone = owner.record.commits_alone};
   if (owner.record.witness) {
     account.witness = owner.record.witness->location.server;
+    account.id = owner.record.id;
+    account.witness_start = owner.record.witness->start;
   }
   return account;
 }

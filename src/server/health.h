@@ -18,6 +18,8 @@ struct DegradedAccount {
   std::string detail;
   std::optional<std::string> witness;  // Its server.
   bool commits_alone = false;
+  AccountId id{};
+  Sequence witness_start{};
 };
 
 struct CopySummary {

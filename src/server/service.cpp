@@ -344,11 +344,19 @@ json::object Service::describe_status() const {
       summarize_copies(node_->list_copies(), configuration_.cluster.copy_count);
   json::array degraded_accounts;
   for (const DegradedAccount& account : copies.degraded_accounts) {
+    // The commits before the witness's log that the archive still lacks.
+    std::optional<std::uint64_t> archive_gap;
+    if (account.witness && archiver_) {
+      const Sequence archived = archiver_->get_archived_sequence(account.id);
+      archive_gap =
+          to_number(account.witness_start) - to_number(std::min(archived, account.witness_start));
+    }
     degraded_accounts.push_back({{"name", account.name},
                                  {"server", configuration_.name},
                                  {"problem", account.problem},
                                  {"detail", account.detail},
                                  {"witness", encode_optional(account.witness)},
+                                 {"archive_gap", encode_optional(archive_gap)},
                                  {"commits_alone", account.commits_alone}});
   }
   json::array unexplained_copies;

@@ -84,6 +84,24 @@ def test_returning_member_and_witness_hold_every_commit(make_cluster, first_role
     account.verify()
 
 
+@pytest.mark.parametrize("first_role", ["standby", "server"])
+def test_archive_and_witness_hold_every_commit(make_cluster, tmp_path, first_role):
+    settings = {"archive.url": f"file://{tmp_path}", "replication.restore_delay": "1s"}
+    cluster = make_cluster(server_count=4, gateway_count=1, settings=SLOW_REPAIR | settings)
+    account = create_shop(cluster)
+    with record_inserts(account) as acknowledged_ids:
+        destroy_server(cluster.get_server(get_placement(cluster)[first_role]))
+        witness = wait_until(lambda: get_placement(cluster)["witness"])
+        wait_until(lambda: cluster.run_json("status")["degraded_accounts"][0]["archive_gap"] == 0)
+        wait_for_inserts(acknowledged_ids)
+        destroy_server(cluster.get_server(account.get_owner()))
+        wait_for_inserts(acknowledged_ids)
+    assert account.get_owner() == witness
+    assert get_placement(cluster)["witness"] not in (None, witness)
+    assert not find_missing_ids(account, acknowledged_ids)
+    account.verify()
+
+
 @pytest.mark.parametrize("allows_commits_alone", [True, False])
 def test_owner_without_a_second_server(make_cluster, allows_commits_alone):
     cluster = make_cluster(

@@ -111,6 +111,10 @@ void print_status_tables(const json::array& servers, json::array degraded_accoun
   for (json::value& account : degraded_accounts) {
     if (json::object& row = account.as_object(); get_flag(row, "commits_alone")) {
       row["witness"] = "none: commits alone";
+    } else if (const json::value* gap = row.if_contains("archive_gap");
+               gap != nullptr && gap->is_number() && *gap != 0) {
+      row["witness"] = fmt::format("{}; the archive lacks {} earlier commits",
+                                   get_text(row, "witness"), get_number(row, "archive_gap"));
     }
   }
   print_table({{"ACCOUNT", "name"},

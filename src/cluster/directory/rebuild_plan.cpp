@@ -108,6 +108,12 @@ struct Members {
 
 Result<Members> find_members(const Evidence& evidence, const Fleet& fleet) {
   Members members{.is_complete = evidence.newest != nullptr};
+  // That server may have taken over with a copy from the archive.
+  if (evidence.newest != nullptr && evidence.newest->witness &&
+      !fleet.present_servers.contains(evidence.newest->witness->location.server)) {
+    return make_undecided(fmt::format("the witness's server is absent: server={}",
+                                      evidence.newest->witness->location.server));
+  }
   for (const CopyLocation& member : list_members(evidence)) {
     if (!fleet.present_servers.contains(member.server)) {
       return make_undecided(

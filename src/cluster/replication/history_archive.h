@@ -2,7 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "txn/account.h"
 
@@ -16,6 +18,12 @@ class HistoryArchive {
   // both found in the archive, or an empty range. Waits no longer than it would take to copy them.
   virtual txn::SequenceRange find_omittable_range(txn::CopyKey key, const std::string& peer_address,
                                                   absl::FunctionRef<bool()> is_cancelled) = 0;
+  // Creates the copy `key` with the label `metadata` from the account's latest archived state.
+  // `servers` may have owned it recently. Fails with kNotFound if that state is before
+  // `min_sequence`. After an error, the caller deletes the copy.
+  virtual Result<std::shared_ptr<txn::Account>> restore_copy(
+      txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
+      Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) = 0;
 
  protected:
   ~HistoryArchive() = default;

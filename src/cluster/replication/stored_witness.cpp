@@ -49,7 +49,7 @@ void StoredWitness::observe_record(AccountRecord record) {
 }
 
 void StoredWitness::handle_feed_end() {
-  review_time_ = context_.runtime.now();
+  review_time_ = feed_end_time_ = context_.runtime.now();
 }
 
 Result<void> StoredWitness::read_record() {
@@ -157,6 +157,17 @@ std::optional<Revision> StoredWitness::review_record() {
   is_retired_ |= !is_witness(record, witness_.location);
   review_time_ = context_.runtime.now() + context_.options.placement_interval;
   return is_retired_ ? std::optional(get_successor(record.revision)) : std::nullopt;
+}
+
+std::optional<AccountRecord> StoredWitness::find_abandoned_record() {
+  const std::lock_guard guard(mutex_);
+  AccountRecord record = get_record();
+  const bool is_abandoned =
+      feed_ && feed_->is_closed() && !is_retired_ && check_current() &&
+      context_.runtime.now() - context_.options.restore_delay >= feed_end_time_.load() &&
+      is_witness(record, witness_.location) && record.standbys.empty() &&
+      record.owner.server != context_.identity.name;
+  return is_abandoned ? std::optional(std::move(record)) : std::nullopt;
 }
 
 Result<void> StoredWitness::delete_log() {

@@ -31,6 +31,9 @@ class StoredWitness final : public IncomingFeed::Host,
   // which on no record does.
   std::optional<Revision> review_record();
   Result<void> delete_log();
+  // Returns the account's record if that names this witness and no standby, and the log is complete
+  // but has had no feed for ClusterOptions::restore_delay.
+  std::optional<AccountRecord> find_abandoned_record();
 
  private:
   Result<std::shared_ptr<txn::Account>> create_copy(
@@ -53,6 +56,7 @@ class StoredWitness final : public IncomingFeed::Host,
   const Witness witness_;
   const Revision min_trusted_revision_;
   std::atomic<TimePoint> review_time_;
+  std::atomic<TimePoint> feed_end_time_ = kNoDeadline;
 
   mutable SpinLock record_lock_;
   AccountRecord record_ TDB_GUARDED_BY(record_lock_);  // The newest that this witness has seen.

@@ -73,7 +73,8 @@ Result<void> WitnessService::serve_request(net::RpcStream& stream) {
   return witness->serve_request(request, record, stream);
 }
 
-void WitnessService::delete_retired_logs() {
+void WitnessService::review_witnesses(
+    absl::FunctionRef<void(const std::shared_ptr<StoredWitness>&)> handle_detached) {
   const TimePoint now = context_.runtime.now();
   std::vector<std::pair<txn::CopyKey, std::shared_ptr<StoredWitness>>> due_witnesses;
   {
@@ -83,7 +84,10 @@ void WitnessService::delete_retired_logs() {
   }
   run_in_parallel(context_.runtime, due_witnesses.size(), kMaxWorkerCount, [&](std::size_t index) {
     const auto& [key, witness] = due_witnesses[index];
-    if (const auto revision = witness->review_record(); revision && witness->delete_log().ok()) {
+    const std::optional<Revision> revision = witness->review_record();
+    if (!revision) {
+      handle_detached(witness);
+    } else if (witness->delete_log().ok()) {
       TDB_PROBE("cluster.witness_log_deleted");
       const std::lock_guard guard(mutex_);
       min_trusted_revision_ = std::max(min_trusted_revision_, *revision);

@@ -19,8 +19,10 @@ class WitnessService {
   // witness that `attach` addresses.
   void handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
                      AccountRecord record, wire::Attach attach);
-  // Deletes the logs that no record names any more. Call it about once a second.
-  void delete_retired_logs();
+  // Deletes the logs that no record names any more, and passes other witnesses without a feed to
+  // `handle_detached`. Call it about once a second.
+  void review_witnesses(
+      absl::FunctionRef<void(const std::shared_ptr<StoredWitness>&)> handle_detached);
   std::size_t get_witness_count() const;
 
  private:

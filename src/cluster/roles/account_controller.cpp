@@ -183,6 +183,20 @@ Result<void> AccountController::run_command(Command command) {
   return *std::exchange(command_result_, std::nullopt);
 }
 
+Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
+                                                      const CopyLocation& witness) {
+  TDB_TRY(call([&]() -> Result<void> {
+    if (is_finished_) {
+      return context_.replication.store.delete_copy(copy->get_key());
+    }
+    copies_.add_retired_copy(copy);
+    return {};
+  }));
+  return run_command({.kind = Command::Kind::kPromoteRestoredCopy,
+                      .copy_id = copy->get_key().copy,
+                      .witness = witness});
+}
+
 Result<void> AccountController::submit_command(Command command) {
   if (command.kind == Command::Kind::kRecover) {
     const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());

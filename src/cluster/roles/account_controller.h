@@ -57,6 +57,9 @@ class AccountController final : public Actor,
 
   // Commands run one at a time. This fills in Command::copy_id.
   Result<void> run_command(Command command);
+  // Takes over with `copy`, whose log `witness` continues. Otherwise `copy` stays as a retired one.
+  Result<void> promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
+                                     const CopyLocation& witness);
 
  private:
   Result<std::shared_ptr<txn::Account>> create_copy(

@@ -1,5 +1,6 @@
 #include "cluster/roles/local_copies.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -45,6 +46,12 @@ std::optional<CopyId> LocalCopies::choose_recovery_copy(CopyRole role) const {
     }
   }
   return best ? std::optional(best->get_key().copy) : std::nullopt;
+}
+
+void LocalCopies::add_retired_copy(const std::shared_ptr<txn::Account>& copy) {
+  if (std::ranges::count(retired_copies_.list_copies(), copy) == 0) {
+    retired_copies_.add_copy(copy);
+  }
 }
 
 void LocalCopies::select_copy(std::optional<CopyId> id) {

@@ -32,6 +32,8 @@ class LocalCopies {
   // The copy that an operator's recovery would serve from.
   std::optional<CopyId> choose_recovery_copy(CopyRole role) const;
 
+  // Does nothing if it has `copy` already.
+  void add_retired_copy(const std::shared_ptr<txn::Account>& copy);
   // Makes `id` the named copy, and retires the previous one.
   void select_copy(std::optional<CopyId> id);
   // Requires: there is no named copy.

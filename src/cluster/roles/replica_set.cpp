@@ -77,7 +77,8 @@ TimePoint ReplicaSet::update_witness_feed(const AccountRecord& record, bool is_o
     witness_tracker_.reset();
   }
   // A witness takes its log for complete once it has caught up with a feed.
-  if (!record.witness || !is_owner_current) {
+  if (!record.witness || !is_owner_current ||
+      record.witness->location.server == context_.get_server()) {
     return kNoDeadline;
   }
   if (!witness_tracker_) {

@@ -55,17 +55,19 @@ struct Command {
     kPurge,
     kRecover,
     kRename,
-    kSetCopyCount
+    kSetCopyCount,
+    kPromoteRestoredCopy
   };
 
   Kind kind = Kind::kStartMove;
   std::string destination;  // For kStartMove and kMoveStandby.
-  CopyId copy_id{};         // For kRecover.
+  CopyId copy_id{};         // For kRecover and kPromoteRestoredCopy.
   // kPurge and kRename fail unless the record has this state, so no expiry follows an undrop.
   std::optional<DropState> expected_drop;
   std::string name;               // For kRename.
   std::optional<DropState> drop;  // For kRename.
   int copy_count = 0;             // For kSetCopyCount; as in AccountRecord.
+  CopyLocation witness;           // For kPromoteRestoredCopy.
 };
 
 enum class RecordChange : std::uint8_t {

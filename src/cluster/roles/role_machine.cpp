@@ -525,6 +525,9 @@ std::optional<Result<void>> RoleMachine::advance_command() {
   if (command_->kind == kRecover) {
     return advance_recovery();
   }
+  if (command_->kind == kPromoteRestoredCopy) {
+    return advance_restored_takeover();
+  }
   if (command_->kind == kPurge && is_dropped_) {
     return Result<void>();
   }

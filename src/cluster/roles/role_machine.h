@@ -174,6 +174,7 @@ class RoleMachine {
   std::optional<Result<void>> advance_standby_move(const std::string& destination);
   std::optional<Result<void>> advance_drop_change();
   std::optional<Result<void>> advance_recovery();
+  std::optional<Result<void>> advance_restored_takeover();
   void finish_command(Result<void> result);
 
   // A write without a reply can apply until the record's revision changes.

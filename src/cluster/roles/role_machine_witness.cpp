@@ -42,6 +42,10 @@ std::string RoleMachine::describe_protection(const AccountRecord& record) {
 
 WitnessState RoleMachine::get_witness_state() {
   if (record_.witness) {
+    // After a takeover from the archive, it is no second disk.
+    if (record_.witness->location.server == server_) {
+      return WitnessState::kFailed;
+    }
     const std::optional<ReplicaView>& witness = input_.witness;
     if (!witness || !is_witness(record_, witness->location)) {
       return WitnessState::kJoining;
@@ -106,7 +110,7 @@ void RoleMachine::handle_witness_choice(const Result<std::optional<std::string>>
 }
 
 void RoleMachine::replace_witness() {
-  const ReplicaView* previous = record_.witness ? &input_.witness.value() : nullptr;
+  const ReplicaView* previous = record_.witness && input_.witness ? &*input_.witness : nullptr;
   const bool has_failed = previous != nullptr && (previous->state == ReplicaState::kLost ||
                                                   previous->feed.is_peer_draining);
   AccountRecord next = record_;
@@ -168,6 +172,22 @@ bool RoleMachine::check_witness_log() {
     fetch_witness_log(WitnessFetch::kCheck);
   }
   return false;
+}
+
+std::optional<Result<void>> RoleMachine::advance_restored_takeover() {
+  if (is_dropped_ || !is_witness(record_, command_->witness) || !record_.standbys.empty() ||
+      get_role() == CopyRole::kOwner || input_.is_attached) {
+    return make_error(ErrorCode::kCancelled, "the account has an owner again: account={}",
+                      record_.name);
+  }
+  if (can_write() && state_ != RoleState::kConfirming) {
+    AccountRecord next = add_candidate(record_, {server_, command_->copy_id});
+    next.witness->predecessor = command_->copy_id;
+    write_record(promote_predecessor(std::move(next)), RecordChange::kCommand,
+                 fmt::format("took over from the archive: account={} previous_owner={}",
+                             record_.name, record_.owner.server));
+  }
+  return std::nullopt;
 }
 
 bool RoleMachine::extend_log() {

@@ -43,7 +43,8 @@ ScriptedCluster::ScriptedCluster(const Scenario& scenario, std::uint64_t seed)
       fabric(scheduler, scenario.network),
       directory(scheduler, fabric) {
   for (std::size_t index = 0; index < scenario.server_count; ++index) {
-    machines.emplace_back(fmt::format("s{}", index), this->scenario, scheduler, fabric, directory);
+    machines.emplace_back(fmt::format("s{}", index), this->scenario, scheduler, fabric, directory,
+                          &objects);
   }
 }
 

@@ -69,6 +69,7 @@ class ScriptedCluster {
   const Scenario scenario;
   Fabric fabric;
   DirectoryService directory;
+  ObjectService objects{scheduler};
   std::deque<Machine> machines;
   cluster::Router* gateway = nullptr;
 

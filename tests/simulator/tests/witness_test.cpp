@@ -150,6 +150,34 @@ TEST(WitnessTest, RestartedOwnerRecoversFromAnImageThatNoWatermarkReveals) {
   });
 }
 
+TEST(WitnessTest, ArchiveReplacesThePredecessorUnlessItEndsBeforeTheWitnessBegins) {
+  for (const bool has_gap : {false, true}) {
+    Scenario scenario = make_scenario(4);
+    scenario.has_object_store = true;
+    scenario.archive.store.url = "simulated";
+    scenario.archive.upload_interval = 20s;
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Writer writer(cluster, "shop", 50ms);
+      cluster.root.sleep_for(25s);
+      if (has_gap) {
+        cluster.objects.set_fault("s0", ObjectService::HostFault::kOutage);
+      }
+      standby.cut_power(std::nullopt);
+      const std::string witness = wait_for_witness(cluster).get_name();
+      cluster.get_machine("s0").cut_power(std::nullopt);
+      writer.stop();
+      cluster.root.sleep_for(20s);
+      EXPECT_EQ(cluster.get_record("shop").owner.server, has_gap ? "s0" : witness);
+      if (has_gap) {
+        standby.start();
+      }
+      ASSERT_TRUE(wait_until_writable(cluster));
+      EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
 TEST(WitnessTest, LogIsBounded) {
   Scenario scenario = make_scenario(3);
   scenario.cluster.max_witness_bytes = 256 << 10;

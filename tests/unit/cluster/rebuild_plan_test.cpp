@@ -77,6 +77,8 @@ TEST_F(RebuildPlanTest, PredecessorOfAWitnessMayHaveTakenOver) {
   AccountRecord record = remove_standby(make_record(2, "a", "b"), "b");
   record.witness = {make_location("c"), Sequence{90}, make_location("b").copy_id};
   add_copy("a", record, 3, 100);
+  EXPECT_THAT(decide_owner(false), HasSubstr("witness's server is absent"));
+  add_server("c");
   EXPECT_THAT(decide_owner(false), HasSubstr("absent server may hold a newer copy: server=b"));
   add_copy("b", make_record(1, "a", "b"), 4, 101);
   EXPECT_EQ(decide_owner(false), "b");

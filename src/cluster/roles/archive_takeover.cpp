@@ -1,0 +1,86 @@
+#include "cluster/roles/archive_takeover.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/directory/copy_label.h"
+#include "cluster/replication/history_archive.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kRetryDelay = 30s;
+
+}  // namespace
+
+ArchiveTakeover::ArchiveTakeover(NodeContext& context, ControllerTable& controllers)
+    : context_(context),
+      controllers_(controllers),
+      restores_(context.replication.tasks, "archive takeover", Placement::kBulkLoop,
+                context.get_options().max_transfer_count) {}
+
+void ArchiveTakeover::review_witness(const std::shared_ptr<StoredWitness>& witness) {
+  const std::optional<AccountRecord> record = context_.get_options().history_archive != nullptr
+                                                  ? witness->find_abandoned_record()
+                                                  : std::nullopt;
+  if (!record) {
+    return;
+  }
+  const std::lock_guard guard(mutex_);
+  std::erase_if(retry_times_,
+                [now = context_.now()](const auto& entry) { return entry.second <= now; });
+  if (!retry_times_.emplace(record->id, kNoDeadline).second) {
+    return;
+  }
+  restores_.submit([this, witness, id = record->id, name = record->name] {
+    if (const Result<void> result = take_over(*witness);
+        !result.ok() && !result.has_error(ErrorCode::kCancelled)) {
+      log_warning("cannot take over from the archive: account={}: {}", name,
+                  result.error().message);
+    }
+    const std::lock_guard retry_guard(mutex_);
+    retry_times_[id] = context_.now() + kRetryDelay;
+  });
+}
+
+Result<AccountRecord> ArchiveTakeover::check_abandoned(StoredWitness& witness) {
+  std::optional<AccountRecord> record = witness.find_abandoned_record();
+  if (!record || context_.stopped.is_set()) {
+    return Error{ErrorCode::kCancelled, "the witness is no longer abandoned"};
+  }
+  // As Observation::may_have_missed_removal.
+  if (const std::optional<TimePoint> time = context_.pauses.get_required_contact_time();
+      time && !context_.detector.has_contact_since(record->owner.server, *time)) {
+    return Error{ErrorCode::kUnavailable, "this process was paused while etcd restarted"};
+  }
+  return std::move(*record);
+}
+
+Result<void> ArchiveTakeover::take_over(StoredWitness& witness) {
+  ReplicationContext& replication = context_.replication;
+  TDB_ASSIGN(const AccountRecord record, check_abandoned(witness));
+  TDB_TRY(replication.check_admission());
+  const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
+  const auto restore_copy = [&]() -> Result<std::shared_ptr<txn::Account>> {
+    TDB_ASSIGN(auto copy, replication.options.history_archive->restore_copy(
+                              key, encode_label({record.name, record}), get_copy_servers(record),
+                              record.witness->start, [&]() -> Result<void> {
+                                TDB_TRY(check_abandoned(witness));
+                                return {};
+                              }));
+    TDB_TRY(check_abandoned(witness));
+    TDB_TRY(fetch_witness_log(replication, record, *copy, WitnessFetch::kCheck));
+    return copy;
+  };
+  const Result<std::shared_ptr<txn::Account>> copy = restore_copy();
+  if (!copy.ok()) {
+    // After a failure, the next process treats it as a retired copy.
+    std::ignore = replication.store.delete_copy(key);
+    return copy.error();
+  }
+  TDB_PROBE("cluster.restored_for_witness");
+  const auto controller = controllers_.open_controller(record, {*copy});
+  controller->observe_record(record);
+  return controller->promote_restored_copy(*copy, record.witness->location);
+}
+
+}  // namespace tenantdb::cluster

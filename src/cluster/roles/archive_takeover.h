@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/replication/stored_witness.h"
+#include "cluster/roles/controller_table.h"
+
+namespace tenantdb::cluster {
+
+// Takes over the accounts of which only a witness on this server and the archive are left. It
+// restores a copy from the archive, which then takes over as the witness's predecessor would.
+// Thread-safe.
+class ArchiveTakeover {
+ public:
+  ArchiveTakeover(NodeContext& context, ControllerTable& controllers);
+
+  // Starts a takeover if the witness is abandoned, and no attempt is running or has just failed.
+  void review_witness(const std::shared_ptr<StoredWitness>& witness);
+
+ private:
+  Result<void> take_over(StoredWitness& witness);
+  Result<AccountRecord> check_abandoned(StoredWitness& witness);
+
+  NodeContext& context_;
+  ControllerTable& controllers_;
+  TaskPool restores_;
+  ThreadMutex mutex_;
+  // No attempt begins before these times, which are kNoDeadline while one is running.
+  std::map<AccountId, TimePoint> retry_times_ TDB_GUARDED_BY(mutex_);
+};
+
+}  // namespace tenantdb::cluster
