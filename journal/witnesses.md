@@ -15,7 +15,7 @@ For a full server, the new copies take from 20 minutes to hours.
 3. A witness is *current* once, in this process, it has made durable all that a current owner had sequenced when a feed began.
    It never stores that, since its disk may be an old image.
 4. The predecessor becomes the owner by a compare-and-swap that marks it as incomplete and makes the former owner its standby.
-   It becomes current by fencing a current witness and making its log end exactly like the witness's, or by comparing logs with that standby.
+   It becomes current by fencing a current witness and making its log end exactly like the witness's. If that fails and the standby answers, it yields.
 5. A fenced witness refuses feeds of earlier epochs. The fence is in memory, so a witness reads the directory before it accepts a
    record that is older than its process, or than a log that it has deleted.
 6. A hand-over is sent only once every other standby holds the whole log, since the destination commits that log without asking.
@@ -41,5 +41,8 @@ For a full server, the new copies take from 20 minutes to hours.
 
 - A removed standby that is merely cut off from the owner sees a failed owner too, and would depose it at once. The check therefore
   requires that the witness has lost its feed as well.
+- The first version also let an incomplete owner become current by comparing logs with the former owner, as after a restart. The model
+  check found a trace of 17 steps in which that revives the predecessor's own unacknowledged commit, which the former owner had served without.
+  No simulator seed had.
 - The first takeover on the simulator never happened: the write looked like the publication of the lost owner, and waited for a check of its process.
 - The first 500 seeds passed with that bug, since their lost owners all return. The scripted tests found it.

@@ -104,6 +104,9 @@ AccountRecord promote_standby(AccountRecord record, const std::string& server) {
   }
   record.owner.incarnation = {};
   record.is_owner_incomplete = false;
+  if (record.witness) {
+    record.witness->predecessor = record.owner.copy_id;
+  }
   record.candidates.push_back(std::exchange(record.owner, extract_copy(record.standbys, server)));
   return raise_epoch(std::move(record));
 }

@@ -1,13 +1,11 @@
 #include "model.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <array>
-#include <deque>
-#include <string_view>
 #include <utility>
 #include <vector>
+
+#include "search.h"
 
 namespace tenantdb::model {
 namespace {
@@ -89,14 +87,9 @@ struct State {
   Byte get_name(Byte index) const {
     return index == kSuccessor && replaced_index != kNobody ? replaced_index : index;
   }
-  std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
 };
 
-struct Transition {
-  State state;
-  Byte server_index = 0;
-  const char* description = "";
-};
+using Transition = Step<State>;
 
 bool is_connected(const State& state, Byte owner, Byte replica) {
   return state.servers[owner].ownership.has_feed[replica] &&
@@ -535,40 +528,11 @@ class Model {
   std::vector<Transition> transitions_;
 };
 
-struct Node {
-  Transition transition;
-  const Node* parent = nullptr;
-};
-
-std::string format_trace(const Node* node) {
-  std::string trace;
-  for (; node->parent != nullptr; node = node->parent) {
-    const auto server = static_cast<char>('A' + node->transition.server_index);
-    trace.insert(0, std::string{server, ' '} + node->transition.description + '\n');
-  }
-  return trace;
-}
-
 }  // namespace
 
 SearchResult check_model(int server_count, Budget budget, Rule removed_rule) {
   Model model(server_count, removed_rule);
-  std::deque<Node> nodes = {{{model.make_initial_state(budget)}}};
-  absl::flat_hash_set<std::string_view> visited = {nodes.front().transition.state.get_bytes()};
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    for (const Transition& transition : model.list_transitions(nodes[index].transition.state)) {
-      if (visited.contains(transition.state.get_bytes())) {
-        continue;
-      }
-      const Node& node = nodes.emplace_back(Node{transition, &nodes[index]});
-      visited.insert(node.transition.state.get_bytes());
-      if (const Violation violation = model.find_violation(transition.state);
-          violation != Violation::kNone) {
-        return {violation, format_trace(&node), nodes.size()};
-      }
-    }
-  }
-  return {.state_count = nodes.size()};
+  return search_states(model, model.make_initial_state(budget));
 }
 
 }  // namespace tenantdb::model

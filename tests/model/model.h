@@ -44,7 +44,13 @@ enum class Rule : std::uint8_t {
   kKeepReplicaOnHint,
 };
 
-enum class Violation : std::uint8_t { kNone, kLostCommit, kStaleRead };
+enum class Violation : std::uint8_t {
+  kNone,
+  kLostCommit,
+  kStaleRead,
+  kSingleDisk,     // P6: a commit is on one disk, which the record does not allow.
+  kRevivedCommit,  // A write commits although an owner serves without it.
+};
 
 // How often each of these may still happen.
 struct Budget {

@@ -10,6 +10,10 @@ AttachAction choose_standby_action(const LogComparison& comparison) {
   if (replica.state != CopyState::kPresent) {
     return AttachAction::kRejectCopy;
   }
+  // Such an owner's log may end in a commit that the standby, as the owner, has served without.
+  if (comparison.is_owner_incomplete && !comparison.is_owner_current) {
+    return AttachAction::kYield;
+  }
   if (comparison.owner_has_head) {
     return AttachAction::kContinue;
   }

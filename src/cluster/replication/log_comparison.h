@@ -27,6 +27,7 @@ struct LogComparison {
   ReplicaLog replica;
   bool is_standby = false;
   bool is_owner_current = false;
+  bool is_owner_incomplete = false;  // See AccountRecord.
   Sequence owner_committed{};
   Epoch owner_epoch{};               // Of its last record. Needed only if it lacks `replica.head`.
   bool owner_has_head = false;       // The owner's log contains `replica.head`.

@@ -354,6 +354,7 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::AttachReply& attach_repl
   comparison.is_standby =
       get_role(parameters_.record, parameters_.replica.server) == CopyRole::kStandby;
   comparison.is_owner_current = parameters_.is_owner_current;
+  comparison.is_owner_incomplete = parameters_.record.is_owner_incomplete;
   comparison.has_snapshot = parameters_.progress->transfer.has_value();
   const ReplicaLog& replica = comparison.replica;
   const AttachAction action = choose_attach_action(comparison);

@@ -207,7 +207,7 @@ bool RoleMachine::complete_log() {
   if (!record_.is_owner_incomplete) {
     return is_current_ || extend_log();
   }
-  // After a failure, the former owner's log can still show what this one lacks.
+  // After a failure, the former owner may answer, and then takes the account back.
   if (is_current_ || (has_recent_fetch(WitnessFetch::kComplete) && !record_.standbys.empty())) {
     return true;
   }

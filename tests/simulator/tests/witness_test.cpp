@@ -82,6 +82,37 @@ TEST(WitnessTest, ReplacedOwnerNeitherCommitsNorReads) {
   });
 }
 
+TEST(WitnessTest, CommitThatTheLostOwnerServedWithoutStaysAbsent) {
+  for (const bool loses_witness : {false, true}) {
+    ScriptedCluster::run(make_scenario(3), [&](ScriptedCluster& cluster) {
+      Machine& second_owner = create_shop(cluster);
+      Machine& first_owner = cluster.get_machine("s0");
+      const AccountId id = cluster.get_record("shop").id;
+      cluster.isolate_host("s0");
+      TaskGroup tasks(cluster.root);
+      tasks.spawn("insert",
+                  [&] { std::ignore = cluster.insert_key_locally("s0", id, "in doubt"); });
+      cluster.root.sleep_for(100ms);
+      first_owner.kill(std::nullopt);
+      Machine& witness = wait_for_witness(cluster);
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"in doubt"}), 1);
+      second_owner.kill(std::nullopt);
+      cluster.fabric.unblock_all_links();
+      first_owner.start();
+      if (loses_witness) {
+        while (!cluster.get_record("shop").is_owner_incomplete) {
+          cluster.root.sleep_for(10us);
+        }
+        witness.kill(std::nullopt);
+        second_owner.start();
+      }
+      cluster.root.sleep_for(10s);
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"in doubt"}), 1);
+      EXPECT_EQ(cluster.get_record("shop").owner.server == "s0", !loses_witness);
+    });
+  }
+}
+
 TEST(WitnessTest, RemovedStandbyDoesNotDeposeAnOwnerThatFeedsTheWitness) {
   ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
     const std::string standby = create_shop(cluster).get_name();
