@@ -21,12 +21,12 @@ TEST_F(CacheWarmerTest, LoadsOnlyTheBlocksAroundRecentWrites) {
   writer->commit().value();
 
   warm_caches(runtime_, engine_->get_snapshot(), kNoDeadline).value();
-  const std::uint64_t read_count = environment_.get_statistics().disk_read_count;
+  const std::uint64_t cached_bytes = environment_.get_statistics().block_cache_bytes;
   read(*begin(), "1051");
   read(*begin(), "2000");
-  EXPECT_EQ(environment_.get_statistics().disk_read_count, read_count);
+  EXPECT_EQ(environment_.get_statistics().block_cache_bytes, cached_bytes);
   read(*begin(), "1500");
-  EXPECT_GT(environment_.get_statistics().disk_read_count, read_count);
+  EXPECT_GT(environment_.get_statistics().block_cache_bytes, cached_bytes);
 }
 
 TEST_F(CacheWarmerTest, RepeatsTheRecordedReadsOfExistingSpaces) {
@@ -48,11 +48,11 @@ TEST_F(CacheWarmerTest, RepeatsTheRecordedReadsOfExistingSpaces) {
   repeat_reads(
       runtime_, engine_->get_snapshot(), reads, [](Space) { return true; }, kNoDeadline)
       .value();
-  const std::uint64_t read_count = environment_.get_statistics().disk_read_count;
+  const std::uint64_t cached_bytes = environment_.get_statistics().block_cache_bytes;
   read(*begin(), "2500");
-  EXPECT_EQ(environment_.get_statistics().disk_read_count, read_count);
+  EXPECT_EQ(environment_.get_statistics().block_cache_bytes, cached_bytes);
   read(*begin(), "1100");
-  EXPECT_GT(environment_.get_statistics().disk_read_count, read_count);
+  EXPECT_GT(environment_.get_statistics().block_cache_bytes, cached_bytes);
 }
 
 }  // namespace
