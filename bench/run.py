@@ -30,6 +30,7 @@ from driver.replays import measure_replays
 from driver.remote_moves import measure_remote_drain, measure_remote_moves
 from driver.stability import measure_stability
 from driver.systems import Environment
+from driver.tail_replay import measure_tail_replay
 from harness.commands import get_build_directory
 
 # Each run of these starts from a new cluster.
@@ -37,6 +38,7 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "move": measure_moves,
     "concurrent-moves": measure_concurrent_moves,
     "drain": measure_drain,
+    "tail-replay": measure_tail_replay,
     "bulk-load": measure_bulk_load,
     "restart": measure_restart,
     "failover-kill": partial(measure_failover, kind="kill"),

@@ -16,7 +16,7 @@ invisible, a copy must keep the queue below about 0.3 ms, which is 37 kB.
 | A fixed rate | 90 MB/s gave stalls of 29 to 45 ms, but an operator must know each link and its other traffic. It remains as `moves.transfer_rate`. |
 | A low-priority mark | As good, at the full rate, if every queue honours it. The sockets are marked, and nothing relies on that. |
 | `SO_MAX_PACING_RATE` | Not built. It is per socket, and near peers get bursts of 64 KiB, so four sockets could queue 2 ms. |
-| **One rate for each host, from the kernel's round trip** | Chosen. It needs nothing from the peer, so it also works towards an older release and an object store. |
+| **One rate for each host, from the kernel's round trip** | Chosen. It needs nothing from the peer, so it also works towards an older release. |
 
 ## Design
 

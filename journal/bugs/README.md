@@ -16,7 +16,6 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [Preparing `SET STATEMENT`, `SET`, `DO` or `FLUSH` does not resolve its tables](preparation_skips_nested_queries.md)
 - [The replay of an undone row that references itself locks the released key](replay_locks_key_of_skipped_self_reference.md)
 - [An old copy of etcd's files is trusted until a server that has seen a later state reaches it](restored_etcd_frees_name_of_absent_account.md)
-- [Two simulator seeds stall a transaction for over 2 s without a fault](simulated_transaction_exceeds_stall_bound.md)
 - [A backslash converted to `sjis` has another code than in MariaDB](sjis_backslash_has_other_code.md)
 - [Hundreds of statements of just under 1 MiB exceed a small `limits.server_memory`](small_statements_exceed_server_memory.md)
 - [Unread `log show` commands on large rows exceed a small `limits.server_memory`](unread_log_shows_exceed_server_memory.md)
@@ -631,5 +630,6 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [Two generated queries differ from MariaDB](generated_queries_differ_in_rare_cases.md)
 - [Quotients under `ROLLUP` differ with a join or `DISTINCT`](grouped_quotient_is_rounded.md)
 - [`GROUP_CONCAT` of a view's `BIT` column keeps its bytes in a grouped join](joined_bit_column_stays_bytes.md)
+- [Two simulator seeds offered an account more load than it could serve](simulated_transaction_exceeds_stall_bound.md)
 - [`DAYNAME` in a default has the table's collation](stored_day_name_ignores_session_collation.md)
 - [Sorts without an index under `big5` and `latin7` differ from MariaDB](unindexed_big5_and_latin7_sorts_differ.md)

@@ -1,12 +1,15 @@
-# Two simulator seeds stall a transaction for over 2 s without a fault
+# Two simulator seeds offered an account more load than it could serve
 
-- Status: open
+- Status: no bug
 - Kind: promise
-- Reproducer: `tenantdb-simulator --seed 32000980`
+- Reproducer: `tenantdb-simulator --seed 32000980`, built from `fa871b1`
 - Found by: the simulator
-- Symptom: Of seeds 32000001 to 32010000 at `953612d`, 32000980 stalled for 2.26 s and 32008703 for 2.06 s. Two others
+- Symptom: Of seeds 32000001 to 32010000 at `953612d`, 32000980 stalled a transaction for 2.26 s and 32008703 for 2.06 s. Two others
   counted as overloaded, and 9,996 passed.
-- Cause: Not traced.
-- Fix: Not attempted.
-- Test: `tests/known_bugs/test_known_bugs.py::test_simulated_transactions_keep_the_stall_bound`, expected to fail
-- Cost: None.
+- Cause: Arrivals do not wait for earlier transactions, and the check times whole transactions, including their waits for the hot rows.
+  An independent check varied both scenarios. The first stalled in 25 of 30 runs with moves and in 25 without; the second in 8 of 200
+  and in 5 of 200. Neither stalled in 30 runs at half the arrival rate. In a failing run of the first, no cutover that was inspected paused for even 1 ms. So the
+  load causes the stall, and P3 holds. The runner repeats a scenario only five times without moves, which can miss a marginal overload.
+- Fix: None, and the check is unchanged. The waits were not traced lock by lock.
+- Test: None. Both seeds pass since later changes, which alter what a seed does.
+- Cost: A large sweep can still report such a seed, which then needs the same comparison.

@@ -24,10 +24,3 @@ def test_reproducer_passes(script):
         "TENANTDB": str(get_build_directory() / "tenantdb"),
         "BASE_PORT": str(FIRST_PORT + PORTS_PER_SCRIPT * SCRIPTS.index(script)),
     })
-
-
-@pytest.mark.xfail(strict=False, reason="journal/bugs/simulated_transaction_exceeds_stall_bound.md")
-def test_simulated_transactions_keep_the_stall_bound():
-    subprocess.run(
-        [get_build_directory() / "tenantdb-simulator", "--seed", "32000980"], check=True,
-        capture_output=True)

@@ -59,6 +59,29 @@ TEST(IoSchedulerTest, LeavesTheDeviceIdleHalfOfTheTimeWhileSyncsAreSlow) {
               50);
 }
 
+TEST(IoSchedulerTest, PausesOnlyAfterASlowDiscardBesideCommits) {
+  Scheduler scheduler(1);
+  Runtime& runtime = scheduler.get_root();
+  IoScheduler io_scheduler(runtime, 1ms);
+  const auto time_discard = [&](Duration duration) {
+    const TimePoint start_time = runtime.now();
+    const auto discard = [&] {
+      runtime.sleep_for(duration);
+      return Result<void>();
+    };
+    io_scheduler.run_discard(kOperationBytes, discard).value();
+    return runtime.now() - start_time;
+  };
+  scheduler.run(
+      [&] {
+        EXPECT_LT(time_discard(10ms), 11ms);
+        io_scheduler.record_wal_sync(100us);
+        EXPECT_LT(time_discard(1ms), 2ms);
+        EXPECT_GE(time_discard(10ms), 40ms);
+      },
+      1min);
+}
+
 TEST(IoSchedulerTest, FlushesGetTheWindowWithoutStarvingBulkWork) {
   Usage usage = measure_usage(200us, {IoPriority::kFlush, IoPriority::kBulk});
   EXPECT_GT(usage.operation_counts[IoPriority::kFlush], 7000);
