@@ -44,5 +44,7 @@ For a full server, the new copies take from 20 minutes to hours.
 - The first version also let an incomplete owner become current by comparing logs with the former owner, as after a restart. The model
   check found a trace of 17 steps in which that revives the predecessor's own unacknowledged commit, which the former owner had served without.
   No simulator seed had.
+- A restarted owner at first ignored a failed fetch. From an image older than the witness's start, it served without the later commits and
+  replaced the witness, which then deleted them. A test on real processes found that; the simulator uses no undetectable image of an only full copy.
 - The first takeover on the simulator never happened: the write looked like the publication of the lost owner, and waited for a check of its process.
 - The first 500 seeds passed with that bug, since their lost owners all return. The scripted tests found it.

@@ -16,4 +16,12 @@ std::string_view get_role_name(CopyRole role) {
   return kNames.at(to_number(role));
 }
 
+std::string describe_predecessor(const AccountRecord& record) {
+  const CopyLocation* predecessor = find_predecessor(record);
+  return predecessor == nullptr
+             ? ""
+             : fmt::format("; the copy on {} and the witness on {} together hold its commits",
+                           predecessor->server, record.witness->location.server);
+}
+
 }  // namespace tenantdb::cluster

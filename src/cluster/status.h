@@ -60,6 +60,9 @@ enum class CopyRole : std::uint8_t {
 // "owner", "standby", "candidate" or "retired".
 std::string_view get_role_name(CopyRole role);
 
+// Tells an operator where a recovery can use the witness's log. Starts with "; ", or is empty.
+std::string describe_predecessor(const AccountRecord& record);
+
 struct CopyStatus {
   AccountRecord record;  // As this server last saw it.
   CopyRole role = CopyRole::kRetired;
@@ -68,6 +71,7 @@ struct CopyStatus {
   bool lacks_history = false;
   bool supplies_history = false;   // Another copy may still need a retired copy's change logs.
   bool has_diverged_copy = false;  // A retired copy has commits that the owner lacks.
+  bool has_witness_log = false;    // The latest recovery has added all that the witness held.
   // Why an owner does not serve or lacks a standby, or why a replica is not current. Else empty.
   std::string detail;
   Sequence applied_sequence{};

@@ -77,7 +77,13 @@ DEFECTS = [
     Defect(
         "commit_without_candidate", MACHINE_OWNER,
         "  if (ownership_->promoted_candidate) {", "  if (false) {"),
-    Defect("fence_during_write", MACHINE_CUTOVER, " && !has_unanswered_write()", ""),
+    Defect("fence_during_write", MACHINE_CUTOVER, "!has_unanswered_write()", "true"),
+    Defect(
+        "commit_without_second_disk", "src/cluster/replication/quorum.h",
+        "return holds_commits_ || !required_copies_.empty();", "return !required_copies_.empty();"),
+    Defect(
+        "serve_without_witness_log", "src/cluster/replication/witness_fetch.cpp",
+        "  if (purpose == WitnessFetch::kCheck) {", "  if (true) {"),
     Defect(
         "unfence_after_handover", EXECUTOR_CUTOVER,
         "replicas_->get_quorum().stop_serving(deadline);", "fenced_transactions_->unfence();"),
@@ -88,8 +94,8 @@ DEFECTS = [
     Defect("accept_voided_handover", MACHINE_CUTOVER, "!is_newer(record, record_)", "false"),
     Defect(
         "store_handover_unconditionally", EXECUTOR,
-        "[&context = context_, action, published_server, link]() -> Event {",
-        "[&context = context_, action = action, published_server, link]() mutable -> Event {\n"
+        "action, published_server, link, is_in_use]() -> Event {",
+        "action = action, published_server, link, is_in_use]() mutable -> Event {\n"
         "    if (auto read = read_record(context, action.before);\n"
         "        !action.before.is_stored && read.ok() && read->record)\n"
         "      action.before = *read->record;"),

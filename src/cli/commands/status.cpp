@@ -75,7 +75,8 @@ Result<void> add_accounts_of_silent_server(const ClusterClient& cluster, const s
                    {"problem", is_owner                     ? "not_serving"
                                : record.standbys.size() > 1 ? "too_few_copies"
                                                             : "no_standby"},
-                   {"detail", fmt::format("server={} is not ready", server)}},
+                   {"detail", fmt::format("server={} is not ready{}", server,
+                                          cluster::describe_predecessor(record))}},
                   accounts);
     }
   }

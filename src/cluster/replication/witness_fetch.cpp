@@ -35,28 +35,11 @@ Result<void> copy_records(ReplicationContext& context, net::RpcStream& stream, t
   return {};
 }
 
-}  // namespace
-
-Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
-                               txn::Account& copy, WitnessFetch purpose) {
+Result<void> continue_log(ReplicationContext& context, const AccountRecord& record,
+                          txn::Account& copy, WitnessFetch purpose, const wire::WitnessReply& reply,
+                          net::RpcStream& stream) {
   const std::string& server = record.witness->location.server;
   const txn::Progress progress = copy.get_progress();
-  TDB_ASSIGN(const changelog::Head committed, copy.find_head(progress.committed));
-  // A replaced process may believe that it is current, while the owner has fed its successor.
-  TDB_ASSIGN(const std::string address,
-             context.addresses.refresh_address(server, context.directory.make_deadline()));
-  const auto stream = context.rpc.open_stream(address, net::Lane::kBulk, kWitnessMethod);
-  wire::WitnessRequest request;
-  *request.mutable_record() = to_wire(record);
-  request.set_fences(purpose != WitnessFetch::kCheck);
-  *request.mutable_head() = to_wire(progress.sequenced);
-  *request.mutable_committed() = to_wire(committed);
-  const TimePoint deadline = context.runtime.now() + context.options.get_feed_timeout();
-  TDB_TRY(send_message(*stream, request, deadline));
-  wire::WitnessReply reply;
-  TDB_TRY(receive_message(*stream, reply, deadline));
-  TDB_TRY(context.addresses.admit_process(server, address, Incarnation{reply.incarnation()}));
-
   if (purpose == WitnessFetch::kCheck && reply.is_attached()) {
     return make_error(ErrorCode::kAborted, "the owner still feeds the witness: server={}", server);
   }
@@ -89,11 +72,44 @@ Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord&
   if (purpose == WitnessFetch::kCheck) {
     return {};
   }
-  TDB_TRY(copy_records(context, *stream, copy, *splice_point, head));
+  if (const Result<void> result = copy_records(context, stream, copy, *splice_point, head);
+      !result.ok()) {
+    return Error{ErrorCode::kAborted, result.error().message};
+  }
   TDB_PROBE("cluster.witness_log_fetched");
   log_info("continued the log from the witness: account={} server={} commit_count={}", record.name,
            server, to_number(head.sequence) - to_number(*splice_point));
   return {};
+}
+
+}  // namespace
+
+Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
+                               txn::Account& copy, WitnessFetch purpose) {
+  const std::string& server = record.witness->location.server;
+  const txn::Progress progress = copy.get_progress();
+  TDB_ASSIGN(const changelog::Head committed, copy.find_head(progress.committed));
+  // A replaced process may believe that it is current, while the owner has fed its successor.
+  TDB_ASSIGN(const std::string address,
+             context.addresses.refresh_address(server, context.directory.make_deadline()));
+  const auto stream = context.rpc.open_stream(address, net::Lane::kBulk, kWitnessMethod);
+  wire::WitnessRequest request;
+  *request.mutable_record() = to_wire(record);
+  request.set_fences(purpose != WitnessFetch::kCheck);
+  *request.mutable_head() = to_wire(progress.sequenced);
+  *request.mutable_committed() = to_wire(committed);
+  const TimePoint deadline = context.runtime.now() + context.options.get_feed_timeout();
+  std::ignore = send_message(*stream, request, deadline);  // The same error ends the next call.
+  wire::WitnessReply reply;
+  if (const Result<void> received = receive_message(*stream, reply, deadline); !received.ok()) {
+    return make_error(ErrorCode::kNotFound, "no log from the witness: server={}: {}", server,
+                      received.error().message);
+  }
+  if (!context.addresses.admit_process(server, address, Incarnation{reply.incarnation()}).ok()) {
+    return make_error(ErrorCode::kAborted, "the witness's process has been replaced: server={}",
+                      server);
+  }
+  return continue_log(context, record, copy, purpose, reply, *stream);
 }
 
 }  // namespace tenantdb::cluster

@@ -20,7 +20,9 @@ enum class WitnessFetch : std::uint8_t {
   kExtend,
 };
 
-// The result is durable. Requires: `record` has a witness, and nothing else writes to `copy`.
+// Fails with kFailedPrecondition if the witness's log is incomplete or does not continue the
+// copy's, and with kNotFound if the witness does not answer or has no log. The result is durable.
+// Requires: `record` has a witness, and nothing else writes to `copy`.
 Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
                                txn::Account& copy, WitnessFetch purpose);
 

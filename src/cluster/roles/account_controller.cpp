@@ -275,6 +275,7 @@ void AccountController::publish_state() {
                          .serving = machine_.is_serving(),
                          .supplies_history = copies_.supplies_history(),
                          .has_diverged_copy = copies_.has_diverged_copy(),
+                         .has_witness_log = machine_.has_witness_log(),
                          .detail = error ? error->message : machine_.describe_delay()},
               .is_confirmed = machine_.get_state() != RoleState::kConfirming,
               .is_placement_settled = machine_.is_placement_settled(),

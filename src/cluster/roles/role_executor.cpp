@@ -129,7 +129,9 @@ void RoleExecutor::observe() {
     observation.witness = replicas_->get_witness_view();
   }
   if (copies_.get_named_copy()) {
-    observation.committed = get_account().get_progress().committed;
+    const txn::Progress progress = get_account().get_progress();
+    observation.sequenced = progress.sequenced.sequence;
+    observation.committed = progress.committed;
   }
   // This comes last, so that a feed that fails because of local damage costs no standby.
   observation.health = copies_.get_health();
@@ -236,8 +238,8 @@ std::optional<Error> RoleExecutor::find_owner_error() const {
   if (record.needs_recovery || !copies_.get_named_copy()) {
     return make_error(ErrorCode::kUnavailable,
                       "the only copy is missing or outdated, and needs an operator: account={} "
-                      "server={}",
-                      record.name, context_.get_server());
+                      "server={}{}",
+                      record.name, context_.get_server(), describe_predecessor(record));
   }
   if (const std::optional<Error> reason = get_account().get_quarantine_reason()) {
     return make_error(ErrorCode::kUnavailable, "the account is quarantined: account={}: {}",

@@ -28,6 +28,7 @@ struct Observation {
   std::uint64_t random_number = 0;          // For a new identifier.
   CopyHealth health = CopyHealth::kIntact;  // Of the copy that the record names.
   bool is_synced = true;                    // Its whole log is durable.
+  Sequence sequenced{};
   Sequence committed{};
   bool is_disk_hung = false;
   bool has_unconfirmed_disk = false;  // See Registration.

@@ -58,6 +58,10 @@ class RoleMachine {
   bool is_current() const { return is_current_; }
   // Whether the record lets this copy take over: as a standby, or as the witness's predecessor.
   bool is_successor() const;
+  // Whether the latest restart or recovery has added all that the witness held.
+  bool has_witness_log() const {
+    return witness_results_.purpose == WitnessFetch::kExtend && witness_results_.result.ok();
+  }
   // Whether no command or request is running, and no write can still apply.
   bool is_settled() const { return !request_ && !command_ && !has_unanswered_write(); }
   // Whether it serves and has its standby, or has found that it cannot have one now.
@@ -120,10 +124,9 @@ class RoleMachine {
     // The rest describe the latest fetch.
     WitnessFetch purpose = WitnessFetch::kCheck;
     Revision revision = kAbsent;
-    bool has_succeeded = false;
+    Result<void> result = Error{ErrorCode::kNotFound, "there has been no fetch"};
     TimePoint fetch_time = TimePoint::min();  // The next one does not begin before it.
     Duration fetch_interval{};
-    std::string fetch_error;
   };
   // The state of the cutover, from the fence until the move has ended or is retried.
   struct Cutover {
@@ -224,6 +227,7 @@ class RoleMachine {
   bool check_witness_log();
   bool complete_log();
   bool extend_log();
+  bool compare_with_witness();
   void fetch_witness_log(WitnessFetch purpose);
   bool has_recent_fetch(WitnessFetch purpose) const;
   WitnessState get_witness_state();

@@ -396,9 +396,11 @@ std::string RoleMachine::describe_delay() const {
   if (state_ == RoleState::kConfirming) {
     return "confirming the record in the directory";
   }
-  if (!witness_results_.fetch_error.empty() && witness_results_.revision == record_.revision &&
-      witness_results_.purpose != WitnessFetch::kExtend && !input_.is_attached && !is_serving()) {
-    return fmt::format("cannot continue from the witness: {}", witness_results_.fetch_error);
+  if (!witness_results_.result.ok() && witness_results_.revision == record_.revision &&
+      (witness_results_.purpose != WitnessFetch::kExtend || state_ == RoleState::kBlocked) &&
+      !input_.is_attached && !is_serving()) {
+    return fmt::format("cannot continue from the witness: {}",
+                       witness_results_.result.error().message);
   }
   if (state_ == RoleState::kHandedOver ||
       (state_ == RoleState::kFollowing && !input_.is_attached)) {

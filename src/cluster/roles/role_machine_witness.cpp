@@ -144,7 +144,6 @@ void RoleMachine::fetch_witness_log(WitnessFetch purpose) {
 void RoleMachine::handle_witness_fetch(const Result<void>& result) {
   const Request request = std::exchange(request_, std::nullopt).value();
   WitnessResults& results = witness_results_;
-  results.fetch_error = result.ok() ? "" : result.error().message;
   results.fetch_interval = result.ok()
                                ? Duration::zero()
                                : std::clamp(2 * results.fetch_interval, options_.retry_interval,
@@ -152,7 +151,7 @@ void RoleMachine::handle_witness_fetch(const Result<void>& result) {
   results.fetch_time = input_.now + results.fetch_interval;
   results.purpose = *request.witness_fetch;
   results.revision = request.revision;
-  results.has_succeeded = result.ok();
+  results.result = result;
   // Commits wait for the witness, so nothing can have been committed since it was fenced.
   is_current_ |= result.ok() && results.purpose == WitnessFetch::kComplete &&
                  state_ == RoleState::kBlocked && record_.revision == request.revision;
@@ -165,7 +164,7 @@ bool RoleMachine::has_recent_fetch(WitnessFetch purpose) const {
 }
 
 bool RoleMachine::check_witness_log() {
-  if (has_recent_fetch(WitnessFetch::kCheck) && witness_results_.has_succeeded) {
+  if (has_recent_fetch(WitnessFetch::kCheck) && witness_results_.result.ok()) {
     return true;
   }
   if (input_.health == CopyHealth::kIntact && check_timer(witness_results_.fetch_time)) {
@@ -200,12 +199,32 @@ bool RoleMachine::extend_log() {
   return false;
 }
 
+// A restarted owner may have come from an old image of its disk.
+bool RoleMachine::compare_with_witness() {
+  const Result<void>& result = witness_results_.result;
+  const bool has_result = has_recent_fetch(WitnessFetch::kExtend);
+  if (input_.sequenced < record_.witness->start ||
+      (has_result && result.has_error(ErrorCode::kFailedPrecondition))) {
+    TDB_PROBE("cluster.owner_behind_witness");
+    require_confirmation(CopyHealth::kOutdated);
+    return false;
+  }
+  // Without the witness, it knows as much as an owner that has committed alone.
+  if (has_result && (result.ok() || result.has_error(ErrorCode::kNotFound))) {
+    return true;
+  }
+  if (can_send_request() && check_timer(witness_results_.fetch_time)) {
+    fetch_witness_log(WitnessFetch::kExtend);
+  }
+  return false;
+}
+
 bool RoleMachine::complete_log() {
   if (request_ && request_->witness_fetch) {
     return false;
   }
   if (!record_.is_owner_incomplete) {
-    return is_current_ || extend_log();
+    return is_current_ || !record_.witness || compare_with_witness();
   }
   // After a failure, the former owner may answer, and then takes the account back.
   if (is_current_ || (has_recent_fetch(WitnessFetch::kComplete) && !record_.standbys.empty())) {

@@ -181,6 +181,29 @@ TEST(WitnessTest, RestartedOwnerRecoversFromAnImageThatNoWatermarkReveals) {
   });
 }
 
+TEST(WitnessTest, OwnerFromAnImageBeforeTheWitnessLeavesTheAccountToThePredecessor) {
+  for (const bool reaches_witness : {true, false}) {
+    ScriptedCluster::run(make_scenario(3), [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Machine& owner = cluster.get_machine("s0");
+      std::unique_ptr<Disk> image = owner.get_disk().take_image();
+      cluster.insert_key("shop", "on the standby").value();
+      standby.kill(std::nullopt);
+      const std::string witness = wait_for_witness(cluster).get_name();
+      cluster.insert_key("shop", "on the witness").value();
+      owner.cut_power(100ms);
+      owner.replace_disk(std::move(image));
+      if (!reaches_witness) {
+        cluster.fabric.block_link("s0", witness);
+      }
+      EXPECT_FALSE(wait_until_writable(cluster, 5s));
+      standby.start();
+      ASSERT_TRUE(wait_until_writable(cluster));
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"on the standby", "on the witness"}), 0);
+    });
+  }
+}
+
 TEST(WitnessTest, ArchiveReplacesThePredecessorUnlessItEndsBeforeTheWitnessBegins) {
   for (const bool has_gap : {false, true}) {
     Scenario scenario = make_scenario(4);
