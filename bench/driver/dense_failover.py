@@ -120,10 +120,10 @@ def measure_dense_failover(options: Options, kind: str, has_contention: bool = F
         # An account of s0 is taken over at most once, and no other account at all.
         taken_count = owned_count - count_owned_accounts(cluster.servers[0])
         failover_count = sum_metric(cluster, "tenantdb_failovers_total")
-        return figures | {
-            "slowest_client_ms": clients["event_stalls_ms"][0],
-            "slowest_first_visit_ms": max(visitors.latencies_ms),
-            "return_ms": 1000 * fault.return_seconds,
-            "error_count": sum(clients["errors"].values()) + visitors.error_count,
-            "false_takeover_count": max(earlier_count, failover_count - taken_count),
-        }
+    return figures | {
+        "slowest_client_ms": clients["event_stalls_ms"][0],
+        "slowest_first_visit_ms": max(visitors.latencies_ms),
+        "return_ms": 1000 * fault.return_seconds,
+        "error_count": sum(clients["errors"].values()) + visitors.error_count,
+        "false_takeover_count": max(earlier_count, failover_count - taken_count),
+    }

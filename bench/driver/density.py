@@ -32,12 +32,12 @@ IDLE_SECONDS = 10
 def create_accounts(system: TenantDb, group: Group, server_index: int) -> None:
     api = AdminApi(system.cluster.directory)
     address = f"127.0.0.1:{system.cluster.servers[server_index].get_port('admin.listen')}"
+
+    def create_account(name: str) -> None:
+        api.call_operation(address, "account/create", account=name, password=PASSWORD)
+
     with ThreadPoolExecutor(16) as executor:
-        list(executor.map(
-            lambda name: api.call_operation(
-                address, "account/create", account=name, password=PASSWORD),
-            list_account_names(group),
-        ))
+        list(executor.map(create_account, list_account_names(group)))
 
 
 def prepare_accounts(system: System, group: Group) -> None:

@@ -223,7 +223,8 @@ class TunedPeer(System):
         """Returns once the replica has applied all commits so far."""
         (file_name, position, *_), = self._execute(0, "SHOW MASTER STATUS")
         query = f"SELECT MASTER_POS_WAIT('{file_name}', {position}, 1) >= 0"
-        wait_until(lambda: self._execute(1, query)[0][0], "the replica is current", timeout=1800)
+        wait_until(lambda: bool(self._execute(1, query)[0][0]), "the replica is current",
+                   timeout=1800)
 
     def _execute(self, server_index: int, *statements: str) -> list[Any]:
         with self.servers[server_index].connect() as connection:
