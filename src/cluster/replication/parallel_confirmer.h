@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <forward_list>
 #include <functional>
@@ -79,7 +79,8 @@ class ParallelConfirmer {
   };
   struct alignas(64) Shard {
     SpinLock lock;
-    absl::flat_hash_map<LinkId, Entry> entries TDB_GUARDED_BY(lock);
+    // Ordered, because a stop wakes their tasks, and the simulator must repeat that order.
+    absl::btree_map<LinkId, Entry> entries TDB_GUARDED_BY(lock);
     std::size_t next_cleanup_size TDB_GUARDED_BY(lock) = 0;
   };
 
