@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Callable
 
 from driver.abusive_tenant import measure_abusive_tenant
+from driver.archive import measure_archive
 from driver.bulk_load import measure_bulk_load
 from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
@@ -59,6 +60,8 @@ REAL_ROUND_TRIP_MS = 0.25
 SYSTEM_BENCHMARKS: dict[str, Callable[[Options], Results]] = {
     "heavy-account": measure_heavy_account,
     "density": measure_density,
+    "archive": measure_archive,
+    "archive-dense": partial(measure_archive, account_count=2500, database_count=1),
 }
 REMOTE_BENCHMARKS = {"move": measure_remote_moves, "drain": measure_remote_drain}
 

@@ -15,9 +15,10 @@ positions. A range of the stream is named by the heads (sequence and hash) at it
 |---|---|---|
 | `cluster` | Once: the cluster's identifier | Every server, around its writes and before it relies on a listing |
 | `packs/<server>/…` | Every `upload_interval`, if anything committed: the new records of all the server's accounts | `restore --all` |
-| `accounts/<id>/log-…` | A *segment*: when an account has 8 MiB in packs, or after `pack_age` | Everything |
+| `states/<server>/…` | Every 30 s, if anything changed: each account's archived head | The accounts' next owner |
+| `accounts/<id>/commits-…` | A *segment*: when an account has 8 MiB in packs, or after `pack_age` | Everything |
 | `accounts/<id>/snapshot-…`, `part-…` | When the log has no base, has outgrown the tables, or the name or timeline has changed | Restores |
-| `accounts/<id>/floor-…`, `dropped-…` | Empty markers: where the history begins; the tombstone | Everything |
+| `accounts/<id>/floor-…`, `purged` | Empty markers: where the history begins; the tombstone | Everything |
 
 The keys carry the ranges, times and sizes, so one listing of `accounts/<id>/` is the account's whole index. There is no
 manifest to update, and so no conditional write and no lock.
@@ -39,17 +40,58 @@ manifest to update, and so no conditional write and no lock.
    timeline only where the hash matches. `restore --all` takes the highest timeline. An owner that finds a higher epoch stops. A
    recreated account has another identifier, and so another prefix.
 5. **Deletion.** A pack is deleted once a listing shows that each of its accounts can be restored at least as far without it.
-6. **Nothing waits.** No history stays pinned during a request to the archive, so a hung archive cannot fill a disk.
+   Under an account's prefix a marker comes first, a floor or a tombstone, and deletion only removes what the marker has given up. So any
+   later update completes an interrupted one. A floor needs an intact snapshot at or above it.
+6. **Nothing waits.** No upload keeps history pinned during a request, so a hung archive cannot fill a disk. A move waits for a listing
+   no longer than it would take to copy the history, and not at all while an earlier listing is overdue.
+7. **P7.** History leaves a copy early only if the copy's own server and one other have each listed it as segments without a gap, each of the
+   size that its key states, between two reads of the marker, and up to a head that the account has. Packs never count.
 
 The cluster's identifier is in the directory and in each data directory, so it survives a rebuild. The directory also records that
 the marker has been written, so an empty mount point is never initialized a second time.
 
-## Designed, and not built
+## Omitting and trimming
 
-- **Read-through.** `find_chain` takes any head, so a copy can ask for the chain that ends where its own files begin. A segment's index has each
-  database's first position, for `log show`. A staged commit's fragments are found by reading from its staging identifier.
-- **P7.** A copy omits or trims only a range that its own server has listed as segments without a gap, each of the size that its key
-  states, between two reads of the marker. Packs never count. For a move, the destination lists, within a second, and drops those segments from the snapshot's
-  manifest before it installs it. The last commit, and what receipts and open snapshots need, stay. Trimming also needs an object of another server, as proof that the store is shared.
-- **Adoption of packs.** A new owner could continue its predecessor's packs instead of opening each recently active account.
-- The simulator does not run the archive. It must before anything is omitted or trimmed.
+The marker alone does not show that the store is shared: the server that wrote it finds it on its own disk too, and a cloned machine has a copy.
+Hence the second server. For a new copy, the source lists and then asks the destination. For trimming, each copy writes a `found` marker, and trims up to
+the lower of its own and another server's. A standby accepts only an owner's marker, because only the owner knows its open transactions. An only copy never trims.
+
+| Option for a move | Verdict |
+|---|---|
+| The source trims, and then sends an ordinary snapshot | The least code. But after a failover, idle sessions have yet to replay their transactions, and the repair of the standby would remove the history that they need. |
+| The snapshot lacks the files, and the destination removes them from the manifest before it installs it (chosen) | One more flush on the destination. Both sides apply the same function to the same manifest, so they agree on the files. |
+| Cut a change log file at the archived commit | Not built. It would save up to 8 MiB for each database that has committed in the last 5 s. |
+
+A gateway's known sequence is at most 2 s old, so the last 5 s cover the receipts of statements outside a transaction. A statement that has run for longer,
+on an owner that fails just after it has made a new standby, can lose its connection instead of learning its outcome.
+
+## Reading through
+
+`AccountHistory` wraps a copy for the operator's commands. Replication, receipts and snapshots use the copy itself, so none of them can wait for the archive.
+The chain is anchored at the hash before the copy's first record, which settles the timeline. Segment keys begin with their last sequence at a fixed width,
+so that a move lists only what the copy still has. A segment's key also has the first fragment of its oldest staged commit. Without that, a floor or a gap
+between a transaction's fragments and its commit would leave a commit that is listed and cannot be read.
+
+A disk budget or `log discard` can remove commits that only packs have. The first version then reported a gap and deleted those packs. Now both the reader
+and the segment writer take such commits from the packs of the current and the previous owner.
+
+## Idle accounts
+
+The first version listed every account at each start and takeover, and opened those that had committed within `pack_age`. A local state file would have
+helped only restarts. The state object also serves failovers: an account whose head equals the published one needs no request and stays closed.
+The reader adds the packs that the server has written since. That also shows an owner that has started from an old disk: it then stops for
+`account recover`, or begins a new timeline if the directory is as old. The first version compared only with segments, and so could continue a timeline whose packs held other commits.
+A stale state only repeats an upload. One from before a recovery, or with another name, is ignored. Between listings, an owner appends segments from
+the end that it remembers, since a week of a busy account has 175,000 keys.
+
+## Erasure
+
+The purge's transaction in the directory also writes `erasures/ID`, and any server turns that into the archive's tombstone. Watching for departed accounts,
+as the first version did, lost the tombstone in a crash. Packs are rewritten by the server that wrote them, or by the first server once that one is removed.
+A snapshot is a copy of table files, which can hold overwritten rows until a compaction; erasure removes the history, not those remnants.
+
+## Checks
+
+A third of the simulator's seeds run the archive against a store that fails, is slow, applies failed writes late, or shows one host an empty directory.
+Crashes, pauses and partitions also strike before and after a server's n-th request. Without retention, the history check reads each change log from position 1
+through segments alone. Every such seed ends with a restore from the archive alone.

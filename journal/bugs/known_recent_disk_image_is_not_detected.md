@@ -6,7 +6,7 @@
 - Found by: the independent storage check
 - Symptom: 20 of 20 commits after the image were gone, without an error.
 - Cause: Only the watermark in etcd shows an old disk, and it is renewed every 5 s.
-- Fix: Three cases are fixed:
+- Fix: Four cases are fixed:
   - Copies of the files, as in the reproducer. `wal/durable-end` holds its own birth time until an orderly stop, and no
     copy keeps that time. This needs a file system that records birth times.
   - Any image, if the server has then stopped in order and reached etcd. The stop renews the watermark.
@@ -14,8 +14,9 @@
     sequence with the epoch in which its owner began. The new owner compares it with the log that it inherited, so its own
     commits cannot hide the gap, and `account recover` voids it. The check follows authentication, so a gateway's key alone
     stops no account. For that reason gateways do not push it unasked, and other clients can be served first.
+  - Any image, if a later commit has reached the archive, which takes up to 2 s. The new owner presents the archived head to the same check, just after it begins to serve.
 
-  If the clients connected to the server itself, a block-level image from before a crash stays undetected. No fix keeps the
+  If the clients connected to the server itself and no later commit was archived, a block-level image from before a crash stays undetected. No fix keeps the
   other promises. Take two runs that are equal until time T, after which etcd is unreachable. In the first, power fails
   at T. In the second, an image is taken at T, a commit is acknowledged, power fails, and the image is restored. Then
   etcd returns and the server starts. The disk, etcd and every other server are the same in both runs, and a MySQL client

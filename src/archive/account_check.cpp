@@ -60,7 +60,10 @@ Result<std::string> mark_damaged_objects(Repository& repository, AccountId accou
     }
     TDB_TRY(repository.check_marker());  // An unmounted archive has no object at all.
     damage += (damage.empty() ? "the last check found damage in " : ", ") + description;
-    return repository.put_marker(make_damage_key(account, key));
+    // A listing shows a missing object. A marker would outlast a brief loss of the mount.
+    return result.has_error(ErrorCode::kNotFound)
+               ? Result<void>()
+               : repository.put_marker(make_damage_key(account, key));
   };
   const Sequence base =
       chain.snapshots.empty() ? Sequence{0} : chain.snapshots.back().head.sequence;

@@ -21,11 +21,8 @@ Result<AccountWriter::Outcome> AccountWriter::update_archive() const {
   TDB_ASSIGN(const Origin origin, choose_origin(tip));
   TDB_ASSIGN(Head end, account.find_head(account.get_progress().applied));
   const bool is_first_upload = tip.max_epoch == Epoch{} && !is_known_to_be_archived;
-  if (const Sequence floor =
-          is_first_upload ? find_oldest_retained({Sequence{0}, end.sequence}) : Sequence{0};
-      floor > Sequence{0}) {
-    TDB_TRY(repository.put_marker(make_floor_key(get_id(), origin.timeline, floor)));
-    listing.floors.emplace(origin.timeline, floor);
+  if (is_first_upload) {
+    TDB_TRY(begin_history(origin, end.sequence, listing));
   }
   TDB_ASSIGN(Chain chain, find_chain(repository, listing, end, origin.timeline));
   const Result<std::string> archived_name = read_archived_name(chain);
@@ -98,17 +95,34 @@ Result<Origin> AccountWriter::choose_origin(const Tip& tip) const {
                       "the archive has a later owner: epoch={} own_epoch={}",
                       to_number(tip.max_epoch), epoch);
   }
+  TDB_TRY(router.check_watermark(get_id(), {tip.max_epoch, tip.head.sequence}));
   TDB_TRY(account.wait_until_applied(account.get_progress().sequenced.sequence,
                                      repository.get_runtime().now() + options.upload_interval));
   const Timeline last_recovery{epoch - epoch % cluster::EpochFields::kRecoveryUnit};
   const Result<Head> own_head = account.find_head(tip.head.sequence);
   if (last_recovery > tip.timeline) {
     origin.timeline = last_recovery;
-  } else if (own_head.ok() ? *own_head != tip.head
-                           : tip.head.sequence > account.get_progress().applied) {
+  } else if (diverged_timeline == tip.timeline ||
+             (own_head.ok() ? *own_head != tip.head
+                            : tip.head.sequence > account.get_progress().applied)) {
     origin.timeline = std::max(Timeline{epoch}, get_successor(tip.timeline));
   }
   return origin;
+}
+
+Result<void> AccountWriter::begin_history(const Origin& origin, Sequence end,
+                                          AccountListing& listing) const {
+  if (find_creation_time) {
+    TDB_ASSIGN(const std::optional<WallTime> time, find_creation_time(account));
+    if (time) {
+      TDB_TRY(repository.put_marker(make_creation_key(get_id(), *time)));
+    }
+  }
+  if (const Sequence floor = find_oldest_retained({Sequence{0}, end}); floor > Sequence{0}) {
+    TDB_TRY(repository.put_marker(make_floor_key(get_id(), origin.timeline, floor)));
+    listing.floors.emplace(origin.timeline, floor);
+  }
+  return {};
 }
 
 // Bisects for the first commit of `range` after which the copy has all.

@@ -6,9 +6,13 @@
 #include "archive/options.h"
 #include "archive/snapshots.h"
 #include "cluster/directory/directory.h"
+#include "cluster/router.h"
 #include "txn/store.h"
 
 namespace tenantdb::archive {
+
+// Returns when a restore created the account, or nullopt if none did or that is no longer known.
+using CreationTimeFinder = std::function<Result<std::optional<WallTime>>(txn::Account&)>;
 
 // One update of the objects under an account's prefix, by its owner.
 struct AccountWriter {
@@ -29,11 +33,14 @@ struct AccountWriter {
   Repository& repository;
   txn::Store& store;
   cluster::Directory& directory;
+  cluster::Router& router;
+  const CreationTimeFinder& find_creation_time;  // May be empty.
   const ArchiveOptions& options;
   txn::Account& account;
   std::string account_name;
   std::set<std::string> pack_servers;  // They may have packed commits that no segment has.
   bool is_known_to_be_archived = false;
+  std::optional<Timeline> diverged_timeline;  // Its packs have a commit that the account lacks.
   CancellationCheck check_cancelled;
 
  private:
@@ -41,6 +48,8 @@ struct AccountWriter {
   // Fails if the account has been purged.
   Result<AccountListing> list_live_account() const;
   Result<Origin> choose_origin(const Tip& tip) const;
+  // Writes the markers that precede an account's first segment.
+  Result<void> begin_history(const Origin& origin, Sequence end, AccountListing& listing) const;
   Sequence find_oldest_retained(SequenceRange range) const;
   // These return the last head that they wrote, if any.
   Result<std::optional<Head>> fill_gap(const Origin& origin, const AccountListing& listing,

@@ -18,12 +18,12 @@ constexpr std::size_t kMaxPackBytes = std::size_t{32} << 20;
 
 Archiver::Archiver(Dependencies dependencies, ArchiveOptions options, std::string server,
                    const std::string& data_directory)
-    : parts_(dependencies),
+    : parts_(std::move(dependencies)),
       runtime_(parts_.repository.get_runtime()),
       options_(std::move(options)),
       server_(std::move(server)),
-      cluster_id_path_(
-          fmt::format("{}/archive-{:016x}", data_directory, compute_hash64(options_.store.url))),
+      cluster_id_path_(fmt::format("{}/archive-{:016x}", data_directory,
+                                   compute_hash64(options_.configured_url))),
       collector_(parts_.repository, parts_.directory, options_, server_, *this),
       tasks_(runtime_) {
   const auto run_cycles = [this] {
@@ -154,7 +154,7 @@ Result<void> Archiver::load_cluster_id() {
   Result<std::string> id =
       runtime_.run_blocking([&] { return read_file(file_system, cluster_id_path_); });
   if (id.has_error(ErrorCode::kNotFound)) {
-    TDB_ASSIGN(id, join_archive(parts_.repository, parts_.directory, options_.store.url));
+    TDB_ASSIGN(id, join_archive(parts_.repository, parts_.directory, options_.configured_url));
     TDB_TRY(
         runtime_.run_blocking([&] { return replace_file(file_system, cluster_id_path_, *id); }));
   }

@@ -33,6 +33,7 @@ class Archiver final : private GarbageCollector::Host {
     txn::Store& store;
     cluster::Node& node;
     cluster::Directory& directory;
+    CreationTimeFinder find_creation_time;  // May be empty.
   };
 
   Archiver(Dependencies dependencies, ArchiveOptions options, std::string server,
@@ -62,9 +63,10 @@ class Archiver final : private GarbageCollector::Host {
     // `mutex_` guards the rest.
     bool has_read_states = false;  // No update starts before that.
     bool is_known_to_be_archived = false;
-    std::optional<Origin> origin;  // Known after an adoption or the first update.
-    Head archived;                 // In packs or segments.
-    TimePoint archived_time;       // The archive has every commit that was applied by then.
+    std::optional<Timeline> diverged_timeline;  // Its packs have a commit that the copy lacks.
+    std::optional<Origin> origin;               // Known after an adoption or the first update.
+    Head archived;                              // In packs or segments.
+    TimePoint archived_time;  // The archive has every commit that was applied by then.
     // The size of the commits that only packs have, and when the first of them was packed.
     std::uint64_t packed_bytes = 0;
     TimePoint packed_time = kNoDeadline;
@@ -94,7 +96,8 @@ class Archiver final : private GarbageCollector::Host {
   // archiver_ownerships.cpp
   void track_ownerships();
   Result<void> adopt_positions();
-  void adopt_position(Ownership& ownership, const ArchivedPosition& position);
+  // Fails if the copy does not serve, as after the position has shown that it lacks commits.
+  Result<void> adopt_position(Ownership& ownership, const ArchivedPosition& position);
   Result<void> publish_state();
 
   // Returns whether commits remain that did not fit.

@@ -13,7 +13,7 @@ namespace {
 constexpr int kRefreshIntervals = 30;
 constexpr int kStateIntervals = 15;
 // An account that is further ahead of its published position gets a listing, which is current.
-constexpr std::uint64_t kMaxRepeatedCommitCount = 1000;
+constexpr std::uint64_t kMaxRepeatedCommitCount = 100'000;
 
 // Costs much less than a listing of the node's copies, and changes with each of their roles.
 std::uint64_t hash_copies(const txn::Store& store) {
@@ -87,43 +87,46 @@ Result<void> Archiver::adopt_positions() {
       continue;
     }
     yield_if_due();
+    Result<void> result;
     for (const std::string& server : {ownership->previous_owner, server_}) {
       if (!states.contains(server)) {
         TDB_ASSIGN(ServerState state, read_server_state(parts_.repository, server));
         states[server] = std::move(state);
       }
       if (const auto position = states[server].find(id); position != states[server].end()) {
-        adopt_position(*ownership, position->second);
+        result = adopt_position(*ownership, position->second);
         break;
       }
     }
     const std::lock_guard guard(mutex_);
-    ownership->has_read_states = true;
+    ownership->has_read_states = result.ok();
   }
   return {};
 }
 
-void Archiver::adopt_position(Ownership& ownership, const ArchivedPosition& position) {
+Result<void> Archiver::adopt_position(Ownership& ownership, const ArchivedPosition& position) {
+  // Only final commits are uploaded, so an owner without them has started from an old disk.
+  TDB_TRY(parts_.node.get_router().check_watermark(
+      ownership.key.account, {position.origin.epoch, position.head.sequence}));
   const auto account = find_owned_copy(ownership);
-  bool is_usable = account != nullptr && !position.has_problem && position.name == ownership.name &&
-                   position.origin.epoch <= ownership.epoch &&
-                   !cluster::is_recovered_between(position.origin.epoch, ownership.epoch);
-  if (is_usable) {
-    // The commits since then were recent, so the account is open if there are any.
-    const txn::Progress progress = account->get_progress();
-    const Result<Head> head =
-        position.head.sequence <= progress.applied &&
-                to_number(progress.sequenced.sequence) - to_number(position.head.sequence) <=
-                    kMaxRepeatedCommitCount
-            ? account->find_head(position.head.sequence)
-            : Head();
-    is_usable = head.ok() && *head == position.head;
+  if (account == nullptr) {
+    return Error{ErrorCode::kNotOwner, "the server no longer owns the account"};
   }
+  const Sequence end = account->get_progress().sequenced.sequence;
+  const bool is_comparable = position.origin.epoch <= ownership.epoch &&
+                             !cluster::is_recovered_between(position.origin.epoch, ownership.epoch);
+  // This opens only an account that has committed since.
+  const Result<Head> head = is_comparable ? account->find_head(position.head.sequence) : Head();
   const TimePoint now = runtime_.now();
   const std::lock_guard guard(mutex_);
   ownership.is_known_to_be_archived = true;
-  if (!is_usable) {
-    return;
+  if (is_comparable && (head.ok() ? *head != position.head : position.head.sequence > end)) {
+    ownership.diverged_timeline = position.origin.timeline;
+  }
+  if (!is_comparable || !head.ok() || *head != position.head || position.has_problem ||
+      position.name != ownership.name ||
+      to_number(end) - to_number(position.head.sequence) > kMaxRepeatedCommitCount) {
+    return {};
   }
   TDB_PROBE("archive.position_adopted");
   ownership.origin = {ownership.key.account, position.origin.timeline, ownership.epoch};
@@ -136,6 +139,7 @@ void Archiver::adopt_position(Ownership& ownership, const ArchivedPosition& posi
         std::min(ownership.check_time, ownership.packed_time + options_.pack_age);
   }
   is_state_changed_ = true;
+  return {};
 }
 
 // The first one precedes this process's packs, so that the server is known once it is removed.
@@ -146,10 +150,15 @@ Result<void> Archiver::publish_state() {
     return {};
   }
   is_state_changed_ = false;
-  // An account that this process has yet to serve keeps its earlier position.
-  TDB_ASSIGN(ServerState earlier_state, read_server_state(parts_.repository, server_));
-  ServerState state;
   const auto ownerships = get_ownerships();
+  // An account that this process has yet to archive keeps its earlier position.
+  std::unique_lock lock(mutex_);
+  const bool needs_earlier_state =
+      std::ranges::any_of(*ownerships, [](const auto& entry) { return !entry.second->origin; });
+  lock.unlock();
+  TDB_ASSIGN(ServerState earlier_state,
+             needs_earlier_state ? read_server_state(parts_.repository, server_) : ServerState());
+  ServerState state;
   for (const auto& [id, ownership] : *ownerships) {
     yield_if_due();
     const std::lock_guard guard(mutex_);

@@ -108,11 +108,14 @@ Result<void> Archiver::update_account(Ownership& ownership, UpdateKind kind,
     const AccountWriter writer{parts_.repository,
                                parts_.store,
                                parts_.directory,
+                               parts_.node.get_router(),
+                               parts_.find_creation_time,
                                options_,
                                *account,
                                state.name,
                                {server_, state.previous_owner},
                                state.is_known_to_be_archived,
+                               state.diverged_timeline,
                                check_cancelled};
     if (kind == UpdateKind::kAppend) {
       TDB_TRY(parts_.repository.check_marker());

@@ -64,8 +64,8 @@ Result<void> GarbageCollector::run_round() {
       take_turn(tombstone_time_, kTombstoneIntervals * options_.upload_interval)) {
     keep_error(copy_tombstones());
     // The directory's outage is reported elsewhere.
-    std::ignore =
-        publish_cluster_id(runtime_, directory_, options_.store.url, repository_.get_cluster_id());
+    std::ignore = publish_cluster_id(runtime_, directory_, options_.configured_url,
+                                     repository_.get_cluster_id());
   }
   const Status status = get_status();
   if (take_turn(erasure_time_, kErasureIntervals * options_.upload_interval) ||
@@ -263,7 +263,10 @@ Result<void> GarbageCollector::check_packs(bool includes_checked_packs) {
       ++pack;
       continue;
     }
-    TDB_TRY(repository_.delete_object(pack->first));
+    // One that was only missing may be back, after a brief loss of the mount.
+    if (check_pack(repository_, pack->first).has_error(ErrorCode::kCorruption)) {
+      TDB_TRY(repository_.delete_object(pack->first));
+    }
     pack = lost_packs_.erase(pack);
   }
   std::unique_lock lock(mutex_);

@@ -98,6 +98,8 @@ AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects)
       listing.floors.emplace(Timeline{(*floor)[0]}, Sequence{(*floor)[1]});
     } else if (const auto found = parse_name(key, "found", 3)) {
       listing.confirmations.push_back({Sequence{(*found)[0]}, (*found)[1], (*found)[2] != 0});
+    } else if (const auto creation = parse_name(key, "created", 1)) {
+      listing.creation_time = decode_time(creation->front());
     } else if (key == make_tombstone_key(account)) {
       listing.is_purged = true;
     }
@@ -180,6 +182,10 @@ std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor)
 
 std::string make_damage_key(AccountId account, std::string_view damaged_key) {
   return get_account_prefix(account) + format_name("damaged", {compute_hash64(damaged_key)});
+}
+
+std::string make_creation_key(AccountId account, WallTime time) {
+  return get_account_prefix(account) + format_name("created", {encode_time(time)});
 }
 
 std::string make_tombstone_key(AccountId account) {

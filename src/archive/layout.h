@@ -83,6 +83,8 @@ struct AccountListing {
   // The commits through each floor were deleted on purpose, or never archived.
   std::multimap<Timeline, Sequence> floors;
   bool is_purged = false;
+  // Known only for an account that a restore has created. Its commits can be older.
+  WallTime creation_time = WallTime::min();
   std::vector<Confirmation> confirmations;
   std::vector<ObjectInfo> objects;  // Of all kinds.
 
@@ -124,6 +126,7 @@ std::string make_listing_start(AccountId account, Sequence sequence);
 std::string make_segment_key(const Extent& extent, std::uint64_t nonce);
 std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor);
 std::string make_damage_key(AccountId account, std::string_view damaged_key);
+std::string make_creation_key(AccountId account, WallTime time);
 std::string make_tombstone_key(AccountId account);
 
 // A key's last component is a kind, and hexadecimal numbers that each follow a '-'.

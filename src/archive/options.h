@@ -8,6 +8,8 @@ namespace tenantdb::archive {
 
 struct ArchiveOptions {
   ObjectStoreOptions store;  // An empty URL turns the archive off.
+  // It identifies the archive. A relative one stays the same when a local cluster's files move.
+  std::string configured_url;
   std::string encryption_key_file;
   Duration upload_interval = 2s;
   // An account's commits get a segment once they have this size, or have been in packs this long.

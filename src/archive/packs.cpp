@@ -86,7 +86,12 @@ Result<std::vector<PackEntry>> read_pack_index(Repository& repository, const std
 
 Result<PackCatalog> read_pack_catalog(Repository& repository, const std::string& prefix,
                                       WallTime start_time) {
-  TDB_ASSIGN(auto objects, repository.list_objects(prefix));
+  // The times in the keys have one width until the year 2112.
+  const bool is_limited = prefix != kPackPrefix && start_time > WallTime();
+  TDB_ASSIGN(
+      auto objects,
+      repository.list_objects(
+          prefix, is_limited ? prefix + format_name("pack", {encode_time(start_time)}) : ""));
   std::erase_if(objects, [&](const ObjectInfo& object) {
     const std::optional<PackName> name = parse_pack_key(object.key);
     return !name || name->time < start_time;

@@ -47,8 +47,9 @@ class Repository {
     return message;
   }
 
-  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) {
-    return store_->list_objects(prefix, "");
+  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix,
+                                               const std::string& start_after = "") {
+    return store_->list_objects(prefix, start_after);
   }
   // Omits the segments that end by `after`.
   Result<AccountListing> list_account(AccountId account, Sequence after = {});

@@ -29,7 +29,7 @@ Result<ArchivedAccount> find_state(Repository& repository, const AccountListing&
 
 Result<void> add_account(Repository& repository, AccountListing listing,
                          const std::vector<PackEntry>& packed, WallTime time, RestorePlan& plan) {
-  if (listing.is_purged) {
+  if (listing.is_purged || listing.creation_time > time) {
     return {};
   }
   std::map<std::string, std::string> names_by_pack;
@@ -58,9 +58,10 @@ Result<void> add_account(Repository& repository, AccountListing listing,
   } else {
     TDB_ASSIGN(name, read_account_name(repository, *last));
   }
-  account.name_time = last != nullptr ? last->first_time : account.base->upload_time;
+  account.name_time = std::max(listing.creation_time,
+                               last != nullptr ? last->first_time : account.base->upload_time);
   // The drop of a name's earlier holder may be within the archive's lag.
-  if (name == remove_drop_suffix(name) && account.name_time >= plan.accounts[name].name_time) {
+  if (account.name_time >= plan.accounts[name].name_time) {
     plan.accounts[name] = std::move(account);
   }
   return {};

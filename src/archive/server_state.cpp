@@ -1,6 +1,7 @@
 #include "archive/server_state.h"
 
 #include "archive/archive.pb.h"
+#include "archive/packs.h"
 
 namespace tenantdb::archive {
 namespace {
@@ -9,11 +10,32 @@ std::string get_state_prefix(const std::string& server) {
   return fmt::format("{}{}/", kStatePrefix, server);
 }
 
+Result<void> add_later_packs(Repository& repository, const std::string& server, WallTime time,
+                             ServerState& state) {
+  TDB_ASSIGN(const PackCatalog catalog,
+             read_pack_catalog(repository, get_pack_prefix(server), time));
+  for (const auto& [id, entries] : catalog.accounts) {
+    ArchivedPosition& position =
+        state.try_emplace(id, ArchivedPosition{entries.front().account_name}).first->second;
+    position.has_problem |= !catalog.damage.empty();
+    for (const auto& [account_name, extent] : entries) {
+      if (std::pair(extent.origin.timeline, extent.through.sequence) >
+          std::pair(position.origin.timeline, position.head.sequence)) {
+        position.origin = extent.origin;
+        position.head = extent.through;
+        position.packed_bytes += extent.block.size;
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> write_server_state(Repository& repository, const std::string& server,
                                 const ServerState& state) {
   stored::ServerState message;
+  message.set_time(encode_time(repository.get_runtime().get_wall_time()));
   for (const auto& [id, position] : state) {
     stored::ServerState::Account& account = *message.add_accounts();
     account.set_id(to_number(id));
@@ -54,6 +76,7 @@ Result<ServerState> read_server_state(Repository& repository, const std::string&
                  std::chrono::milliseconds(account.packed_age_ms()),
                  account.has_problem()};
   }
+  TDB_TRY(add_later_packs(repository, server, decode_time(message->time()), state));
   return state;
 }
 

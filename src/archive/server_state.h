@@ -22,7 +22,7 @@ using ServerState = std::map<AccountId, ArchivedPosition>;
 // Also deletes the server's earlier states.
 Result<void> write_server_state(Repository& repository, const std::string& server,
                                 const ServerState& state);
-// A missing or damaged state is empty.
+// Includes what the server has packed since. A missing or damaged state is empty.
 Result<ServerState> read_server_state(Repository& repository, const std::string& server);
 Result<void> delete_server_state(Repository& repository, const std::string& server,
                                  const std::string& spared_key = "");

@@ -429,7 +429,8 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
                                                            const AccountInitializer& initialize,
                                                            TimePoint deadline,
                                                            const AccountSeed& seed) {
-  TDB_TRY(validate_name("account", name));
+  TDB_TRY(validate_name("account",
+                        seed.drop_time ? name.substr(0, name.find(kDroppedNameSeparator)) : name));
   TDB_TRY(replication.check_admission());
   TDB_TRY(registration.check_disk_confirmation());
   TDB_TRY(retry_until(deadline, [&]() -> Result<void> {
@@ -439,12 +440,18 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
     return registration.check_silent_servers();
   }));
   const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
-  const AccountRecord draft{
+  AccountRecord draft{
       .name = name,
       .id = key.account,
       .epoch = Epoch{1},
       .owner = {
           .server = identity.name, .copy_id = key.copy, .incarnation = writer.get_incarnation()}};
+  if (seed.drop_time) {
+    // The negative revision orders it by its time, before every drop in this cluster.
+    draft.drop = {Revision{seed.drop_time->time_since_epoch().count() - INT64_MAX}, *seed.drop_time,
+                  std::chrono::ceil<std::chrono::milliseconds>(options.drop_grace_period)};
+    draft.was_renamed = true;
+  }
   membership.begin_creation(key.account);
   const absl::Cleanup end_creation = [&] { membership.end_creation(key.account); };
   TDB_ASSIGN(const auto account,

@@ -32,6 +32,8 @@ struct AccountSeed {
   std::optional<changelog::Head> snapshot_head;  // As in txn::CopyOptions.
   // Runs while the new copy is a replica, to install the snapshot and append records.
   std::function<Result<void>(txn::Account&)> fill;
+  // If set, the account begins a grace period under its name, which has the form NAME~ID.
+  std::optional<WallTime> drop_time;
 };
 
 // One server's part in the cluster: it gives each copy in the Store the role that the directory

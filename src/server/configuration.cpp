@@ -139,8 +139,8 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
 }
 
 void bind_archive_settings(Settings& settings, archive::ArchiveOptions& options) {
-  settings.add_text("archive.url", options.store.url,
-                    "Where all servers archive their commits: file:///PATH or s3://BUCKET/PREFIX.");
+  settings.add_url("archive.url", options.store.url, options.configured_url,
+                   "Where all servers archive their commits: file:///PATH or s3://BUCKET/PREFIX.");
   settings.add_path("archive.encryption_key_file", options.encryption_key_file,
                     "A file with a secret of at least 32 bytes, which encrypts the archive.");
   settings.add_duration("archive.upload_interval", options.upload_interval, 10ms,

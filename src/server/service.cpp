@@ -13,6 +13,7 @@
 #include "server/admin/api.h"
 #include "server/metrics.h"
 #include "server/version.h"
+#include "sql/inspect/restored_logins.h"
 
 namespace tenantdb::server {
 namespace {
@@ -163,7 +164,8 @@ Result<void> Service::start() {
       archive::ArchiveOptions options = configuration_.archive;
       options.retention_age = configuration_.store.log_retention_age;
       archiver_ = std::make_unique<archive::Archiver>(
-          archive::Archiver::Dependencies{*archive_, *store_, *node_, access_->get_directory()},
+          archive::Archiver::Dependencies{*archive_, *store_, *node_, access_->get_directory(),
+                                          sql::find_restore_time},
           std::move(options), configuration_.name, configuration_.store.directory);
       parts_->archiver = archiver_.get();
     }

@@ -159,12 +159,30 @@ void Settings::add_choice(std::string name, std::string& target, std::vector<std
       std::move(description));
 }
 
+std::string Settings::resolve_path(const std::string& path) const {
+  return std::filesystem::absolute(std::filesystem::path(base_directory_) / path)
+      .lexically_normal();
+}
+
+void Settings::add_url(std::string name, std::string& target, std::string& text_target,
+                       std::string description) {
+  add_parsed_text(
+      std::move(name), [&target] { return target; },
+      [this, &target, &text_target](const std::string& text) {
+        constexpr std::string_view kScheme = "file:";
+        const bool is_relative = text.starts_with(kScheme) && !text.starts_with("file:/");
+        target = is_relative ? "file://" + resolve_path(text.substr(kScheme.size())) : text;
+        text_target = text;
+        return Result<void>();
+      },
+      std::move(description));
+}
+
 void Settings::add_path(std::string name, std::string& target, std::string description) {
   add_parsed_text(
       std::move(name), [&target] { return target; },
       [this, &target](const std::string& text) {
-        const std::filesystem::path path = std::filesystem::path(base_directory_) / text;
-        target = text.empty() ? "" : std::filesystem::absolute(path).lexically_normal().string();
+        target = text.empty() ? "" : resolve_path(text);
         return Result<void>();
       },
       std::move(description));

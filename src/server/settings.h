@@ -31,6 +31,9 @@ class Settings {
                   std::string description);
   // A relative path in a file starts at that file's directory.
   void add_path(std::string name, std::string& target, std::string description);
+  // `target` gets "file:PATH" as an absolute URL, and `text_target` gets it as it is written.
+  void add_url(std::string name, std::string& target, std::string& text_target,
+               std::string description);
   // An address, or "" for none.
   void add_address(std::string name, std::string& target, std::string description);
   void add_addresses(std::string name, std::vector<std::string>& target, std::string description);
@@ -79,6 +82,7 @@ class Settings {
   void add_quantity(std::string name, Quantity& target, Quantity minimum,
                     Result<Quantity> (*parse)(std::string_view), std::string (*format)(Quantity),
                     std::string description);
+  std::string resolve_path(const std::string& path) const;
   Result<void> set_value(const std::string& name, const SettingValue& value);
   std::string format_settings(const std::function<std::string(const Setting&)>& format) const;
 

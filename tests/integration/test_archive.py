@@ -102,21 +102,41 @@ def test_recreated_name_is_restored_as_of_the_chosen_time(
     insert_row(account, 3)
     commit_time = account.read_change_log("shop")[-2]["time"]
     wait_until_archived(source)
-    for name in ("acme", "dropped"):
-        source.run("account", "drop", name)
+    dropped_names = [source.run_json("account", "drop", name)["kept_as"]
+                     for name in ("acme", "dropped")]
     insert_row(create_shop(source, "acme"), 9)
     wait_until_archived(source)
     source.stop()
     objects = read_objects(directory)
 
     latest, earlier = make_cluster(server_count=1), make_cluster(server_count=1)
-    assert restore_all(latest, url) == {"acme": "restored"}
+    states = {"acme": "restored"} | dict.fromkeys(dropped_names, "restored_as_dropped")
+    assert restore_all(latest, url) == states
+    assert restore_all(latest, url) == dict.fromkeys(states, "already_restored")
     assert read_ids(latest, "acme") == [9]
+    latest.run("account", "undrop", "acme", "--as", "former")
+    assert read_ids(latest, "former") == [1, 2, 3]
     assert set(restore_all(earlier, url, "--to-time", commit_time)) == {"acme", "dropped"}
     assert read_ids(earlier, "acme") == [1, 2]
     with pytest.raises(CommandError, match="has an account of this name"):
         restore_all(earlier, url)
     assert read_objects(directory) == objects
+
+
+def test_account_that_a_later_restore_created_did_not_exist(make_source, make_cluster, url):
+    source = make_source()
+    account = create_shop(source, "acme")
+    insert_row(account, 1)
+    insert_row(account, 2)
+    first, second = account.read_change_log("shop")[-2:]
+    source.run("restore", "clone", "--from-account", "acme", "--to-sequence", first["sequence"])
+    source.run("account", "drop", "acme")
+    source.run("restore", "acme", "--from-account", "clone")
+    wait_until_archived(source)
+
+    target = make_cluster(server_count=1)
+    assert restore_all(target, url, "--to-time", second["time"]) == {"acme": "restored"}
+    assert read_ids(target, "acme") == [1, 2]
 
 
 def test_account_without_its_early_history_is_restored_from_a_snapshot(make_cluster, url):
@@ -280,3 +300,26 @@ def test_restart_and_failover_send_no_request_for_idle_accounts(
     target = make_cluster(server_count=1)
     restore_all(target, url)
     assert [read_ids(target, account.name) for account in accounts] == [[1, 2, 3]] + 4 * [[1]]
+
+
+def test_cluster_that_returns_from_old_files_begins_a_new_timeline(
+        make_source, make_cluster, url, tmp_path):
+    source = make_source(1)
+    account = create_shop(source, "acme")
+    wait_until_archived(source)
+    source.stop()
+    image = shutil.copytree(source.directory, tmp_path / "image")
+    source.start()
+    for row_id in range(5):
+        insert_row(account, row_id)
+    wait_until_archived(source)
+    source.stop()
+    shutil.rmtree(source.directory)
+    image.rename(source.directory)
+    source.start()
+
+    insert_row(account, 9)
+    wait_until_archived(source)
+    target = make_cluster(server_count=1)
+    restore_all(target, url)
+    assert read_ids(target, "acme") == [9]

@@ -11,6 +11,7 @@ from typing import Callable, Optional
 import pytest
 
 from harness import Account, Cluster, wait_until
+from harness.archive import wait_until_archived
 from harness.cluster import Server
 from harness.raw_client import RawClient
 from harness.sql import query_rows
@@ -148,12 +149,40 @@ def restore_image(server: Server, image: dict[Path, bytes]) -> None:
         path.write_bytes(contents)
 
 
+@pytest.mark.parametrize("pack_age", ["100ms", "6h"], ids=["segment", "pack"])
+def test_archive_proves_that_a_recent_image_lacks_commits(
+    make_cluster: MakeCluster, pack_age: str
+) -> None:
+    cluster = make_cluster(server_count=1, copies=1, settings={
+        "storage.wal_segment_size": "1MiB", "archive.upload_interval": "100ms",
+        "archive.pack_age": pack_age,
+    })
+    account, server = create_orders(cluster), cluster.servers[0]
+    wait_until_archived(cluster)
+    with account.connect() as connection:
+        cluster.etcd_members[0].kill()  # The server cannot renew its watermark.
+        image = take_image(server)
+        query_rows(connection, "INSERT INTO shop.orders VALUES (1, 'lost')")
+    wait_until(lambda: server.read_metrics()["tenantdb_archive_lag_seconds"] == 0)
+    if pack_age == "100ms":
+        wait_until(lambda: not any(cluster.directory.glob("archive/packs/s0/*")))
+    server.kill()
+    if pack_age == "100ms":
+        shutil.rmtree(cluster.directory / "archive/states")
+    restore_image(server, image)
+    cluster.etcd_members[0].start()
+    server.start()
+    wait_for_problem(cluster, "needs_recovery")
+    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    wait_until_archived(cluster)
+
+
 @pytest.mark.parametrize("keeps_connection", [True, False])
 def test_gateway_proves_that_a_recent_image_lacks_commits(
     make_cluster: MakeCluster, keeps_connection: bool
 ) -> None:
     cluster = make_cluster(server_count=1, copies=1, gateway_count=1, settings={
-        "sql.routing_timeout": "1s", "storage.wal_segment_size": "1MiB",
+        "sql.routing_timeout": "1s", "storage.wal_segment_size": "1MiB", "archive.url": "",
     })
     account, server = create_orders(cluster), cluster.servers[0]
     connection = account.connect(server="g0")
@@ -172,7 +201,7 @@ def test_gateway_proves_that_a_recent_image_lacks_commits(
         with pytest.raises(Exception, match="1053"):
             account.connect(server="g0")
     wait_for_problem(cluster, "needs_recovery")
-    assert "a gateway has seen commits that this copy lacks" in server.read_log()
+    assert "has seen commits that this copy lacks" in server.read_log()
     cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
     for _ in range(2):
         with account.connect(server="g0") as new_connection:
@@ -387,7 +416,7 @@ def test_in_place_restore_to_a_time_after_the_last_removed_commit(account: Accou
     time_query = "SELECT DATE_FORMAT(UTC_TIMESTAMP(6), '%Y-%m-%dT%T.%fZ')"
     ((removed_time,),) = account.execute(time_query)
     insert_orders(account, range(3))
-    account.cluster.run("log", "discard", account.name, "--accept-history-loss")
+    account.cluster.run("log", "discard", account.name, "--archive", "--accept-history-loss")
     ((retained_time,),) = account.execute(time_query)
     account.execute("DELETE FROM shop.orders")
     command = ["restore", account.name, "--in-place", "--to-time"]

@@ -106,7 +106,6 @@ void draw_archive_options(Random& random, Scenario& scenario) {
   archive::ArchiveOptions& options = scenario.archive;
   scenario.has_object_store = true;
   scenario.cluster.restore_delay = scenario.cluster.rebuild_delay / 4;
-  options.store.url = "simulated";
   options.upload_interval = random.draw_duration(50ms, 500ms);
   options.segment_bytes = random.draw_scale(8 << 10, 256 << 10);
   options.pack_age = random.draw_duration(500ms, 5s);

@@ -1,5 +1,6 @@
 #include "cli/local/layout.h"
 
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -19,6 +20,7 @@ constexpr const char* kHost = "127.0.0.1";
 constexpr const char* kLayoutFileName = "/local.toml";
 constexpr const char* kCertificateDirectoryName = "certificates";
 constexpr const char* kOperatorName = "operator";
+constexpr const char* kDefaultArchiveAssignment = "archive.url=file:../archive";
 
 // Each kind of port has a block of `port_block_size`. The fourth block is left to the user.
 enum PortBlock : std::uint64_t { kSql = 0, kRpc = 1, kAdmin = 2, kShared = 4, kPortBlockCount = 5 };
@@ -62,6 +64,17 @@ Result<void> write_settings(server::Settings& settings, const std::string& path,
   return replace_file(get_posix_file_system(), path, settings.format_assigned_values());
 }
 
+Result<void> create_archive_directory(const std::string& configuration_path) {
+  server::Configuration configuration;
+  TDB_TRY(server::bind_settings(configuration).load_file(configuration_path));
+  if (absl::string_view path = configuration.archive.store.url;
+      absl::ConsumePrefix(&path, "file://")) {
+    // The servers report an archive that they cannot use, and run without it.
+    std::ignore = create_directories(get_posix_file_system(), std::string(path));
+  }
+  return {};
+}
+
 }  // namespace
 
 Layout::Layout(const std::string& directory)
@@ -83,11 +96,18 @@ Result<Layout> Layout::prepare(const std::string& directory, const LayoutRequest
   }
   Layout layout = existing ? *existing : Layout(directory);
   TDB_TRY(layout.apply_request(request, existing.ok()));
+  std::vector<std::string> assignments = request.assignments;
+  if (!existing) {
+    assignments.insert(assignments.begin(), kDefaultArchiveAssignment);
+  }
   server::Configuration unused;
-  for (const std::string& assignment : request.assignments) {
+  for (const std::string& assignment : assignments) {
     TDB_TRY(server::bind_settings(unused).apply_assignment(assignment));
   }
-  TDB_TRY(layout.write_files(request.assignments));
+  TDB_TRY(layout.write_files(assignments));
+  if (!existing) {
+    TDB_TRY(create_archive_directory(layout.directory_ + "/s0/tenantdb.toml"));
+  }
   return layout;
 }
 

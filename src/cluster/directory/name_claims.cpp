@@ -85,7 +85,10 @@ Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord re
   if (login.ok()) {
     transaction.conditions.push_back({login->key, login->revision});
     transaction.writes = make_account_writes(nullptr, &record);
-    transaction.writes.push_back({login->key, encode_record(LoginRecord{record.name, record.id})});
+    if (!record.drop) {
+      transaction.writes.push_back(
+          {login->key, encode_record(LoginRecord{record.name, record.id})});
+    }
   } else if (!login.has_error(ErrorCode::kAlreadyExists)) {
     return login.error();
   }

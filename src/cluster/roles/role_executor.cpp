@@ -222,7 +222,8 @@ void RoleExecutor::check_watermark(CommitWatermark watermark) {
       lacks_commits(get_inherited_log(), watermark)) {
     TDB_PROBE("cluster.missing_commits_proven");
     log_error(
-        "a gateway has seen commits that this copy lacks: account={} gateway_sequence={} "
+        "a gateway or the archive has seen commits that this copy lacks: account={} "
+        "seen_sequence={} "
         "inherited_sequence={}",
         machine_.get_record().name, to_number(watermark.sequence),
         to_number(get_inherited_log().sequence));

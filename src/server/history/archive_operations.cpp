@@ -1,4 +1,5 @@
 #include "archive/archiver.h"
+#include "archive/commit_batch.h"
 #include "archive/restore.h"
 #include "base/hash.h"
 #include "cluster/directory/registry.h"
@@ -41,6 +42,9 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
     }};
     if (source.base) {
       seed.snapshot_head = source.base->head;
+      if (name != archive::remove_drop_suffix(name)) {
+        seed.drop_time = source.base->upload_time;
+      }
     }
     TDB_TRY(server.node.create_account(
         name, [](const auto&) { return Result<void>(); }, server.runtime.now() + 24h, seed));
@@ -49,7 +53,9 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
   return json::object{{"name", name},
                       {"server", server.name},
                       {"sequence", to_number(target.sequence)},
-                      {"state", existing.ok() ? "already_restored" : "restored"}};
+                      {"state", existing.ok()                               ? "already_restored"
+                                : name != archive::remove_drop_suffix(name) ? "restored_as_dropped"
+                                                                            : "restored"}};
 }
 
 }  // namespace

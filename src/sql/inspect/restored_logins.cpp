@@ -211,4 +211,26 @@ Result<bool> is_restore_record(const changelog::Record& record) {
   return is_restore;
 }
 
+Result<std::optional<WallTime>> find_restore_time(txn::Account& account) {
+  const auto pin = account.pin_history(Sequence{0});
+  TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
+  const auto system =
+      std::ranges::find(contents.databases, kSystemDatabase, &txn::DatabaseStatus::id);
+  std::optional<WallTime> time;
+  if (system == contents.databases.end()) {
+    return time;
+  }
+  TDB_ASSIGN(const auto reader, account.open_log(kSystemDatabase, system->oldest_position));
+  while (true) {
+    const Result<std::optional<changelog::Record>> record = reader->read_next();
+    if (record.has_error(ErrorCode::kCorruption) || (record.ok() && !*record)) {
+      return time;
+    }
+    TDB_TRY(record);
+    TDB_ASSIGN(const bool is_restore, is_restore_record(**record));
+    time = is_restore ? (*record)->header.time : time;
+    yield_if_due();
+  }
+}
+
 }  // namespace tenantdb::sql

@@ -68,5 +68,7 @@ Result<bool> deactivate_transferable_login(txn::TransactionManager& transactions
                                            std::string_view original_name);
 // Whether begin_restored_account() has committed `record`.
 Result<bool> is_restore_record(const changelog::Record& record);
+// The time of the last such commit that the copy can read, which created the account.
+Result<std::optional<WallTime>> find_restore_time(txn::Account& account);
 
 }  // namespace tenantdb::sql
