@@ -50,3 +50,12 @@ table had 1,048,576 rows and one secondary index, 141 MB in all.
 
 The comparison scans unchanged tables too, while writers wait. Skipping the spaces whose checksums are
 equal would remove that cost; it has not been tried.
+
+## A stall that follows the difference
+
+The restore compared every row while it held its table locks, so undoing one row in 100 MB stalled writes for 4 s. It now compares without locks, against
+an engine snapshot, and remembers the keys that differ. It adds the keys that later commits write, from the commit stream, once before and once after it has the locks.
+Under the locks it reads only those keys. Taking the keys from the log alone would avoid the scan, but a snapshot file may have no log that continues it.
+Beyond 64 MiB of keys, the largest space is scanned under the lock as before, since its difference then dominates anyway.
+
+`--table` and `clone` are the same commit with another selection. Views, foreign keys and programs name their own database without a qualifier, so a clone needs no rewriting.

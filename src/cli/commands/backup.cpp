@@ -28,6 +28,14 @@ struct RestoreOptions {
   bool no_replay = false;
   bool is_in_place = false;
   std::optional<std::string> database_name;
+  std::optional<std::string> table_name;
+  std::optional<std::string> clone_name;
+};
+
+struct CloneOptions {
+  std::string source_path;
+  std::string target_path;
+  RestoreOptions restore;
 };
 
 void print_contents(const Context& context, const json::object& result, std::string_view action) {
@@ -186,21 +194,22 @@ Result<json::value> encode_target_time(Context& context, const RestoreOptions& o
 }
 
 // The request is sent once: repeating a restore that has committed would discard later commits.
-Result<void> restore_in_place(Context& context, const RestoreOptions& options,
-                              const json::value& time, File* snapshot_file) {
-  if (snapshot_file == nullptr && !options.sequence && !options.time) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--in-place requires --to-sequence, --to-time or --snapshot");
-  }
+Result<json::object> send_in_place_restore(Context& context, const RestoreOptions& options,
+                                           const json::value& time, File* snapshot_file) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const OwnerResponse account, cluster->call_owner(options.name, {"account/show"}));
   const json::object parameters = {{"account", options.name},
                                    {"database", encode_optional(options.database_name)},
+                                   {"table", encode_optional(options.table_name)},
+                                   {"clone", encode_optional(options.clone_name)},
                                    {"has_snapshot", snapshot_file != nullptr},
                                    {"to_sequence", encode_optional(options.sequence)},
                                    {"to_time", time}};
-  Result<json::object> result = cluster->call_server(
-      account.record.owner.server, {"account/restore_in_place", parameters, snapshot_file});
+  const char* const operation = options.table_name || options.clone_name
+                                    ? "account/restore_selection"
+                                    : "account/restore_in_place";
+  Result<json::object> result =
+      cluster->call_server(account.record.owner.server, {operation, parameters, snapshot_file});
   if (result.has_error(ErrorCode::kNotOwner)) {
     return make_error(
         ErrorCode::kNotOwner,
@@ -215,12 +224,46 @@ Result<void> restore_in_place(Context& context, const RestoreOptions& options,
   }
   TDB_TRY(result);
   (*result)["name"] = options.name;
-  print_result(
-      context, *result,
-      fmt::format(
-          "Restored {}{} to sequence {}. To undo that, restore it in place with --to-sequence {}.",
-          options.name, options.database_name ? "/" + *options.database_name : "",
-          get_number(*result, "sequence"), get_number(*result, "undo_sequence")));
+  return result;
+}
+
+Result<void> restore_in_place(Context& context, const RestoreOptions& options,
+                              const json::value& time, File* snapshot_file) {
+  if (snapshot_file == nullptr && !options.sequence && !options.time) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--in-place requires --to-sequence, --to-time or --snapshot");
+  }
+  TDB_ASSIGN(const json::object result,
+             send_in_place_restore(context, options, time, snapshot_file));
+  print_result(context, result,
+               fmt::format("Restored {}{}{} to sequence {}. To undo that, restore it in place with "
+                           "--to-sequence {}.",
+                           options.name, options.database_name ? "/" + *options.database_name : "",
+                           options.table_name ? "." + *options.table_name : "",
+                           get_number(result, "sequence"), get_number(result, "undo_sequence")));
+  return {};
+}
+
+Result<void> run_clone(Context& context, const CloneOptions& options) {
+  const std::size_t separator = options.source_path.find('/');
+  if (separator == std::string::npos ||
+      !options.target_path.starts_with(options.source_path.substr(0, separator + 1))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected ACCOUNT/DATABASE and ACCOUNT/NEW_DATABASE of one account, found "
+                      "\"{}\" and \"{}\"",
+                      options.source_path, options.target_path);
+  }
+  RestoreOptions restore = options.restore;
+  restore.name = options.source_path.substr(0, separator);
+  restore.database_name = options.source_path.substr(separator + 1);
+  restore.clone_name = options.target_path.substr(separator + 1);
+  TDB_ASSIGN(const json::value time, encode_target_time(context, restore));
+  TDB_ASSIGN(json::object result, send_in_place_restore(context, restore, time, nullptr));
+  result.erase("undo_sequence");
+  result["database"] = *restore.clone_name;
+  print_result(context, result,
+               fmt::format("Created {} from {} as of sequence {}.", options.target_path,
+                           options.source_path, get_number(result, "sequence")));
   return {};
 }
 
@@ -228,6 +271,9 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
   if (options.restores_all != options.name.empty() ||
       options.restores_all == options.archive_url.empty()) {
     return Error{ErrorCode::kInvalidArgument, "either ACCOUNT or --all --archive URL is required"};
+  }
+  if (options.table_name && !options.database_name) {
+    return make_error(ErrorCode::kInvalidArgument, "--table requires --database");
   }
   if (options.restores_all) {
     return restore_all_accounts(context, options.archive_url, options.time);
@@ -305,7 +351,7 @@ void add_backup_commands(Command root) {
   restore.add_parameter("--snapshot", options.snapshot_path, "A file from `snapshot create`");
   restore
       .add_parameter("--from-account", options.source_name,
-                     "Use no snapshot: replay this account's history, if all of it is retained")
+                     "Use no snapshot file: replay this account's local and archived history")
       .exclude_option("--snapshot");
   restore.add_parameter(
       "--to-sequence", options.sequence,
@@ -328,6 +374,7 @@ void add_backup_commands(Command root) {
       .exclude_option("--password");
   restore.add_parameter("--database", options.database_name,
                         "With --in-place: restore only this database");
+  restore.add_parameter("--table", options.table_name, "With --database: restore only this table");
   restore.add_parameter("--archive", options.archive_url, "With --all: the archive's URL");
   restore.add_flag("--all", options.restores_all, "Fill an empty cluster from an archive")
       .exclude_option("--snapshot")
@@ -337,6 +384,16 @@ void add_backup_commands(Command root) {
       .exclude_option("--password")
       .exclude_option("--in-place")
       .exclude_option("--database");
+
+  Command clone = root.add_subcommand("clone", "Copy a database within its account");
+  CloneOptions& clone_options = clone.set_action(run_clone);
+  clone.add_parameter("SOURCE", clone_options.source_path, "ACCOUNT/DATABASE").set_required();
+  clone.add_parameter("TARGET", clone_options.target_path, "ACCOUNT/NEW_DATABASE").set_required();
+  clone.add_parameter("--to-sequence", clone_options.restore.sequence,
+                      "The last commit; by default the newest");
+  clone
+      .add_parameter("--to-time", clone_options.restore.time, "Include the commits up to this time")
+      .exclude_option("--to-sequence");
 }
 
 }  // namespace tenantdb::cli

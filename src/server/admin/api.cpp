@@ -35,6 +35,8 @@ constexpr Operation kOperations[] = {
     {"account/restore/activate_logins", activate_restored_logins, true},
     {"account/restore/release_login", release_transferable_login, true},
     {"account/restore_in_place", restore_in_place, true, true},
+    // A server that does not know "table" or "clone" would restore the whole database.
+    {"account/restore_selection", restore_in_place, true, true},
     {"account/resume", resume_account, true},
     {"account/sessions", list_sessions},
     {"account/show", show_account},

@@ -41,9 +41,11 @@ class InPlaceRestore {
         [this](txn::Space space) { return replay_->get_counter(space); },
         std::move(later_counters_)};
     TDB_ASSIGN(const Sequence undo_sequence,
-               sql::restore_databases(server_.runtime, account_, source,
-                                      {find_text(parameters_, "database"),
-                                       [this] { return request_.check_connected(); }}));
+               sql::restore_databases(
+                   server_.runtime, account_, source,
+                   {find_text(parameters_, "database"), find_text(parameters_, "table"),
+                    find_text(parameters_, "clone"), server_.sql_options.max_storage_bytes,
+                    [this] { return request_.check_connected(); }}));
     return json::object{{"server", server_.name},
                         {"sequence", to_number(target_)},
                         {"undo_sequence", to_number(undo_sequence)}};
@@ -94,6 +96,10 @@ class InPlaceRestore {
       }
       return extend_retained_range(target_);
     }
+    if (find_text(parameters_, "clone") && !find_number(parameters_, "to_sequence")) {
+      target_ = end_;
+      return {};
+    }
     target_ = Sequence{
         upload_
             ? find_number(parameters_, "to_sequence").value_or(to_number(manifest_.head.sequence))
@@ -124,6 +130,9 @@ class InPlaceRestore {
   Result<void> reconstruct_from_history() {
     TDB_ASSIGN(live_files_, account_.create_snapshot(txn::SnapshotScope::kTablesOnly));
     const Sequence end = live_files_->get_contents().head.sequence;
+    if (!find_text(parameters_, "to_time") && !find_number(parameters_, "to_sequence")) {
+      target_ = end;  // A clone of the current state.
+    }
     TDB_ASSIGN(std::set<txn::Space> dropped_spaces, scan_later_commits(end));
     if (!dropped_spaces.empty()) {
       TDB_ASSIGN(const bool is_replayed, replay_from_earlier_state());

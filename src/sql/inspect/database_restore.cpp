@@ -5,8 +5,13 @@
 
 #include "sql/catalog/annotation.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/event_timers.h"
 #include "sql/catalog/stored_form.h"
+#include "sql/ddl/names.h"
+#include "sql/inspect.h"
 #include "sql/inspect/catch_errors.h"
+#include "sql/inspect/space_differences.h"
+#include "sql/parser/printer.h"
 #include "txn/reservation_row.h"
 
 namespace tenantdb::sql {
@@ -48,19 +53,56 @@ std::vector<txn::Space> list_spaces(const Table& table) {
   return spaces;
 }
 
-std::unique_ptr<engine::Cursor> open_cursor(const engine::Snapshot& snapshot, txn::Space space,
-                                            std::string_view prefix = {}) {
-  std::string lower;
-  txn::append_engine_key(lower, space, prefix);
-  return snapshot.open_cursor({lower, engine::get_prefix_end(lower)});
+// Visits the databases and tables of `snapshot` that `options` selects, each database first.
+void visit_selection(const engine::Snapshot& snapshot, const DatabaseRestoreOptions& options,
+                     absl::FunctionRef<void(const Database&)> visit_database,
+                     absl::FunctionRef<void(const TablePtr&)> visit_table) {
+  const auto databases =
+      open_space_cursor(snapshot, {kSystemDatabase, txn::kCatalogSpace}, kDatabaseKeyPrefix);
+  while (get_or_throw(databases->next())) {
+    const Database database = decode_database(databases->value());
+    if (database.name != options.database_name.value_or(database.name)) {
+      continue;
+    }
+    visit_database(database);
+    const auto tables =
+        open_space_cursor(snapshot, {database.id, txn::kCatalogSpace}, kTableKeyPrefix);
+    while (get_or_throw(tables->next())) {
+      const auto table = std::make_shared<const Table>(decode_table(tables->value(), database));
+      if (table->definition->name == options.table_name.value_or(table->definition->name)) {
+        visit_table(table);
+      }
+    }
+  }
 }
 
-// Returns the key within its space, or nullopt at the end or if `cursor` is null.
-std::optional<std::string_view> read_next_key(engine::Cursor* cursor) {
-  if (cursor == nullptr || !get_or_throw(cursor->next())) {
-    return std::nullopt;
+// Compares the tables that keep their spaces with their earlier state, without any lock.
+void find_differences(const engine::Snapshot& source, const engine::Snapshot& live,
+                      const DatabaseRestoreOptions& options, SpaceDifferences& differences) {
+  std::map<std::pair<std::string, std::string>, TablePair> tables;
+  for (const auto side : {&TablePair::source, &TablePair::live}) {
+    visit_selection(
+        side == &TablePair::source ? source : live, options, [](const Database&) {},
+        [&](const TablePtr& table) {
+          tables[{table->database_name, table->definition->name}].*side = table;
+        });
   }
-  return cursor->key().substr(txn::kSpacePrefixBytes);
+  std::uint64_t key_count = 0;
+  const auto check_cancelled = [&] {
+    if (++key_count % kKeysPerCancellationCheck == 0) {
+      get_or_throw(options.check_not_cancelled());
+    }
+  };
+  for (const auto& [name, pair] : tables) {
+    if (pair.has_same_definition()) {
+      const std::vector<txn::Space> source_spaces = list_spaces(*pair.source);
+      const std::vector<txn::Space> live_spaces = list_spaces(*pair.live);
+      for (std::size_t index = 0; index < live_spaces.size(); ++index) {
+        differences.compare_spaces(source_spaces.at(index), live, live_spaces[index],
+                                   check_cancelled);
+      }
+    }
+  }
 }
 
 // One transaction that restores the databases. Methods throw SqlError.
@@ -68,27 +110,31 @@ class RestoreAttempt {
  public:
   // `deadlock_counts` outlives the attempt, and orders the table locks of the next one.
   RestoreAttempt(txn::Transaction& transaction, const RestoreSource& source,
-                 const DatabaseRestoreOptions& options, std::map<txn::Space, int>& deadlock_counts)
+                 const DatabaseRestoreOptions& options, SpaceDifferences& differences,
+                 std::map<txn::Space, int>& deadlock_counts)
       : transaction_(transaction),
         store_(transaction, txn::LockMode::kExclusive),
         source_(source),
         options_(options),
+        differences_(differences),
         deadlock_counts_(deadlock_counts) {}
 
-  Sequence run(Runtime& runtime, txn::Account& account) {
+  Sequence run(Runtime& runtime, txn::Account& account, const txn::CommitLimits& limits) {
+    differences_.follow_commits();
     get_or_throw(transaction_.begin_statement({.lock_timeout = kLockTimeout}));
     read_source_catalog();
-    lock_live_catalog();
+    options_.clone_name ? lock_clone_name() : lock_live_catalog();
     lock_live_tables();
     const Sequence previous_sequence = transaction_.get_latest_sequence();
     get_or_throw(account.wait_until_applied(previous_sequence, runtime.now() + kLockTimeout));
     live_snapshot_ = get_or_throw(account.get_snapshot());
+    differences_.follow_commits();
     for (const auto& [name, database] : databases_) {
       database.source ? restore_database(database) : remove_database(database);
     }
     set_annotation(kSystemDatabase);
     get_or_throw(options_.check_not_cancelled());
-    get_or_throw(transaction_.commit());
+    get_or_throw(transaction_.commit(limits));
     return previous_sequence;
   }
 
@@ -104,25 +150,30 @@ class RestoreAttempt {
   }
 
   void read_source_catalog() {
-    const auto databases =
-        open_cursor(source_.snapshot, {kSystemDatabase, txn::kCatalogSpace}, kDatabaseKeyPrefix);
-    while (get_or_throw(databases->next())) {
-      const Database database = decode_database(databases->value());
-      if (database.name != options_.database_name.value_or(database.name)) {
-        continue;
-      }
-      const txn::Space catalog{database.id, txn::kCatalogSpace};
-      require_source_space(catalog, database.name);
-      DatabasePair& pair = databases_[database.name];
-      pair.source = database;
-      const auto tables = open_cursor(source_.snapshot, catalog, kTableKeyPrefix);
-      while (get_or_throw(tables->next())) {
-        const auto table = std::make_shared<const Table>(decode_table(tables->value(), database));
-        for (const txn::Space space : list_spaces(*table)) {
-          require_source_space(space, database.name + "." + table->definition->name);
-        }
-        pair.tables[table->definition->name].source = table;
-      }
+    visit_selection(
+        source_.snapshot, options_,
+        [this](const Database& database) {
+          require_source_space({database.id, txn::kCatalogSpace}, database.name);
+          databases_[database.name].source = database;
+        },
+        [this](const TablePtr& table) {
+          for (const txn::Space space : list_spaces(*table)) {
+            require_source_space(space, table->database_name + "." + table->definition->name);
+          }
+          databases_[table->database_name].tables[table->definition->name].source = table;
+        });
+    if (databases_.empty() && (options_.table_name || options_.clone_name)) {
+      throw_storage_error(make_error(ErrorCode::kNotFound,
+                                     "no such database at sequence={}: name={}",
+                                     to_number(source_.sequence), *options_.database_name));
+    }
+  }
+
+  void lock_clone_name() {
+    validate_name(*options_.clone_name, "database", ErrorNumber::kWrongDatabaseName);
+    if (store_.find_database(*options_.clone_name)) {
+      throw_storage_error(make_error(ErrorCode::kAlreadyExists, "the database exists: name={}",
+                                     *options_.clone_name));
     }
   }
 
@@ -142,24 +193,61 @@ class RestoreAttempt {
       DatabasePair& pair = databases_[database.name];
       pair.live = database;
       for (const TablePtr& table : store_.list_tables(database)) {
-        pair.tables[table->definition->name].live = table;
+        if (is_selected(*table)) {
+          pair.tables[table->definition->name].live = table;
+        }
+      }
+      if (options_.table_name) {
+        require_free_trigger_names(pair);
+      }
+    }
+    if (options_.table_name && databases_.begin()->second.tables.empty()) {
+      throw_storage_error(make_error(ErrorCode::kNotFound, "no such table: name={}.{}",
+                                     *options_.database_name, *options_.table_name));
+    }
+  }
+
+  bool is_selected(const Table& table) const {
+    return table.definition->name == options_.table_name.value_or(table.definition->name);
+  }
+
+  void require_free_trigger_names(const DatabasePair& pair) {
+    const auto table = pair.tables.find(*options_.table_name);
+    if (table == pair.tables.end() || !table->second.source) {
+      return;
+    }
+    for (const ProgramDefinitionPtr& trigger : table->second.source->triggers) {
+      if (const auto holder = store_.find_trigger_table(pair.live->id, trigger->name);
+          holder && holder != options_.table_name) {
+        throw_storage_error(make_error(
+            ErrorCode::kFailedPrecondition,
+            "trigger={} now belongs to table={}; restore without --table", trigger->name, *holder));
       }
     }
   }
 
-  // Restoring only one side of a foreign key could leave rows without their parents.
+  // Restoring only one side of a foreign key could leave rows without their parents. A clone would
+  // constrain the parents of its original.
   void require_independent_database(const Database& database) {
-    const auto is_other = [&](const std::string& name) {
-      return !name.empty() && name != database.name;
+    const auto is_outside = [&](const std::string& database_name, const std::string& table_name) {
+      return (!database_name.empty() && database_name != database.name) ||
+             table_name != options_.table_name.value_or(table_name);
     };
     for (const TablePtr& table : store_.list_tables(database)) {
-      if (std::ranges::any_of(table->child_tables, is_other, &QualifiedName::database) ||
-          std::ranges::any_of(table->definition->foreign_keys, is_other,
-                              &ForeignKeyDefinition::parent_database)) {
-        throw_storage_error(make_error(
-            ErrorCode::kFailedPrecondition,
-            "a foreign key links {}.{} with another database; restore without --database",
-            database.name, table->definition->name));
+      const bool has_child = std::ranges::any_of(
+          table->child_tables,
+          [&](const QualifiedName& child) { return is_outside(child.database, child.name); });
+      const bool has_parent = std::ranges::any_of(
+          table->definition->foreign_keys, [&](const ForeignKeyDefinition& key) {
+            return is_outside(key.parent_database, key.parent_table);
+          });
+      if (is_selected(*table) && (has_child || has_parent)) {
+        throw_storage_error(
+            make_error(ErrorCode::kFailedPrecondition, "a foreign key links {}.{} with another {}",
+                       *options_.database_name, table->definition->name,
+                       options_.clone_name   ? "database, so it cannot be cloned"
+                       : options_.table_name ? "table; restore without --table"
+                                             : "database; restore without --database"));
       }
     }
   }
@@ -188,7 +276,10 @@ class RestoreAttempt {
     const std::uint64_t write_mark = transaction_.get_write_mark();
     Database database = *pair.source;
     database.id = pair.live ? pair.live->id : get_or_throw(transaction_.create_database());
-    store_.put_database(database);
+    database.name = options_.clone_name.value_or(database.name);
+    if (!options_.table_name || !pair.live) {
+      store_.put_database(database);
+    }
     for (const auto& [name, table] : pair.tables) {
       if (table.live && !table.has_same_definition()) {
         remove_table(*table.live);
@@ -243,10 +334,16 @@ class RestoreAttempt {
         store_.put_trigger_names(database, *table.source);
       }
     }
+    if (options_.table_name) {
+      return;
+    }
+    // An unfinished run of an event belongs to the original.
+    const std::string_view schedule_prefix = options_.clone_name ? kTimerKeyPrefix : "";
     for (const auto& [space, prefix] : {std::pair(txn::kCatalogSpace, kProgramKeyPrefix),
-                                        std::pair(txn::kScheduleSpace, std::string_view())}) {
+                                        std::pair(txn::kScheduleSpace, schedule_prefix)}) {
       const auto source =
-          pair.source ? open_cursor(source_.snapshot, {pair.source->id, space}, prefix) : nullptr;
+          pair.source ? open_space_cursor(source_.snapshot, {pair.source->id, space}, prefix)
+                      : nullptr;
       replace_keys({database, space}, source.get(), prefix);
     }
   }
@@ -254,6 +351,7 @@ class RestoreAttempt {
   Table create_table(const Table& source, const Database& database) {
     Table table = source;
     table.database = database.id;
+    table.database_name = database.name;
     table.valid_after = transaction_.get_latest_sequence();
     std::map<SpaceId, SpaceId> new_spaces;
     for (const txn::Space space : list_spaces(source)) {
@@ -287,7 +385,13 @@ class RestoreAttempt {
       return;
     }
     for (std::size_t index = 0; index < target_spaces.size(); ++index) {
-      replace_keys(target_spaces[index], open_cursor(source_.snapshot, source_spaces[index]).get());
+      const txn::Space space = target_spaces[index];
+      get_or_throw(transaction_.lock_space(space, txn::SpaceLockMode::kUpdate));
+      if (!differences_.visit_candidates(
+              source_spaces[index], live_snapshot_, space,
+              [&](const KeyDifference& key) { write_key(space, key); })) {
+        replace_keys(space, open_space_cursor(source_.snapshot, source_spaces[index]).get());
+      }
     }
     counters_.emplace_back(target.get_row_space(),
                            source_.get_counter(pair.source->get_row_space()));
@@ -316,22 +420,16 @@ class RestoreAttempt {
   // A null `source` is empty.
   void replace_keys(txn::Space space, engine::Cursor* source, std::string_view prefix = {}) {
     get_or_throw(transaction_.lock_space(space, txn::SpaceLockMode::kUpdate));
-    const std::unique_ptr<engine::Cursor> live = open_cursor(live_snapshot_, space, prefix);
-    std::optional<std::string_view> source_key = read_next_key(source);
-    std::optional<std::string_view> live_key = read_next_key(live.get());
-    while (source_key || live_key) {
-      const std::string_view key =
-          !source_key || (live_key && *live_key < *source_key) ? *live_key : *source_key;
-      const auto before = live_key == key ? std::optional(live->value()) : std::nullopt;
-      const auto after = source_key == key ? std::optional(source->value()) : std::nullopt;
-      if (before != after) {
-        get_or_throw(transaction_.write(space, key, before, after));
-      }
-      live_key = before ? read_next_key(live.get()) : live_key;
-      source_key = after ? read_next_key(source) : source_key;
-      if (++compared_key_count_ % kKeysPerCancellationCheck == 0) {
-        get_or_throw(options_.check_not_cancelled());
-      }
+    visit_key_pairs(*open_space_cursor(live_snapshot_, space, prefix), source,
+                    [&](const KeyDifference& key) { write_key(space, key); });
+  }
+
+  void write_key(txn::Space space, const KeyDifference& key) {
+    if (key.live != key.source) {
+      get_or_throw(transaction_.write(space, key.key, key.live, key.source));
+    }
+    if (++compared_key_count_ % kKeysPerCancellationCheck == 0) {
+      get_or_throw(options_.check_not_cancelled());
     }
   }
 
@@ -346,9 +444,12 @@ class RestoreAttempt {
   }
 
   void set_annotation(DatabaseId database, std::optional<DroppedDatabase> dropped = {}) {
+    const std::string action =
+        options_.clone_name ? fmt::format("CLONE {} AT", quote_identifier(*options_.database_name))
+                            : "RESTORE TO";
     get_or_throw(transaction_.set_annotation(
         database,
-        encode_annotation({fmt::format("RESTORE TO SEQUENCE {}", to_number(source_.sequence)),
+        encode_annotation({fmt::format("{} SEQUENCE {}", action, to_number(source_.sequence)),
                            std::move(dropped)})));
   }
 
@@ -356,6 +457,7 @@ class RestoreAttempt {
   CatalogStore store_;
   const RestoreSource& source_;
   const DatabaseRestoreOptions& options_;
+  SpaceDifferences& differences_;
   std::map<txn::Space, int>& deadlock_counts_;
   std::map<std::string, DatabasePair> databases_;
   engine::Snapshot live_snapshot_;
@@ -369,12 +471,25 @@ Result<Sequence> restore_databases(Runtime& runtime, txn::Account& account,
                                    const RestoreSource& source,
                                    const DatabaseRestoreOptions& options) {
   TDB_ASSIGN(const auto transactions, account.get_transactions());
+  TDB_ASSIGN(engine::Snapshot live, account.get_snapshot());
+  TDB_TRY(account.wait_until_applied(live.get_sequence(), runtime.now() + kLockTimeout));
+  SpaceDifferences differences(account, source.snapshot, live);
+  txn::CommitLimits limits;
+  if (options.clone_name) {
+    TDB_ASSIGN(const AccountLimits account_limits, get_account_limits(*transactions));
+    limits.max_data_bytes =
+        account_limits.max_storage_bytes.value_or(options.default_storage_limit);
+  } else {
+    TDB_TRY(catch_errors([&] { find_differences(source.snapshot, live, options, differences); }));
+  }
+  live = {};
   std::map<txn::Space, int> deadlock_counts;
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     TDB_TRY(options.check_not_cancelled());
     const auto transaction = transactions->begin({.is_single_statement = true});
     Result<Sequence> result = catch_errors([&] {
-      return RestoreAttempt(*transaction, source, options, deadlock_counts).run(runtime, account);
+      return RestoreAttempt(*transaction, source, options, differences, deadlock_counts)
+          .run(runtime, account, limits);
     });
     if (result.has_error(ErrorCode::kLockTimeout)) {
       break;
