@@ -35,3 +35,40 @@ checkpoint, whose files and WAL are intact, and a shared file that the next star
 | Write the files of all accounts, then one `syncfs` | Still one SST file, a `MANIFEST` and a compaction for each row. The CPU time stays, and the sync waits for unrelated data. |
 | Rewrite all tails at each checkpoint | Up to 256 MiB every 30 s for a few changed rows. |
 | **Append new records to a new shared file, and merge the newest files by size** | Chosen. It reuses the backlog chunks and redo that recovery already had. Each record is rewritten a logarithmic number of times, and a tail has as few parts. |
+
+## Deferral
+
+Shared files alone would have left two costs: a standby opened RocksDB for each row, and a restart opened every account with a
+tail. Making `applied` lag on closed copies was rejected, because feeds, moves, the archiver and `status` all read it. Instead a closed copy
+raises `applied` at once, and its open replays the tail. No caller changed.
+
+The price is that a closed copy's checks of a commit, and of its own files, wait for its next open: at 256 KiB, after 24 hours, at
+repeated reads on its owner, or at a takeover. Its sizes in `account list` also lack the tail.
+
+## Eviction
+
+Open copies are in a table that one task on a bulk loop scans every 4 s, and sooner when enough copies have opened to use up a
+budget. A use only sets a flag, so recency has the resolution of the scans. Closing needs no flush while the tail is small.
+The 30 s timer also released `AUTO_INCREMENT` reservations, and that part stays.
+
+## What went wrong
+
+| Guess or first version | Finding |
+|---|---|
+| The queue can learn of a flush at the next checkpoint. | Until then, streams read commits from it that retention had removed. Two tests of restores found that. Each flush now releases the tail. |
+| The chunks in memory are the newest of a queue. | A part can replace the middle of one. A spill now takes only the chunks after the last one on disk. |
+| The collector of pending spaces is harmless. | Its look at each open account counted as a use every 10 minutes, so no account would have reached 24 idle hours. |
+| An orderly stop is as fast as before. | It flushes a day's tails instead of 30 seconds'. With four flushes at a time that took 17 to 30 s for 5,000 copies on a busy machine; it now runs 32. |
+| A cold open can be made much cheaper here. | Its four thread switches became one. But of about 0.5 ms of CPU time, two thirds are in `DB::OpenForReadOnly`. Only reading SST files without a RocksDB instance would remove that. |
+| The store holds most of an idle server's memory. | Of 52 MB of live heap with 5,000 copies it held 15, of which 5 were empty `std::deque`s, now gone. Controllers held 25. A server with 50 copies already has 45 MiB resident. |
+
+## Checks
+
+- `SharedCheckpointTest` in `simulator_test` injects a power loss, a kill, an I/O error and a full disk at each change of the disk
+  in a checkpoint. It fails without the sync of the shared file, and without that of its directory. Another test cuts the power during
+  waves on 2,500 databases. Random seeds draw the tail's limit and the memory budget, and damage shared files.
+- On real processes with 2,500 accounts, checkpoints each second and a budget for 900 open copies, `kill -9` struck all servers eight times
+  with one copy and eight times with two. Of 1.2 million acknowledged commits none was lost or repeated, 19,000 were in flight, and `verify`
+  passed on every fifth account. No real power was cut.
+- One server with 25,000 new accounts and one copy was ready 2.2 to 2.4 s after `kill -9`, on a busy machine, with no account open.
+  The store took 0.15 s of that. It then had 411 MiB resident.
