@@ -3,17 +3,20 @@
 import math
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Iterator
 
 from driver.disk import EVICTION_INTERVAL_SECONDS, evict_table_files
 from driver.options import Options
-from harness import Account, Cluster
+from harness import Account, Cluster, wait_until
 from harness.background import run_in_background
 from harness.load import Group
 
 READ_RATE = 4000
+# A copy includes all younger commits.
+OMITTED_AGE_SECONDS = 5
 
 
 def grow_history(account: Account, mover: Group, history_ratio: float) -> None:
@@ -31,6 +34,14 @@ def grow_history(account: Account, mover: Group, history_ratio: float) -> None:
     with ThreadPoolExecutor(4) as executor:
         for _ in range(math.ceil(missing_bytes / (2 * mover["archive_bytes"]))):
             list(executor.map(rewrite_rows, status["databases"]))
+
+
+def wait_for_archive(options: Options, cluster: Cluster) -> None:
+    """Lets the archive take the loaded rows, which a copy would otherwise have to include."""
+    server = cluster.servers[0]
+    wait_until(
+        lambda: not server.read_metrics().get("tenantdb_archive_lag_seconds"), timeout=3600)
+    time.sleep(OMITTED_AGE_SECONDS * min(1, options.scale))
 
 
 def make_reader_groups(options: Options, mover: Group) -> list[Group]:

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, Callable
 
 from driver.move_conditions import (
-    evict_accounts, grow_history, list_account_ids, make_reader_groups,
+    evict_accounts, grow_history, list_account_ids, make_reader_groups, wait_for_archive,
 )
 from driver.options import STANDARD_RATE, Figures, Options, get_quantile
 from driver.resources import measure_write_bandwidth, sample_cpu_seconds, sample_peak_memory
@@ -93,6 +93,7 @@ def measure_moves(options: Options) -> Figures:
         cold_ids = list_account_ids(system.cluster) - neighbour_ids if options.is_cold else set()
         account = Account(system.cluster, "mover0", PASSWORD)
         grow_history(account, mover, options.history_ratio)
+        wait_for_archive(options, system.cluster)
         statuses = [account.get_status()]
         initial_commit_count = count_logged_commits(account)
         pids = {server.name: server.pid for server in system.cluster.servers}
@@ -229,6 +230,7 @@ def measure_concurrent_moves(options: Options) -> Figures:
             rate=options.mover_rate and options.scale_count(options.mover_rate),
         )
         options.prepare_groups(system, neighbours, movers)
+        wait_for_archive(options, system.cluster)
         report = run_moves(options, system.cluster.directory, neighbours, movers)
     mover_report, neighbour_report = report["groups"]["mover"], report["groups"]["shop"]
     return {
@@ -268,6 +270,7 @@ def measure_drain(options: Options) -> Figures:
     with closing(start_three_servers(options)) as system:
         group = make_drained_group(options, system.port)
         options.prepare_groups(system, group)
+        wait_for_archive(options, system.cluster)
         figures = run_drain(options, system.cluster.directory, group)
         log = "".join(server.read_log() for server in system.cluster.servers)
         return figures | summarize_steps(log, "shop")
