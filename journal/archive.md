@@ -62,12 +62,13 @@ the lower of its own and another server's. A standby accepts only an owner's mar
 | The snapshot lacks the files, and the destination removes them from the manifest before it installs it (chosen) | One more flush on the destination. Both sides apply the same function to the same manifest, so they agree on the files. |
 | Cut a change log file at the archived commit | Not built. It would save up to 8 MiB for each database that has committed in the last 5 s. |
 
-A gateway's known sequence is at most 2 s old, so the last 5 s cover the receipts of statements outside a transaction. A statement that has run for longer,
-on an owner that fails just after it has made a new standby, can lose its connection instead of learning its outcome.
+A gateway's known sequence is at most 2 s old when it sends a statement, so the last 5 s nearly always cover the receipts of statements outside a transaction.
+A gateway that is paused may ask for an outcome much later, and lost its sessions in the first version. Keeping 30 s would add 70 MB to the standard move. Instead,
+such a lookup reads the missing receipts from the archive, for at most 2 s. Other sessions do not wait for it.
 
 ## Reading through
 
-`AccountHistory` wraps a copy for the operator's commands. Replication, receipts and snapshots use the copy itself, so none of them can wait for the archive.
+`AccountHistory` wraps a copy for the operator's commands. Replication and open snapshots use the copy itself, so neither can wait for the archive.
 The chain is anchored at the hash before the copy's first record, which settles the timeline. Segment keys begin with their last sequence at a fixed width,
 so that a move lists only what the copy still has. A segment's key also has the first fragment of its oldest staged commit. Without that, a floor or a gap
 between a transaction's fragments and its commit would leave a commit that is listed and cannot be read.

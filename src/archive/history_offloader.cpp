@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "archive/account_history.h"
 #include "archive/archive.pb.h"
 #include "base/hash.h"
 #include "base/log.h"
@@ -22,6 +23,34 @@ constexpr std::uint64_t kCopyBytesPerSecond = 100 << 20;
 constexpr Duration kMinLookupTimeout = 1s;
 constexpr Duration kMaxLookupTimeout = 60s;
 constexpr int kTrimsPerLocalAge = 4;
+constexpr Duration kReceiptTimeout = 2s;
+constexpr std::size_t kReadBytes = std::size_t{1} << 20;
+
+Result<std::vector<txn::ArchivedReceipt>> collect_receipts(Repository& repository,
+                                                           txn::Account& account,
+                                                           SequenceRange range,
+                                                           TimePoint deadline) {
+  AccountHistory history(&repository, account, /*pack_servers=*/{});
+  TDB_ASSIGN(const auto stream, history.open_stream(range.after));
+  std::vector<txn::ArchivedReceipt> receipts;
+  for (std::string records; stream->get_sequence() < range.through; records.clear()) {
+    TDB_TRY(stream->read_records(records, kReadBytes));
+    if (records.empty() || repository.get_runtime().now() >= deadline) {
+      return Error{ErrorCode::kTimeout, "the archived commits were not read in time"};
+    }
+    for (std::string_view rest = records; !rest.empty();) {
+      const changelog::Record record = changelog::take_record(rest);
+      TDB_TRY(record.visit_mutations([&](const changelog::Mutation& mutation) {
+        if (mutation.kind == changelog::Mutation::Kind::kReceipt &&
+            record.header.sequence <= range.through) {
+          receipts.push_back({record.header.sequence, std::string(mutation.annotation)});
+        }
+        return Result<void>();
+      }));
+    }
+  }
+  return receipts;
+}
 
 // Returns the first commit after which the segments that lead to `head` are readable, but not one
 // before `after`. `listing` omits the segments that end by `after`.
@@ -107,46 +136,75 @@ Result<std::shared_ptr<txn::Account>> HistoryOffloader::restore_copy(
   return copy;
 }
 
-SequenceRange HistoryOffloader::find_omittable_range(txn::CopyKey key,
-                                                     const std::string& peer_address,
-                                                     absl::FunctionRef<bool()> is_cancelled) {
-  struct Lookup {
-    SequenceRange range;
+template <typename T>
+Result<T> HistoryOffloader::run_lookup(std::function<Result<T>()> lookup, TimePoint deadline,
+                                       absl::FunctionRef<bool()> is_cancelled) {
+  struct State {
+    Result<T> result = T();
     std::atomic<bool> has_ended = false;  // The task has, or the wait for it.
     Event finished;
   };
+  const Error timeout{ErrorCode::kTimeout, "the archive does not answer in time"};
+  if (overdue_count_ > 0) {
+    return timeout;
+  }
+  const auto state = std::make_shared<State>();
+  tasks_.spawn(
+      "archive-lookup",
+      [this, lookup = std::move(lookup), state] {
+        state->result = lookup();
+        overdue_count_ -= state->has_ended.exchange(true) ? 1 : 0;
+        state->finished.set();
+      },
+      Placement::kBulkLoop);
+  while (!state->finished.wait_until(std::min(deadline, runtime_.now() + kCancelPollInterval))) {
+    if (is_cancelled()) {
+      return Error{ErrorCode::kCancelled, "the lookup is no longer needed"};
+    }
+    if (runtime_.now() >= deadline) {
+      TDB_PROBE("archive.lookup_timed_out");
+      overdue_count_ += state->has_ended.exchange(true) ? 0 : 1;
+      return timeout;
+    }
+  }
+  return std::move(state->result);
+}
+
+SequenceRange HistoryOffloader::find_omittable_range(txn::CopyKey key,
+                                                     const std::string& peer_address,
+                                                     absl::FunctionRef<bool()> is_cancelled) {
   const std::shared_ptr<txn::Account> account = store_.find_copy(key);
   const std::uint64_t log_bytes = account ? account->get_statistics().log_bytes : 0;
-  if (log_bytes < options_.get_min_segment_bytes() || overdue_count_ > 0) {
+  if (log_bytes < options_.get_min_segment_bytes()) {
     return {};
   }
   const TimePoint deadline =
       runtime_.now() + std::clamp<Duration>(std::chrono::seconds(log_bytes / kCopyBytesPerSecond),
                                             kMinLookupTimeout, kMaxLookupTimeout);
-  const auto lookup = std::make_shared<Lookup>();
-  const auto run_lookup = [this, account, peer_address, deadline, lookup] {
-    const Result<SequenceRange> range = find_shared_range(*account, peer_address, deadline);
-    if (range.ok()) {
-      lookup->range = *range;
-    } else {
-      log_warning("a new copy gets all local history: account_id={:016x} error={}",
-                  to_number(account->get_key().account), range.error().message);
-    }
-    overdue_count_ -= lookup->has_ended.exchange(true) ? 1 : 0;
-    lookup->finished.set();
-  };
-  tasks_.spawn("archive-lookup", run_lookup, Placement::kBulkLoop);
-  while (!lookup->finished.wait_until(std::min(deadline, runtime_.now() + kCancelPollInterval))) {
-    if (is_cancelled()) {
-      return {};
-    }
-    if (runtime_.now() >= deadline) {
-      TDB_PROBE("archive.lookup_timed_out");
-      overdue_count_ += lookup->has_ended.exchange(true) ? 0 : 1;
-      return {};
-    }
+  const Result<SequenceRange> range = run_lookup<SequenceRange>(
+      [=, this] { return find_shared_range(*account, peer_address, deadline); }, deadline,
+      is_cancelled);
+  if (!range.ok() && !range.has_error(ErrorCode::kCancelled)) {
+    log_warning("a new copy gets all local history: account_id={:016x} error={}",
+                to_number(key.account), range.error().message);
   }
-  return lookup->range;
+  return range.ok() ? *range : SequenceRange();
+}
+
+Result<std::vector<txn::ArchivedReceipt>> HistoryOffloader::read_receipts(txn::CopyKey key,
+                                                                          SequenceRange range) {
+  const std::shared_ptr<txn::Account> account = store_.find_copy(key);
+  const TimePoint deadline = runtime_.now() + kReceiptTimeout;
+  using Receipts = std::vector<txn::ArchivedReceipt>;
+  Result<Receipts> receipts =
+      account == nullptr
+          ? Error{ErrorCode::kNotOwner, "the copy has been deleted"}
+          : run_lookup<Receipts>(
+                [=, this] { return collect_receipts(repository_, *account, range, deadline); },
+                deadline, [this] { return stopped_.is_set(); });
+  // For the caller, this is like the end of retention. It is no damage of the copy.
+  return receipts.ok() ? std::move(receipts)
+                       : Error{ErrorCode::kNotFound, receipts.error().message};
 }
 
 Result<SequenceRange> HistoryOffloader::find_shared_range(txn::Account& account,

@@ -25,6 +25,8 @@ class HistoryOffloader final : public cluster::HistoryArchive {
 
   SequenceRange find_omittable_range(txn::CopyKey key, const std::string& peer_address,
                                      absl::FunctionRef<bool()> is_cancelled) override;
+  // For txn::StoreOptions. Fails after 2 s.
+  Result<std::vector<txn::ArchivedReceipt>> read_receipts(txn::CopyKey key, SequenceRange range);
   Result<std::shared_ptr<txn::Account>> restore_copy(
       txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
       Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) override;
@@ -45,6 +47,11 @@ class HistoryOffloader final : public cluster::HistoryArchive {
     Duration delay{};
   };
 
+  // Runs `lookup` on a task that may outlive the call. Fails at once while an earlier one is
+  // overdue.
+  template <typename T>
+  Result<T> run_lookup(std::function<Result<T>()> lookup, TimePoint deadline,
+                       absl::FunctionRef<bool()> is_cancelled);
   // Considers the segments whose commits are at least `min_age` old.
   Result<FoundRange> find_range(txn::Account& account, Duration min_age);
   Result<SequenceRange> find_shared_range(txn::Account& account, const std::string& peer_address,

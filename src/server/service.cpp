@@ -195,7 +195,14 @@ void Service::hand_over_accounts() {
 
 Result<void> Service::open_storage() {
   FileSystem& file_system = get_posix_file_system();
-  TDB_ASSIGN(store_, txn::Store::open(runtime_, file_system, configuration_.store));
+  txn::StoreOptions store_options = configuration_.store;
+  if (!configuration_.archive.store.url.empty()) {
+    // Only sessions call it, and none starts before the offloader exists.
+    store_options.read_archived_receipts = [this](txn::CopyKey key, txn::SequenceRange range) {
+      return history_offloader_->read_receipts(key, range);
+    };
+  }
+  TDB_ASSIGN(store_, txn::Store::open(runtime_, file_system, std::move(store_options)));
   const std::string upload_directory = configuration_.store.directory + "/uploads";
   TDB_TRY(remove_tree(file_system, upload_directory));
   cluster::ClusterOptions options = configuration_.cluster;

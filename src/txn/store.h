@@ -20,6 +20,14 @@ namespace tenantdb::txn {
 
 class Replay;
 
+struct ArchivedReceipt {
+  Sequence sequence{};
+  std::string bytes;
+};
+// Returns the receipts of commits that a copy's files lack, in order. It returns promptly.
+using ArchivedReceiptReader =
+    std::function<Result<std::vector<ArchivedReceipt>>(CopyKey key, SequenceRange range)>;
+
 struct StoreOptions {
   std::string directory;  // Created if missing.
   // If set, an existing directory that holds the WAL. After a change, open() moves the WAL.
@@ -72,6 +80,8 @@ struct StoreOptions {
 
   // Background I/O may make a WAL sync take twice as long as usual, plus this.
   Duration io_latency_allowance = std::chrono::milliseconds(1);
+
+  ArchivedReceiptReader read_archived_receipts;  // Empty without an archive.
 
   engine::EnvironmentOptions engine;
   TransactionLimits transactions;

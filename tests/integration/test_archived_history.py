@@ -4,12 +4,15 @@ import secrets
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
 from harness import CommandError, query_rows, wait_until
 from harness.archive import (create_shop, damage_object, insert_row, read_ids, restore_all,
                              wait_until_archived)
+from harness.reply_proxy import ReplyProxy
 
 MIN_OMITTED_AGE_SECONDS = 5
 ZSTD_MAGIC = bytes.fromhex("28b52ffd")
@@ -97,6 +100,24 @@ def test_open_snapshot_keeps_its_history_in_a_move(make_source, directory):
         directory.rename(directory.with_name("unmounted"))
         assert get_shop(account)["oldest_position"] > 10
         assert query_rows(reader, "SELECT id FROM shop.t") == [(1,)]
+
+
+def test_lost_reply_is_recovered_from_an_archived_receipt(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1, settings={
+        "archive.upload_interval": "100ms", "archive.pack_age": "100ms"})
+    with closing(ReplyProxy(cluster.servers[0])) as proxy, ThreadPoolExecutor() as pool:
+        cluster.start()
+        account = create_shop(cluster, "acme")
+        with account.connect(server="g0") as connection:
+            query_rows(connection, "DO 0")  # An idle session would first ask for the sequence.
+            proxy.drop_replies()
+            insertion = pool.submit(connection.query, "INSERT INTO shop.t VALUES (1, '')")
+            wait_until(lambda: read_ids(cluster, "acme") == [1])
+            wait_until_archived(cluster)
+            wait_until(lambda: not any(cluster.directory.glob("archive/packs/s0/*")))
+            discard_local_history(account)
+            proxy.reset_connections()
+            assert insertion.result() == 1
 
 
 def test_archive_that_only_one_server_reaches_lets_no_history_go(make_source, directory):

@@ -103,7 +103,7 @@ def test_configuration_with_byte_order_mark_and_crlf(configuration_path: Path) -
 @pytest.mark.parametrize("addition, message", [
     ("[storage]\nblock_cash = 1", "storage.block_cash: unknown setting"),
     ("[storage]\nblock_cache = '1 parsec'", "storage.block_cache: expected a size"),
-    ("[replication]\ncopies = 3", "replication.copies: expected 1 to 2, found 3"),
+    ("[replication]\ncopies = 4", "replication.copies: expected 1 to 3, found 4"),
     ("[replication]\nlease_duration = 800", "replication.lease_duration: expected a duration"),
     ("[replication]\nlease_duration = '20ms'", "standby_timeout < replication.lease_duration"),
     ("[log\n", "tenantdb.toml:"),

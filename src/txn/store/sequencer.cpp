@@ -447,6 +447,16 @@ Result<void> Sequencer::visit_history(Sequence after, Sequence through, ChangeVi
 
 Result<void> Sequencer::visit_receipts(Sequence after, Sequence through, ReceiptVisitor visitor) {
   TDB_TRY(log_.wait_for_progress(&Progress::applied, through, kNoDeadline, term_.get()));
+  // Only a session whose gateway has been silent for several seconds gets here.
+  if (const Sequence removed = std::min(through, storage_->get_logs().get_removed_sequence());
+      after < removed && context_.options.read_archived_receipts) {
+    TDB_ASSIGN(const auto receipts, context_.options.read_archived_receipts(
+                                        storage_manager_.get_key(), {after, removed}));
+    for (const ArchivedReceipt& receipt : receipts) {
+      TDB_TRY(visitor(receipt.sequence, receipt.bytes));
+    }
+    after = removed;
+  }
   return visit_records(after, through, [&](const changelog::Record& record) {
     return record.visit_mutations([&](const Mutation& mutation) {
       return mutation.kind == Mutation::Kind::kReceipt

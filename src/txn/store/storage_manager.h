@@ -29,6 +29,7 @@ class StorageManager {
   StorageManager(StoreContext& context, AccountLog& log, const CopyImage& image,
                  std::function<void(const Error&)> on_corruption);
 
+  CopyKey get_key() const { return key_; }
   const std::string& get_directory() const { return directory_; }
   StorageSummary get_summary() const;
   bool has_schedule() const;
