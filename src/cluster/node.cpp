@@ -115,6 +115,7 @@ class Node::Implementation final : public Membership::Host {
                            net::RpcStream& stream);
   void run_housekeeping();
   void run_membership();
+  void run_peer_classification();
   void stop_roles();
 };
 
@@ -207,6 +208,8 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   tasks.spawn(
       "loop watchdog", [this] { replication.watchdog.run(context.stopped); },
       Placement::kControlLoop);
+  tasks.spawn(
+      "peer classification", [this] { run_peer_classification(); }, Placement::kRoleLoop);
   tasks.spawn("disk monitor", [this] {
     while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
       disks.take_sample();
@@ -343,6 +346,27 @@ void Node::Implementation::run_membership() {
       std::ignore = routes.get_addresses().refresh_addresses(
           detector.list_peers_since(std::exchange(peer_check_time, runtime.now())),
           writer.make_deadline());
+    }
+  }
+}
+
+void Node::Implementation::run_peer_classification() {
+  while (!context.stopped.wait_until(runtime.now() + PeerClassifier::kInterval)) {
+    PeerClassifier::Verdict verdict =
+        replication.peer_classifier.classify_peers(runtime.now(), disks.get_latest_sync_time());
+    for (const auto& [server, reason] : verdict.exclusions) {
+      TDB_PROBE("cluster.peer_excluded");
+      log_warning("avoiding a peer: server={}: {}", server, reason);
+    }
+    if (verdict.has_changed) {
+      wake_controllers();
+    }
+    // The heartbeats of a link to any other peer give the comparison.
+    if (std::vector<std::string>& servers = verdict.unverified_servers; !servers.empty()) {
+      std::ranges::copy(replication.list_unfit_peers(), std::back_inserter(servers));
+      if (const Result<std::string> server = peers.choose_peer(servers, false); server.ok()) {
+        links.open_link(*server);
+      }
     }
   }
 }

@@ -39,6 +39,7 @@ struct ClusterOptions {
   // event loop counts as stopped after the same time.
   Duration disk_timeout = 5s;
   Duration slow_sync_time = 80ms;                 // See DiskClassifier.
+  Duration slow_standby_delay = 15ms;             // See PeerClassifier.
   WallTime certificate_expiry = WallTime::max();  // Of this server; see DiskMonitor.
   // How long an owner waits for a lost standby to return before it copies to another server.
   Duration rebuild_delay = 10s;

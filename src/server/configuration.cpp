@@ -243,6 +243,9 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_duration("replication.slow_sync_time", options.slow_sync_time, 1ms,
                         "A server gives up its accounts and standbys when its WAL syncs keep "
                         "taking this long, and eight times as long as those of most peers.");
+  settings.add_duration("replication.slow_standby_delay", options.slow_standby_delay, 1ms,
+                        "An owner replaces a standby that has begun to add this much to each "
+                        "commit, and four times as much as its other peers.");
   settings.add_duration("replication.rebuild_delay", options.rebuild_delay, 0s,
                         "How long an owner waits for a lost standby before it copies elsewhere.");
   settings.add_duration("replication.restore_delay", options.restore_delay, 0s,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 
@@ -16,6 +17,7 @@
 #include "cluster/options.h"
 #include "cluster/replication/disk_monitor.h"
 #include "cluster/replication/feed_ids.h"
+#include "cluster/replication/peer_classifier.h"
 #include "cluster/replication/term_table.h"
 #include "cluster/replication/transfer_scheduler.h"
 #include "cluster/task_pool.h"
@@ -46,11 +48,19 @@ struct ReplicationContext {
   Mutex verification_mutex;  // Held while a CopyCheck reads a whole copy.
   ActorScheduler actors{runtime, tasks, options.idle_request_count};
   LoopWatchdog watchdog{runtime};
+  PeerClassifier peer_classifier{options.slow_standby_delay};
   // A catch-up may wait long for a transfer, so those that clients may wait for have their own
   // pool.
   TaskPool urgent_catch_ups{tasks, "catch-up", Placement::kCurrentLoop, 1024};
   TaskPool other_catch_ups{tasks, "catch-up", Placement::kCurrentLoop, 512};
   TaskPool copy_checks{tasks, "copy check", Placement::kBulkLoop, 256};
+
+  // The servers that get no new copy from this one.
+  std::vector<std::string> list_unfit_peers() const {
+    std::vector<std::string> servers = disks.list_degraded_peers();
+    std::ranges::copy(peer_classifier.list_excluded_peers(), std::back_inserter(servers));
+    return servers;
+  }
 
   // Whether idle accounts wait for their turn, so that a missing feed proves nothing about them.
   bool has_backlog() const { return actors.has_backlog() || urgent_catch_ups.is_full(); }

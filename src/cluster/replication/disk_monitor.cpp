@@ -123,9 +123,15 @@ Duration DiskMonitor::get_peak_sync_time() const {
   return sync_times_.empty() ? Duration::zero() : std::ranges::max(sync_times_);
 }
 
+Duration DiskMonitor::get_latest_sync_time() const {
+  const std::lock_guard guard(lock_);
+  return sync_times_.empty() ? Duration::zero() : sync_times_.front();
+}
+
 wire::DiskReport DiskMonitor::make_report() const {
   wire::DiskReport report;
   report.set_sync_time_ns(get_peak_sync_time().count());
+  report.set_latest_sync_time_ns(get_latest_sync_time().count());
   report.set_is_degraded(is_degraded_);
   return report;
 }

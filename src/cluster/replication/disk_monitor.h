@@ -32,6 +32,8 @@ class DiskMonitor {
   bool is_degraded() const { return is_degraded_; }
   // The longest of the last few samples.
   Duration get_peak_sync_time() const;
+  // 0 without a write in the last sample.
+  Duration get_latest_sync_time() const;
 
   wire::DiskReport make_report() const;
   void record_report(const std::string& server, const wire::DiskReport& report);

@@ -157,6 +157,9 @@ void FailureDetector::run_probes(const std::string& server, Peer& peer) {
       log_warning("lost a peer: server={} probe={} silence_ms={:.0f}", server,
                   verdict == Verdict::kRefused ? "refused" : "unanswered",
                   to_milliseconds(runtime.now() - contact_time));
+      if (verdict == Verdict::kSilent) {
+        context_.peer_classifier.record_silence(server, runtime.now());
+      }
       listener_.on_peer_lost();
     }
     retry_delay =

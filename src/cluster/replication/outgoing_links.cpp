@@ -172,11 +172,14 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
     link.peer_incarnation = Incarnation{reply.incarnation()};
     monitor.record_heartbeat(reply.has_backlog());
     context_.disks.record_report(server, reply.disk());
+    const Duration round_trip = now - TimePoint(Duration(reply.send_time_ns()));
+    context_.peer_classifier.add_sample(server,
+                                        {round_trip, Duration(reply.disk().latest_sync_time_ns()),
+                                         !reply.draining() && !reply.disk().is_degraded()});
     answered.set();
     if (now >= update_time) {
       update_time = now + kFeedUpdateInterval - options.heartbeat_interval / 2;
-      const Heartbeat heartbeat{now - TimePoint(Duration(reply.send_time_ns())), reply.draining(),
-                                !reply.has_unconfirmed_disk()};
+      const Heartbeat heartbeat{round_trip, reply.draining(), !reply.has_unconfirmed_disk()};
       update_feeds(link, heartbeat, std::exchange(last_heartbeat, heartbeat));
       if (check_idle(server, link.has_feeds())) {
         break;

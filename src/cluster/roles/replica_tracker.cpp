@@ -197,6 +197,9 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
   if (!is_standby && !is_destination_ && context_.replication.disks.is_peer_degraded(server)) {
     return ReplicaState::kLost;
   }
+  if (!describe_exclusion().empty()) {
+    return ReplicaState::kLost;
+  }
   if (status_.phase == FeedPhase::kFollowing) {
     if (!is_standby && corruption_) {
       return ReplicaState::kUnusable;
@@ -223,6 +226,13 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
                                   : (error_ && error_->code == ErrorCode::kPermissionDenied) ||
                                         get_stall_duration() > options.rebuild_delay;
   return is_lost ? ReplicaState::kLost : ReplicaState::kJoining;
+}
+
+// A move goes where the operator has asked.
+std::string ReplicaTracker::describe_exclusion() const {
+  return is_destination_
+             ? ""
+             : context_.replication.peer_classifier.describe_exclusion(get_location().server);
 }
 
 bool ReplicaTracker::has_standby_failed() const {
@@ -252,6 +262,7 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
   const CopyProgress& progress = *parameters_.progress;
   const OutgoingFeed* const feed = get_following_feed();
   const ReplicaState state = get_state(is_standby);
+  const std::string problem = error_ ? error_->message : describe_exclusion();
   return {.location = parameters_.replica,
           .state = state,
           .feed = status_,
@@ -262,9 +273,9 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .has_all_commits = status_.durable >= parameters_.account->get_progress().committed,
           .error = state == ReplicaState::kUnusable && !error_ ? corruption_ : error_,
           .has_failed_repeatedly = has_failed_repeatedly(),
-          .delay_reason = error_
-                              ? fmt::format("{}: {}", parameters_.replica.server, error_->message)
-                              : status_.detail,
+          .delay_reason = problem.empty()
+                              ? status_.detail
+                              : fmt::format("{}: {}", parameters_.replica.server, problem),
           .stall_duration = get_stall_duration(),
           .copied_bytes = progress.copied_bytes,
           .total_bytes = progress.total_bytes,

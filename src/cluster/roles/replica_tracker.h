@@ -48,6 +48,8 @@ class ReplicaTracker {
   bool has_failed_repeatedly() const;
   // Frees the snapshot and the history that an interrupted transfer pins.
   void release_transfer();
+  // See PeerClassifier.
+  std::string describe_exclusion() const;
   // Requires: the feed is not following.
   bool has_standby_failed() const;
   // Accounts for pinned bytes and feeds the throttle, while the replica is behind.

@@ -149,7 +149,8 @@ class SimulatedStream final : public net::Stream {
     remote_.link_free_time = std::max(remote_.link_free_time, scheduler_.now()) +
                              Duration(1s) * bytes.size() / fabric_.options_.bytes_per_second;
     remote_.incoming.push_back(
-        {remote_.link_free_time + fabric_.draw_latency(), std::string(bytes)});
+        {remote_.link_free_time + fabric_.draw_latency() + fabric_.send_delays_[local_.host],
+         std::string(bytes)});
     remote_.incoming_bytes += bytes.size();
     connection_->changed.notify_all();
   }

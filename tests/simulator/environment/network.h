@@ -39,6 +39,8 @@ class Fabric {
   // Only new connections from `source` hang, as after a partition that has lost their first packet.
   void block_connects(const std::string& source, const std::string& destination);
   void unblock_all_links();
+  // Adds `delay` to all data that `host` sends from now on.
+  void set_send_delay(const std::string& host, Duration delay) { send_delays_[host] = delay; }
   void reset_random_connection();
   // Both ends fail at once, and all data in flight is lost.
   void reset_connections(const std::string& host, const std::string& other_host);
@@ -63,6 +65,7 @@ class Fabric {
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::pair<std::string, std::string>> blocked_connects_;
   std::set<std::string> silent_hosts_;
+  std::map<std::string, Duration> send_delays_;
   std::map<std::string, std::shared_ptr<ListenQueue>> listeners_;  // By address.
   std::vector<std::weak_ptr<Connection>> connections_;
   Signal link_changed_;

@@ -242,7 +242,9 @@ TEST(FailoverTest, CopyOnASlowDiskIsReplacedAndTheDiskRecovers) {
   for (const bool slows_owner : {true, false}) {
     for (const int sync_milliseconds : {100, 400, 4000}) {
       SCOPED_TRACE(fmt::format("slows_owner={} sync_ms={}", slows_owner, sync_milliseconds));
-      ScriptedCluster::run(make_fixed_sync_scenario(3), [&](ScriptedCluster& cluster) {
+      Scenario scenario = make_fixed_sync_scenario(3);
+      scenario.cluster.slow_standby_delay = 1h;  // The server must find its own disk slow.
+      ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
         cluster.create_account("shop", "s0");
         const std::string server =
             slows_owner ? "s0" : cluster.get_record("shop").get_first_standby()->server;

@@ -1,0 +1,95 @@
+#include <gmock/gmock.h>
+
+#include "simulator/tests/scripted_cluster.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+// Returns the standby's server.
+std::string create_shop(ScriptedCluster& cluster) {
+  cluster.create_account("shop", "s0");
+  cluster.root.sleep_for(2s);
+  return cluster.get_record("shop").standbys.at(0).server;
+}
+
+bool is_standby(ScriptedCluster& cluster, const std::string& server) {
+  return std::ranges::count(cluster.get_record("shop").standbys, server,
+                            &cluster::CopyLocation::server) != 0;
+}
+
+void expect_replacement(const std::function<void(ScriptedCluster&, const std::string&)>& fault) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [&](ScriptedCluster& cluster) {
+    const std::string standby = create_shop(cluster);
+    Writer writer(cluster, "shop", 20ms);
+    cluster.root.sleep_for(2s);
+    fault(cluster, standby);
+    EXPECT_TRUE(cluster.wait_until([&] { return !is_standby(cluster, standby); }, 3s));
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }, 3s));
+    EXPECT_FALSE(cluster.wait_until([&] { return is_standby(cluster, standby); }, 60s));
+    writer.stop();
+    EXPECT_EQ(writer.get_error_count(), 0);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(SlowStandbyTest, StandbyBehindASlowLinkIsReplaced) {
+  expect_replacement([](ScriptedCluster& cluster, const std::string& standby) {
+    cluster.fabric.set_send_delay(standby, 20ms);
+  });
+}
+
+TEST(SlowStandbyTest, StandbyWithSlowSyncsIsReplaced) {
+  expect_replacement([](ScriptedCluster& cluster, const std::string& standby) {
+    cluster.get_machine(standby).get_disk().set_sync_time_factor(60);
+  });
+}
+
+TEST(SlowStandbyTest, SharedSlowdownMovesNothing) {
+  using Hosts = std::vector<std::string>;
+  for (const Hosts& hosts : {Hosts{"s0"}, Hosts{"s1", "s2"}, Hosts{"s0", "s1", "s2"}}) {
+    ScriptedCluster::run(make_scripted_scenario(3, 2), [&](ScriptedCluster& cluster) {
+      create_shop(cluster);
+      const cluster::AccountRecord record = cluster.get_record("shop");
+      const Writer writer(cluster, "shop", 50ms);
+      for (const std::string& host : hosts) {
+        cluster.fabric.set_send_delay(host, 20ms);
+      }
+      cluster.root.sleep_for(30s);
+      EXPECT_EQ(cluster.get_record("shop"), record);
+    });
+  }
+}
+
+TEST(SlowStandbyTest, SlowStandbyStaysWithoutAnotherServer) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    const std::string standby = create_shop(cluster);
+    cluster.fabric.set_send_delay(standby, 20ms);
+    EXPECT_FALSE(cluster.wait_until([&] { return !is_standby(cluster, standby); }, 30s));
+  });
+}
+
+TEST(SlowStandbyTest, StandbyThatHasAlwaysBeenDistantStays) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    cluster.fabric.set_send_delay("s1", 20ms);
+    cluster.fabric.set_send_delay("s2", 20ms);
+    const std::string standby = create_shop(cluster);
+    cluster.fabric.set_send_delay(standby == "s1" ? "s2" : "s1", 0ms);
+    EXPECT_FALSE(cluster.wait_until([&] { return !is_standby(cluster, standby); }, 30s));
+  });
+}
+
+TEST(SlowStandbyTest, FlappingStandbyIsNotReadmitted) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    const std::string standby = create_shop(cluster);
+    const Writer writer(cluster, "shop", 20ms);
+    for (int pause_count = 0; pause_count < 20; ++pause_count) {
+      EXPECT_TRUE(pause_count < 4 || !is_standby(cluster, standby)) << pause_count;
+      cluster.get_machine(standby).pause(500ms);
+      cluster.root.sleep_for(2s);
+    }
+    EXPECT_TRUE(cluster.is_converged("shop"));
+  });
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator
