@@ -27,6 +27,7 @@ from driver.heavy_account import CASES, measure_heavy_account
 from driver.moves import MOVER_RATE, measure_concurrent_moves, measure_drain, measure_moves
 from driver.network import EmulatedNetwork
 from driver.options import Figures, Options, Results
+from driver.overload import measure_overload
 from driver.replays import measure_replays
 from driver.remote_moves import measure_remote_drain, measure_remote_moves
 from driver.stability import measure_stability
@@ -48,6 +49,7 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "dense-kill": partial(measure_dense_failover, kind="kill"),
     "dense-pause": partial(measure_dense_failover, kind="pause"),
     "dense-kill-contended": partial(measure_dense_failover, kind="kill", has_contention=True),
+    "overload": measure_overload,
     "saturation": partial(measure_stability, drops_packets=False),
     "packet-loss": partial(measure_stability, drops_packets=True),
     "replay-kill": partial(measure_replays, is_paused=False),

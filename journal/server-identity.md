@@ -78,7 +78,7 @@ once every registration announces support.
 
 **Members** have since been built, in another form: see [witnesses](witnesses.md).
 
-**One write for each pair.** The key `pairs/OWNER/STANDBY` holds `{owner_incarnation, standby_incarnation, term, fenced_side}`,
+**One write for each pair.** [Ordering the writes](dense-failover.md) was chosen instead. The key `pairs/OWNER/STANDBY` holds `{owner_incarnation, standby_incarnation, term, fenced_side}`,
 and an account's record holds the `term` under which it was written. A failover or a standby's removal is one compare-and-swap that raises
 `term` and sets `fenced_side`; it stays set until each record of an earlier term has been rewritten. The effective record is a pure function of both
 keys, as `hand_over()` is of one. Each write of an account is conditional on the pair's revision, and stores the effective record, when the account is next used or in the background.

@@ -77,6 +77,9 @@ TimePoint Client::run_operation(std::size_t database_index, TimePoint scheduled,
   const TimePoint start = runtime_.now();
   think_time_ = 0s;
   while (!try_operation(database_index) && runtime_.now() < end.load()) {
+    if (!group_.retries) {
+      return runtime_.now();
+    }
     runtime_.sleep_for(kRetryDelay);
   }
   const TimePoint finish = runtime_.now();

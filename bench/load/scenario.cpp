@@ -70,6 +70,8 @@ Group parse_group(const json::value& value) {
   reader.read_field("connection_count", group.connection_count);
   reader.read_field("rate", group.rate);
   reader.read_field("think_time", group.think_time);
+  reader.read_field("stop_time", group.stop_time);
+  reader.read_field("retries", group.retries);
   reader.read_field("wave_interval", group.wave_interval);
   reader.reject_unread_keys();
   group.workload = parse_workload(workload);

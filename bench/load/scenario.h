@@ -36,6 +36,8 @@ struct Group {
   std::size_t connection_count = 1;
   double rate = 0;           // Operations per second in an open loop; 0 selects a closed loop.
   Duration think_time = 0s;  // Before each COMMIT.
+  Duration stop_time = 0s;   // After the warm-up; 0 is the end of the scenario.
+  bool retries = true;       // Otherwise a failed operation is given up, and has no latency.
   // For kCron: at this interval, each account runs one operation, all within a second.
   Duration wave_interval = std::chrono::minutes(1);
 

@@ -138,9 +138,10 @@ TrafficLog run_traffic(SystemRuntime& runtime, const Scenario& scenario) {
             client.connect_early();
             connect_slots.release();
             all_connected.wait();
+            const std::atomic<TimePoint> group_end = log.measured.start + group.stop_time;
             client_log = group.workload == Workload::kCron
                              ? client.run_waves(log.measured.start, scenario.duration)
-                             : client.run_until(end, plan.rate);
+                             : client.run_until(group.stop_time > 0s ? group_end : end, plan.rate);
           },
           group.connects_per_operation() ? Placement::kOwnThread : Placement::kAnyLoop);
     }

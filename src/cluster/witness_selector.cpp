@@ -16,7 +16,7 @@ Result<std::optional<std::string>> WitnessSelector::choose_server() {
   for (const bool excludes_degraded : {true, false}) {
     std::vector<std::string> excluded_servers = list_excluded_servers();
     if (excludes_degraded) {
-      std::ranges::copy(context_.disks.list_degraded_peers(), std::back_inserter(excluded_servers));
+      std::ranges::copy(context_.list_unfit_peers(), std::back_inserter(excluded_servers));
     }
     TDB_ASSIGN(const std::vector<ServerRecord> peers, peers_.list_witness_peers(excluded_servers));
     if (std::optional<std::string> server =

@@ -54,6 +54,8 @@ struct ServerOptions {
   }
   // How long a login or a statement is held while its account has no reachable owner.
   Duration routing_timeout = 30s;
+  // In a lasting overload, logins are refused once those that wait would take this long to admit.
+  Duration max_login_backlog = 400ms;
   // A gateway gives up on a request to a former owner once a ping stays unanswered for this long.
   Duration owner_ping_timeout = 250ms;
   // How long stop() waits for running statements and open transactions.

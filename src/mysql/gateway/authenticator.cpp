@@ -117,6 +117,14 @@ std::unique_ptr<RoutedSession> Authenticator::open_session() {
     if (!account) {
       return refuse_login(kAccountUnavailable, "The directory of logins is unreachable");
     }
+    if (!context_.login_queue.wait_for_turn((*account)->get_account_id())) {
+      context_.counters.increment(&ServerStatistics::refused_connection_count);
+      write_error(channel_.get_writer(), kTooManyConnections, kOverloadMessage);
+      return nullptr;
+    }
+    if (channel_.get_socket().is_closed()) {
+      return nullptr;
+    }
     SessionHeader header = make_header(**account);
     if (header.account_id == account_id_) {
       header.previous_revocation_count = revocation_count_;

@@ -218,6 +218,11 @@ Response HostedSession::open_session(const Request& request, ReplyChannel& chann
 }
 
 Result<Response> HostedSession::log_in(const Request& request, ReplyChannel& channel) {
+  // A local client has had its turn.
+  if (handle_.is_forwarded() && !context_.login_queue.wait_for_turn(header_.account_id)) {
+    context_.counters.increment(&ServerStatistics::refused_connection_count);
+    return reply_with_error(channel, kTooManyConnections, kOverloadMessage);
+  }
   TDB_ASSIGN(transactions_, find_transactions());
   known_sequence_ = transactions_->get_visible_sequence();
   ConfirmedReply reply(*transactions_, channel);  // A replaced owner has old passwords.

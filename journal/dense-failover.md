@@ -1,0 +1,43 @@
+# Failover of many accounts
+
+## Problem
+
+A lost peer woke every account. Each took two fibers and about 0.45 ms of the loop that also sent heartbeats. Without spare CPU, one
+kill among 9 servers of 2,500 accounts caused 4,817 false takeovers and a wait of 5 s. At 18,000 accounts the standby ran out of
+memory mappings and aborted. Three tasks also visited every account one to ten times a second, which took 5% of a CPU at 5,000 copies.
+
+## Options
+
+| Option | Result |
+|---|---|
+| [One directory write for each pair](server-identity.md) | Not built. It removes only the write. Each account must still open, compare logs and get a new standby, so the work needs an order anyway. Every reader of a record would have to combine two keys: routers, labels, the rebuild, and servers of the previous release. |
+| Take an idle account over only at its first use | Rejected. It would have one copy, unnoticed, for weeks. |
+| The same writes, in order of urgency and within bounds | Chosen. No rule of the protocol changes. |
+
+**Invariant.** The scheduler changes only when an actor runs. `RoleMachine` is correct for any delay between its steps, and the model check
+already explores all of them, so it needed no change. A restarted server is ready before it has confirmed its records, but each copy
+still confirms its own before it serves or acknowledges. After a rolled-back disk, the start waits for all as before.
+
+## Design
+
+| Part | Why |
+|---|---|
+| Three queues, by the time of the last use | One timestamp covers commits on either copy, confirmed reads, statements that wait for a standby, and routers' queries. A router asks the standby 2 ms after a failure, which is how an idle account's first client reaches the front. |
+| A window of running requests for each queue | It bounds fibers, and keeps transactions of 126 records full. Idle accounts use the writer's normal queue, so the urgent one is empty when a client needs it. |
+| Replies and attaches count as recent | Otherwise 25,000 accounts would each finish their first step before any began its second |
+| Timers in one ordered map, 5,000 a second for accounts without clients | A standby without a feed polls every 50 ms, which would be 500,000 steps a second |
+| `has_backlog` in heartbeats | A restarted owner attaches its last idle account after seconds. The rule "answers, but opens no feed" would have taken all of those over. For an account in use, that timeout runs from its first client on. |
+| A failed link tells its most recently used feeds first | The pass over all of them is linear |
+| Pools for catch-ups and copy checks | The repair of 25,000 accounts would have started as many fibers |
+| A separate loop for actors, and a watchdog | Heartbeats no longer prove that roles can change, so they stop when any loop has not run for `disk_timeout` |
+| Feeds request heartbeats; labels and commit rates have lists of changed accounts | No periodic pass over idle accounts |
+
+What remains linear: a lost peer still queues every account once, and a start still reads every record.
+
+## Tests
+
+`DensityTest` gives 300 accounts a window of one request. A quarter of the simulator's seeds use that window too.
+
+## Measurements
+
+MEASUREMENTS

@@ -1,0 +1,27 @@
+# Overload
+
+## Problem
+
+At 150% of capacity, goodput fell to 43-60%, and pages stayed slow for over 20 s afterwards. Every connection was admitted, so thousands of
+pages shared the CPU and all of them were late. With `sql.max_connections = 256`, goodput was 92%.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A limit on open sessions | No number fits both pools of idle connections and pages |
+| Refuse statements | An error in the middle of a page wastes the work before it, and applications do not retry |
+| A deadline for each login | Accounts take turns, so a pool of workers on one busy account waits longest although its backlog is bounded. It would get errors at 100% load. |
+| One login for each iteration of a loop, and a limit on the total backlog | Chosen |
+
+An iteration lasts as long as the runnable sessions need, so the rate of admission falls as they accumulate, without a threshold. A page takes about
+twelve iterations, so about that many run on a loop. A loop that established sessions keep busy still admits a login every 4 ms.
+
+Refusals happen when a login arrives, after 3 s above the limit. So 20,000 connections that open at once are all served.
+The limit of 400 ms is what 30% of spare capacity clears within 2 s.
+
+Statements that run long leave the loop for worker threads, so this does not notice an overload that consists of them.
+
+## Measurements
+
+MEASUREMENTS
