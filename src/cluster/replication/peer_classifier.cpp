@@ -93,8 +93,14 @@ PeerClassifier::Verdict PeerClassifier::classify_peers(TimePoint now, Duration o
   }
   for (auto& [server, peer] : peers_) {
     if (now < peer.exclusion_end) {
-      continue;
+      // A slow copy is better than none.
+      peer.no_baseline_count = compute_baseline(peer) ? 0 : peer.no_baseline_count + 1;
+      if (peer.no_baseline_count < kSlowIntervalCount) {
+        continue;
+      }
+      peer.exclusion_end = now;
     }
+    peer.no_baseline_count = 0;
     const bool was_excluded = !std::exchange(peer.exclusion_reason, "").empty();
     const bool is_slow = is_slower_than_before(peer);
     const bool is_suspected = is_slow || peer.silence_times.size() >= kUnstableSilenceCount - 1;

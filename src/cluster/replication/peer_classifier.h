@@ -54,6 +54,7 @@ class PeerClassifier {
     // What it added to a commit in the last interval, if it was measured then.
     std::optional<Duration> delay;
     int slow_count = 0;         // Consecutive intervals.
+    int no_baseline_count = 0;  // Consecutive intervals of its exclusion.
     bool has_answered = false;  // Since its last silence.
     std::vector<TimePoint> silence_times;
     std::string exclusion_reason;

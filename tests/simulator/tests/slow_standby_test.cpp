@@ -68,6 +68,21 @@ TEST(SlowStandbyTest, SlowStandbyStaysWithoutAnotherServer) {
   });
 }
 
+TEST(SlowStandbyTest, SlowStandbyReturnsWhenItsReplacementIsLost) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    const std::string standby = create_shop(cluster);
+    const std::string replacement = standby == "s1" ? "s2" : "s1";
+    cluster.fabric.set_send_delay(standby, 20ms);
+    ASSERT_TRUE(cluster.wait_until([&] { return is_standby(cluster, replacement); }));
+    cluster.get_machine(replacement).kill(std::nullopt);
+    cluster.root.sleep_for(4s);
+    const Epoch epoch = cluster.get_record("shop").epoch;
+    EXPECT_TRUE(cluster.insert_key("shop", "key").ok());
+    EXPECT_TRUE(cluster.wait_until([&] { return is_standby(cluster, standby); }));
+    EXPECT_LT(to_number(cluster.get_record("shop").epoch), to_number(epoch) + 5);
+  });
+}
+
 TEST(SlowStandbyTest, StandbyThatHasAlwaysBeenDistantStays) {
   ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
     cluster.fabric.set_send_delay("s1", 20ms);
