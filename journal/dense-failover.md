@@ -40,4 +40,12 @@ What remains linear: a lost peer still queues every account once, and a start st
 
 ## Measurements
 
-MEASUREMENTS
+One run of `bench/run dense-kill --idle-accounts 25000 --cpus 2 --scale 0.1`, before witnesses, while other work kept all 32 CPUs busy:
+no abort, no client error and no false takeover. The slowest busy client waited 102 ms, and the slowest first visit to an idle account
+421 ms. The restart took 2.9 s, and all copies were back 8.8 s later. Before, the standby aborted.
+
+## etcd with a million accounts
+
+`bench/directory_size.py` gave a database of 463 MB, a heap of 1.1 GiB, and restarts of 37 to 41 s with 50 to 55 CPU-seconds, for one member of etcd 3.4.23
+on that busy machine. No log was left to replay, so the time goes into loading 4 million keys. The size allows 2.5 million accounts in 2 GB,
+but a restart in 15 s needs far fewer keys. The two keys of `copies/` and the main login's could go. That is not built.
