@@ -63,7 +63,7 @@ def start_etcd(directory: Path, port: int) -> "subprocess.Popen[bytes]":
         f"--advertise-client-urls={client_url}", f"--listen-peer-urls={peer_url}",
         "--quota-backend-bytes=8589934592", f"--snapshot-count={SNAPSHOT_COUNT}",
     ], stderr=subprocess.DEVNULL)
-    wait_until(lambda: call_etcd(port, "kv/put", make_put("ready", 0)), "etcd accepts writes",
+    wait_until(lambda: bool(call_etcd(port, "kv/put", make_put("ready", 0))), "etcd is ready",
                timeout=900, ignored=(OSError, ValueError))
     return process
 

@@ -37,7 +37,8 @@ void ActorScheduler::post(Actor& actor, TaskFunction message, Urgency urgency) {
   } else {
     make_ready(actor, urgency);
   }
-  start_tasks(lock);
+  lock.unlock();
+  start_tasks();
 }
 
 void ActorScheduler::promote_actor(Actor& actor) {
@@ -47,7 +48,8 @@ void ActorScheduler::promote_actor(Actor& actor) {
     TDB_PROBE("cluster.actor_promoted");
     make_ready(actor, Urgency::kInUse);
   }
-  start_tasks(lock);
+  lock.unlock();
+  start_tasks();
 }
 
 void ActorScheduler::make_ready(Actor& actor, Urgency urgency) {
@@ -88,7 +90,8 @@ void ActorScheduler::start_request(TaskFunction request) {
         request();
         std::unique_lock lock(lock_);
         --request_count_;
-        start_tasks(lock);
+        lock.unlock();
+        start_tasks();
       },
       Placement::kRoleLoop);
 }
@@ -114,7 +117,8 @@ ActorScheduler::Class* ActorScheduler::select_class() {
   return nullptr;
 }
 
-void ActorScheduler::start_tasks(std::unique_lock<SpinLock>& lock) {
+void ActorScheduler::start_tasks() {
+  std::unique_lock lock(lock_);
   const bool needs_worker = select_class() != nullptr && !std::exchange(is_worker_starting_, true);
   const bool needs_timer_task = !timers_.empty() && !std::exchange(has_timer_task_, true);
   lock.unlock();
@@ -139,7 +143,8 @@ void ActorScheduler::run_worker() {
     entry.state = Entry::State::kRunning;
     entry.urgency.reset();
     std::vector<TaskFunction> messages = std::exchange(entry.messages, {});
-    start_tasks(lock);  // This turn may suspend.
+    lock.unlock();
+    start_tasks();  // This turn may suspend.
     for (TaskFunction& message : messages) {
       message();
     }
@@ -154,7 +159,8 @@ void ActorScheduler::run_worker() {
     actor.reset();
     lock.lock();
   }
-  start_tasks(lock);
+  lock.unlock();
+  start_tasks();
 }
 
 void ActorScheduler::end_turn(const std::shared_ptr<Actor>& actor, TimePoint next_time) {
@@ -190,7 +196,8 @@ void ActorScheduler::run_timers() {
       }
     }
     const TimePoint release_time = release_deferred_actors(now);
-    start_tasks(lock);
+    lock.unlock();
+    start_tasks();
     lock.lock();
     const TimePoint wake_time =
         std::min(release_time, timers_.empty() ? kNoDeadline : timers_.begin()->first.first);

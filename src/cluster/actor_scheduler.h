@@ -77,8 +77,8 @@ class ActorScheduler {
   void make_ready(Actor& actor, Urgency urgency) TDB_REQUIRES(lock_);
   // The class from which an actor may start now, or nullptr.
   Class* select_class() TDB_REQUIRES(lock_);
-  // Starts the tasks that are missing. Releases `lock`.
-  void start_tasks(std::unique_lock<SpinLock>& lock) TDB_REQUIRES(lock_) TDB_NO_LOCK_ANALYSIS;
+  // Starts the tasks that are missing.
+  void start_tasks();
   void run_worker();
   void end_turn(const std::shared_ptr<Actor>& actor, TimePoint next_time) TDB_REQUIRES(lock_);
   void run_timers();
