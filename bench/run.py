@@ -92,7 +92,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--gateway-cpus", choices=["own", "server", "client"],
         help="whose CPUs a gateway uses; by default the clients' on that network, else its own")
     add("--tenantdb", type=Path, metavar="PATH", help="run this server program, such as an old one")
-    add("--copies", type=int, choices=[1, 2], default=2, help="2 adds a synchronous standby")
+    add("--copies", type=int, choices=[1, 2, 3], default=2, help="all but one are standbys")
+    add("--witness", action="store_true", help="in `standard`, kill the standby before the load")
     add("--gateway", action="store_true", help="connect to tenantdb through a separate gateway")
     add("--cpus", type=int, default=max(1, min(8, len(ALL_CPUS) // 2)), help="CPUs per server")
     add("--repeats", type=int, default=3, help="runs per system")
@@ -128,6 +129,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--round-trip-ms delays only tenantdb: benchmarks={arguments.benchmarks}")
     if arguments.cluster and arguments.benchmarks not in [[name] for name in REMOTE_BENCHMARKS]:
         parser.error(f"--cluster takes `move` or `drain`: benchmarks={arguments.benchmarks}")
+    if (arguments.copies == 3 or arguments.witness) and arguments.systems != ["tenantdb"]:
+        parser.error(f"3 copies or a witness need --systems tenantdb: systems={arguments.systems}")
     if "density" in arguments.benchmarks and arguments.copies != 2:
         parser.error(f"`density` requires --copies 2: copies={arguments.copies}")
     if arguments.mysqld:
@@ -182,6 +185,7 @@ def run_benchmarks(arguments: argparse.Namespace, network: EmulatedNetwork | Non
             )
             results = run_benchmark(benchmark, Options(
                 environment=environment, systems=arguments.systems, copies=arguments.copies,
+                uses_witness=arguments.witness,
                 use_gateway=arguments.gateway or arguments.real_network,
                 repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
                 connection_count=arguments.connections, move_count=arguments.moves,

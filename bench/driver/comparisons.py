@@ -14,7 +14,7 @@ from driver.disk import evict_page_cache, get_table_mebibytes, preload_sync_dela
 from driver.failures import get_resident_mebibytes
 from driver.options import STANDARD_RATE, Figures, Options, Results
 from driver.resources import sample_cpu_seconds
-from driver.systems import System, TenantDb, TunedPeer
+from driver.systems import System, TenantDb, TenantDbWithWitness, TunedPeer
 from harness.load import PASSWORD, Group, make_group
 from harness.sql import open_connection, query_rows, query_value
 
@@ -43,6 +43,8 @@ def start_system(options: Options, name: str) -> System:
     environment = dataclasses.replace(
         options.environment, directory=options.environment.directory / name
     )
+    if name == "tenantdb" and options.uses_witness:
+        return TenantDbWithWitness(environment, options.use_gateway)
     if name == "tenantdb":
         return TenantDb(environment, options.copies, use_gateway=options.use_gateway)
     return TunedPeer(

@@ -21,6 +21,7 @@ class Options:
     environment: Environment
     systems: list[str]
     copies: int
+    uses_witness: bool
     use_gateway: bool
     repeat_count: int
     seconds: float
@@ -63,6 +64,7 @@ class Options:
     def prepare_groups(self, system: System, *groups: Group) -> None:
         for group in groups:
             system.create_accounts(group)
+        system.finish_setup()
         create_dataset(*groups)
 
     def run_load(

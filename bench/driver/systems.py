@@ -2,6 +2,7 @@
 
 import os
 import resource
+import dataclasses
 import shutil
 from abc import ABC, abstractmethod
 from contextlib import contextmanager, nullcontext
@@ -63,6 +64,9 @@ class System(ABC):
     @abstractmethod
     def create_accounts(self, group: Group) -> None:
         pass
+
+    def finish_setup(self) -> None:
+        """Runs once all accounts exist."""
 
     @abstractmethod
     def close(self) -> None:
@@ -133,6 +137,29 @@ class TenantDb(System):
         if self.relay:
             self.relay.close()
         shutil.rmtree(self.cluster.directory)
+
+
+class TenantDbWithWitness(TenantDb):
+    """The standbys' server s2 is killed after the setup, and s1 becomes every account's witness."""
+
+    def __init__(self, environment: Environment, use_gateway: bool) -> None:
+        settings = environment.settings | {"replication.rebuild_delay": "24h"}
+        super().__init__(dataclasses.replace(environment, settings=settings), 2, 3, use_gateway)
+        self.cluster.run("drain", "s1")
+
+    def list_pids(self) -> list[int]:
+        return [server.pid for server in self.cluster.servers[:2]]
+
+    def finish_setup(self) -> None:
+        self.cluster.run("drain", "s1", "--cancel")
+        self.cluster.servers[2].kill()
+        wait_until(
+            lambda: all(
+                account.get("witness") and not account["commits_alone"]
+                for account in self.cluster.run_json("status")["degraded_accounts"]
+            ),
+            "every account has a witness",
+        )
 
 
 class MySql(MariaDb):

@@ -16,8 +16,8 @@ from harness.polling import wait_until
 SLOW_REPAIR = {"replication.rebuild_delay": "10min"}
 
 
-def create_shop(cluster):
-    account = cluster.create_account("shop", server="s0")
+def create_shop(cluster, name="shop"):
+    account = cluster.create_account(name, server="s0")
     account.execute("CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)")
     return account
 
@@ -123,6 +123,31 @@ def test_owner_without_a_second_server(make_cluster, allows_commits_alone):
     wait_until(lambda: get_placement(cluster)["standby"])
     account.execute("INSERT INTO shop.orders VALUES (2)")
     assert not get_placement(cluster)["commits_alone"]
+
+
+@pytest.mark.parametrize("has_witness", [True, False])
+def test_recovery_of_a_lost_server_says_what_each_account_lost(make_cluster, has_witness):
+    cluster = make_cluster(server_count=2, settings=SLOW_REPAIR)
+    accounts = [create_shop(cluster, name) for name in ["blog", "shop"]]
+    if has_witness:
+        cluster.add_server()
+        time.sleep(1)  # A server caches its peers' registrations for this long.
+    cluster.get_server("s1").kill()
+    for account in accounts:
+        account.execute("INSERT INTO shop.orders VALUES (1)")
+    destroy_server(cluster.get_server("s0"))
+    recover = ["account", "recover", "--lost-server", "s0", "--accept-data-loss"]
+    refusal = cluster.run(*recover, check=False)
+    assert "failed_count=2" in refusal.stderr
+    for server in reversed(cluster.servers[1:]):
+        server.restart()
+    results = cluster.run_json(*recover)["accounts"]
+    assert [(row["name"], row["server"], row["may_have_lost_commits"]) for row in results] == [
+        (account.name, "s1", not has_witness) for account in accounts
+    ]
+    for account in accounts:
+        assert find_missing_ids(account, [1]) == (set() if has_witness else {1})
+    assert cluster.run_json(*recover)["accounts"] == []
 
 
 @pytest.mark.parametrize("survivor_index", [0, 1, 2])

@@ -122,7 +122,7 @@ DEFECTS = [
     Defect("exchange_no_records", MACHINE, "emit(action::SendRecord{record_.owner.server});", ""),
     Defect(
         "refuse_attach_during_write", MACHINE,
-        "if (state_ != kFollowing) {", "if (state_ != kFollowing || has_unanswered_write()) {"),
+        "if (state_ != kFollowing || (", "if (state_ != kFollowing || has_unanswered_write() || ("),
     Defect(
         "skip_record_in_replay", "src/txn/store/participant.cpp",
         "    stage(records);\n",

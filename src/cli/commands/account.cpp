@@ -186,44 +186,6 @@ Result<void> run_placement(Context& context, const PlacementOptions& options) {
   return {};
 }
 
-// A retired copy gets no feed, so its server cannot tell that the account has an owner.
-Result<void> check_owner_is_down(const ClusterClient& cluster, const AccountOptions& options) {
-  const Result<cluster::AccountRecord> record = cluster.get_account(options.name);
-  if (!record || record->owner.server == options.server) {
-    return {};
-  }
-  const Result<json::object> response = cluster.call_server(record->owner.server, {"copies/list"});
-  if (response &&
-      std::ranges::any_of(response->at("copies").as_array(), [&](const json::value& copy) {
-        return get_text(copy.as_object(), "account") == options.name &&
-               get_flag(copy.as_object(), "serving");
-      })) {
-    return make_error(ErrorCode::kFailedPrecondition, "the owner is running: account={} owner={}",
-                      options.name, record->owner.server);
-  }
-  return {};
-}
-
-Result<void> run_recover(Context& context, const AccountOptions& options) {
-  if (!options.accepts_data_loss) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "this discards every commit that the copy on server={} lacks; confirm with "
-                      "--accept-data-loss",
-                      options.server);
-  }
-  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  TDB_TRY(check_owner_is_down(*cluster, options));
-  TDB_ASSIGN(
-      const json::object response,
-      cluster->call_server(options.server, {"account/recover", {{"account", options.name}}}));
-  if (const auto warning = find_text(response, "warning")) {
-    print_diagnostic("tenantdb: warning: a login of the account cannot connect: " + *warning);
-  }
-  print_result(context, {{"name", options.name}, {"server", options.server}},
-               fmt::format("{} now owns account {}.", options.server, options.name));
-  return {};
-}
-
 Result<void> run_discard(Context& context, const AccountOptions& options) {
   if (!options.accepts_data_loss) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -276,13 +238,7 @@ void add_account_commands(Command root) {
   add_limits_command(group);
   add_access_commands(group);
 
-  Command recover = group.add_subcommand(
-      "recover", "Serve from one copy, because the account's other copy is gone for good");
-  AccountOptions& recover_options = set_account_action(recover, run_recover);
-  recover.add_parameter("--server", recover_options.server, "The server of the remaining copy")
-      .set_required();
-  recover.add_flag("--accept-data-loss", recover_options.accepts_data_loss,
-                   "Confirm that the commits which this copy lacks are lost");
+  add_recover_command(group);
 
   Command discard =
       group.add_subcommand("discard", "Delete a copy that `status` lists as set aside");

@@ -608,7 +608,9 @@ std::optional<Result<void>> RoleMachine::advance_recovery() {
     require_confirmation(CopyHealth::kIntact);
   }
   const bool is_named = state_ != kRetired && find_copy_id(record_, server_) == command_->copy_id;
-  if (is_named && !extend_log()) {
+  if (!is_named) {
+    witness_results_ = {};
+  } else if (!extend_log()) {
     return std::nullopt;
   }
   const AccountRecord next = force_owner(record_, {server_, command_->copy_id});

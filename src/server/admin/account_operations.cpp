@@ -2,6 +2,7 @@
 
 #include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
+#include "server/units.h"
 #include "sql/access/reserved_names.h"
 #include "sql/inspect.h"
 #include "sql/inspect/account_control.h"
@@ -139,11 +140,18 @@ OperationResult recover_account(const ServerParts& server, Request& request) {
   const std::string name = get_text(request.get_parameters(), "account");
   TDB_TRY(server.node.recover_account(name, server.runtime.now() + kOperationTimeout));
   const Result<void> claim = claim_logins(server, name, server.runtime.now() + kOperationTimeout);
+  json::object result;
   if (claim.has_error(ErrorCode::kAlreadyExists)) {
-    return json::object{{"warning", claim.error().message}};
+    result["warning"] = claim.error().message;
+  } else {
+    TDB_TRY(claim);
   }
-  TDB_TRY(claim);
-  return json::object();
+  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
+  result["has_witness_log"] = copy.status.has_witness_log;
+  if (const auto contents = copy.account->get_contents(); contents.ok()) {
+    result["last_commit_time"] = format_time(contents->time);
+  }
+  return result;
 }
 
 }  // namespace tenantdb::server

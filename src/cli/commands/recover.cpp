@@ -1,0 +1,183 @@
+#include <map>
+#include <set>
+
+#include "base/task_group.h"
+#include "cli/commands/commands.h"
+#include "cluster/ownership.h"
+
+namespace tenantdb::cli {
+namespace {
+
+constexpr std::size_t kMaxParallelRecoveries = 16;
+
+struct RecoverOptions {
+  std::string name;
+  std::string server;
+  std::string lost_server;
+  bool accepts_data_loss = false;
+};
+
+// The rows of "copies/list", by account and then by server.
+using Copies = std::map<std::string, std::map<std::string, json::object>>;
+
+// A server that does not answer contributes nothing.
+Copies list_copies(const ClusterClient& cluster, const std::set<std::string>& servers) {
+  Copies copies;
+  for (const std::string& server : servers) {
+    if (const Result<json::object> response = cluster.call_server(server, {"copies/list"})) {
+      for (const json::value& copy : response->at("copies").as_array()) {
+        copies[get_text(copy.as_object(), "account")][server] = copy.as_object();
+      }
+    }
+  }
+  return copies;
+}
+
+bool is_served(const Copies::mapped_type& copies) {
+  return std::ranges::any_of(copies,
+                             [](const auto& entry) { return get_flag(entry.second, "serving"); });
+}
+
+// Whether `record` says that the copy on `server` holds every commit.
+bool is_complete(const cluster::AccountRecord& record, const std::string& server) {
+  const cluster::CopyRole role = cluster::get_role(record, server);
+  return !record.is_undecided && (role == cluster::CopyRole::kStandby ||
+                                  (role == cluster::CopyRole::kOwner && !record.needs_recovery &&
+                                   !record.is_owner_incomplete));
+}
+
+// `record` is from before the recovery, or nullptr if the directory has none.
+Result<json::object> recover_account(const ClusterClient& cluster, const std::string& name,
+                                     const std::string& server,
+                                     const cluster::AccountRecord* record) {
+  TDB_ASSIGN(json::object result,
+             cluster.call_server(server, {"account/recover", {{"account", name}}}));
+  if (const auto warning = find_text(result, "warning")) {
+    print_diagnostic(
+        fmt::format("tenantdb: warning: a login of {} cannot connect: {}", name, *warning));
+  }
+  const bool has_all_commits =
+      record != nullptr &&
+      (is_complete(*record, server) || (record->witness && get_flag(result, "has_witness_log")));
+  const std::optional<std::string> time = find_text(result, "last_commit_time");
+  return json::object{
+      {"name", name},
+      {"server", server},
+      {"last_commit_time", time ? json::value(*time) : json::value()},
+      {"may_have_lost_commits", !has_all_commits},
+      {"loss", has_all_commits ? "none, unless a disk was an old image"
+                               : "any commits after " + time.value_or("this copy's last")}};
+}
+
+Result<void> recover_one_account(Context& context, const ClusterClient& cluster,
+                                 const RecoverOptions& options) {
+  const Result<cluster::AccountRecord> record = cluster.get_account(options.name);
+  // A retired copy gets no feed, so its server cannot tell that the account has an owner.
+  if (record && record->owner.server != options.server &&
+      is_served(list_copies(cluster, {record->owner.server})[options.name])) {
+    return make_error(ErrorCode::kFailedPrecondition, "the owner is running: account={} owner={}",
+                      options.name, record->owner.server);
+  }
+  TDB_ASSIGN(const json::object result,
+             recover_account(cluster, options.name, options.server, record ? &*record : nullptr));
+  print_result(context, result,
+               fmt::format("{} now owns account {}. Loss: {}.", options.server, options.name,
+                           get_text(result, "loss")));
+  return {};
+}
+
+// Prefers a complete copy, then one that the witness continues, then the one that has applied most.
+Result<std::string> choose_survivor(const cluster::AccountRecord& record,
+                                    const Copies::mapped_type& copies,
+                                    const std::string& lost_server) {
+  const cluster::CopyLocation* predecessor = cluster::find_predecessor(record);
+  std::map<std::tuple<bool, bool, std::uint64_t>, std::string> servers_by_rank;
+  for (const std::string& server : cluster::get_copy_servers(record)) {
+    const bool is_predecessor = predecessor != nullptr && predecessor->server == server;
+    if (server == lost_server) {
+      continue;
+    }
+    if (const auto copy = copies.find(server); copy != copies.end()) {
+      servers_by_rank[{is_complete(record, server), is_predecessor,
+                       get_number(copy->second, "sequence")}] = server;
+    } else if (is_complete(record, server) || is_predecessor) {
+      return make_error(ErrorCode::kUnavailable,
+                        "start the server that may hold the best copy: server={}", server);
+    }
+  }
+  if (servers_by_rank.empty()) {
+    return Error{ErrorCode::kNotFound, "no other running server holds a copy"};
+  }
+  return servers_by_rank.rbegin()->second;
+}
+
+Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
+                                 const std::string& lost_server) {
+  TDB_ASSIGN(auto records,
+             cluster.get_registry().list_accounts_on_server(lost_server, cluster.make_deadline()));
+  std::set<std::string> servers;
+  for (const cluster::AccountRecord& record : records) {
+    std::ranges::copy(cluster::get_copy_servers(record), std::inserter(servers, servers.end()));
+  }
+  Copies copies = list_copies(cluster, servers);
+  std::erase_if(records, [&](const cluster::AccountRecord& record) {
+    return is_served(copies[record.name]) ||
+           cluster::get_role(record, lost_server) == cluster::CopyRole::kCandidate;
+  });
+  json::array rows(records.size());
+  run_in_parallel(
+      cluster.get_runtime(), records.size(), kMaxParallelRecoveries, [&](std::size_t index) {
+        const cluster::AccountRecord& record = records[index];
+        const Result<std::string> server =
+            choose_survivor(record, copies.at(record.name), lost_server);
+        const Result<json::object> result =
+            server ? recover_account(cluster, record.name, *server, &record) : server.error();
+        rows[index] = result
+                          ? *result
+                          : json::object{{"name", record.name}, {"error", result.error().message}};
+      });
+  print_rows(context, "accounts",
+             {{"ACCOUNT", "name"}, {"SERVER", "server"}, {"LOSS", "loss"}, {"ERROR", "error"}},
+             rows);
+  const auto failed_count = std::ranges::count_if(
+      rows, [](const json::value& row) { return row.as_object().contains("error"); });
+  if (failed_count > 0) {
+    return make_error(ErrorCode::kUnavailable, "some accounts were not recovered: failed_count={}",
+                      failed_count);
+  }
+  return {};
+}
+
+Result<void> run_recover(Context& context, const RecoverOptions& options) {
+  const bool is_for_server = !options.lost_server.empty();
+  if (options.name.empty() != is_for_server || options.server.empty() != is_for_server) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "expected either NAME and --server, or --lost-server"};
+  }
+  if (!options.accepts_data_loss) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this discards every commit that {}; confirm with --accept-data-loss",
+                      is_for_server ? fmt::format("only server={} holds", options.lost_server)
+                                    : fmt::format("the copy on server={} lacks", options.server));
+  }
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  return is_for_server ? recover_lost_server(context, *cluster, options.lost_server)
+                       : recover_one_account(context, *cluster, options);
+}
+
+}  // namespace
+
+void add_recover_command(Command group) {
+  Command command = group.add_subcommand(
+      "recover", "Serve from one copy, because the account's others are gone for good");
+  RecoverOptions& options = command.set_action(run_recover);
+  command.add_parameter("NAME", options.name, "The account");
+  command.add_parameter("--server", options.server, "The server of the remaining copy");
+  command.add_parameter(
+      "--lost-server", options.lost_server,
+      "Instead of both: recover each account that waits for this server, from its best other copy");
+  command.add_flag("--accept-data-loss", options.accepts_data_loss,
+                   "Confirm that the commits which the remaining copy lacks are lost");
+}
+
+}  // namespace tenantdb::cli
