@@ -46,5 +46,6 @@ For a full server, the new copies take from 20 minutes to hours.
   No simulator seed had.
 - A restarted owner at first ignored a failed fetch. From an image older than the witness's start, it served without the later commits and
   replaced the witness, which then deleted them. A test on real processes found that; the simulator uses no undetectable image of an only full copy.
+- The simulator's check of P6 failed once in the first sweep: retiring the last candidate reset `commits_alone` before the owner knew.
 - The first takeover on the simulator never happened: the write looked like the publication of the lost owner, and waited for a check of its process.
 - The first 500 seeds passed with that bug, since their lost owners all return. The scripted tests found it.

@@ -178,7 +178,10 @@ AccountRecord retire_candidate(AccountRecord record, const std::string& server) 
 }
 
 AccountRecord retire_replicas(AccountRecord record) {
+  // The owner goes on committing alone until it has learned of this record.
+  const bool commits_alone = record.commits_alone;
   retire_witness(record);
+  record.commits_alone = commits_alone;
   record.standbys.clear();
   record.candidates.clear();
   record.move.reset();
@@ -213,7 +216,7 @@ AccountRecord hand_over(AccountRecord record) {
 AccountRecord force_owner(AccountRecord record, CopyLocation owner) {
   record.epoch = advance_epoch(record.epoch, {.recovery_count = 1});
   record.owner = std::move(owner);
-  record.needs_recovery = false;
+  record.needs_recovery = record.commits_alone = false;
   return retire_replicas(std::move(record));
 }
 

@@ -311,6 +311,7 @@ void RoleMachine::write_record(std::optional<AccountRecord> next, RecordChange c
   }
   if (next && next->owner.server == server_) {
     next->owner.incarnation = input_.incarnation;
+    next->commits_alone &= cluster::get_copy_count(*next, options_.copy_count) > 1;
     next->is_owner_incomplete &= !(ownership_ && is_current_);
   }
   send_write(std::move(next), {change, std::move(message)});

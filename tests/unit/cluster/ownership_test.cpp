@@ -9,6 +9,14 @@
 namespace tenantdb::cluster {
 namespace {
 
+TEST(OwnershipTest, RecordAllowsCommitsAloneUntilTheyWaitForAnotherDisk) {
+  const AccountRecord alone = assign_witness(make_record("a-b-"), std::nullopt, true);
+  EXPECT_TRUE(retire_replicas(alone).commits_alone);
+  EXPECT_TRUE(assign_witness(alone, Witness{{"c", CopyId{1}}}, true).commits_alone);
+  EXPECT_FALSE(publish_candidate(alone, "b").commits_alone);
+  EXPECT_FALSE(force_owner(alone, alone.candidates.at(0)).commits_alone);
+}
+
 TEST(OwnershipTest, ConfirmationFollowsItsDecisionTable) {
   for (const char* server : {"a", "b", "c"}) {
     EXPECT_EQ(confirm_record(make_record("abc-"), server, CopyHealth::kIntact),
