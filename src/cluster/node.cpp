@@ -777,6 +777,21 @@ Result<void> Node::hand_over_accounts(TimePoint deadline) {
 
 Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint deadline) {
   Implementation& node = *implementation_;
+  // The adoption of an undecided account's copy involves no RoleMachine, and ends the witness.
+  if (const Result<AccountRecord> record =
+          node.registry.get_account(name, node.writer.make_deadline());
+      record.ok() && record->is_undecided && record->witness) {
+    const std::optional<CopyId> id = find_copy_id(*record, node.identity.name);
+    const auto copy = id ? node.replication.store.find_copy({record->id, *id}) : nullptr;
+    if (copy && !copy->is_owner() && !copy->is_awaiting_snapshot()) {
+      if (const Result<void> result =
+              fetch_witness_log(node.replication, *record, *copy, WitnessFetch::kExtend);
+          !result.ok()) {
+        log_warning("recovering without the witness's log: account={}: {}", name,
+                    result.error().message);
+      }
+    }
+  }
   const Result<void> adoption =
       node.retry_until(deadline, [&] { return node.membership.adopt_copy(name); });
   if (!adoption.has_error(ErrorCode::kNotFound)) {

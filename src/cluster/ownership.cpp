@@ -35,6 +35,7 @@ void retire_witness(AccountRecord& record) {
   record.witness.reset();
   record.is_owner_incomplete = false;
   record.commits_alone = false;
+  record.min_owner_sequence = {};
 }
 
 // Retires every candidate but a move's destination.
@@ -179,9 +180,8 @@ AccountRecord retire_candidate(AccountRecord record, const std::string& server) 
 
 AccountRecord retire_replicas(AccountRecord record) {
   // The owner goes on committing alone until it has learned of this record.
-  const bool commits_alone = record.commits_alone;
-  retire_witness(record);
-  record.commits_alone = commits_alone;
+  record.witness.reset();
+  record.is_owner_incomplete = false;
   record.standbys.clear();
   record.candidates.clear();
   record.move.reset();
@@ -192,9 +192,9 @@ AccountRecord begin_move(AccountRecord record, MoveRequest move, CopyId new_copy
   if (get_role(record, move.destination) == CopyRole::kRetired) {
     record.candidates.push_back({move.destination, new_copy_id});
   }
-  std::ranges::stable_partition(record.standbys, [&](const CopyLocation& standby) {
-    return standby.server == move.destination;
-  });
+  std::stable_partition(
+      record.standbys.begin(), record.standbys.end(),
+      [&](const CopyLocation& standby) { return standby.server == move.destination; });
   record.move = std::move(move);
   return record;
 }
@@ -216,7 +216,8 @@ AccountRecord hand_over(AccountRecord record) {
 AccountRecord force_owner(AccountRecord record, CopyLocation owner) {
   record.epoch = advance_epoch(record.epoch, {.recovery_count = 1});
   record.owner = std::move(owner);
-  record.needs_recovery = record.commits_alone = false;
+  record.needs_recovery = false;
+  retire_witness(record);
   return retire_replicas(std::move(record));
 }
 

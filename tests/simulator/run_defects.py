@@ -147,7 +147,7 @@ DEFECTS = [
         "give_up_copy_without_reading_the_other", "src/cluster/replication/damage_review.cpp",
         "other_copy, Duration::zero(), copy}", "other_copy, std::nullopt, copy}"),
     Defect(
-        "confirm_closed_feed", "src/cluster/replication/outgoing_link.cpp",
+        "confirm_closed_feed", "src/cluster/replication/confirmation_channel.cpp",
         "if (answer.has_lease_ns()) {", "{"),
     Defect(
         "trust_stopped_clock", "src/cluster/options.h",

@@ -116,6 +116,11 @@ Result<ServerSurvey> Membership::survey_disk() {
                       .copy_count = copy_count_,
                       .copies = std::vector<SurveyedCopy>(copies.size()),
                       .dropped_accounts = local_records_.get_dropped_accounts()};
+  for (const auto& copy : store_.list_copies()) {
+    if (is_witness_log(*copy)) {
+      survey.witness_labels.push_back(get_label(*copy));
+    }
+  }
   run_in_parallel(
       runtime_, copies.size(), kMaxParallelSurveys,
       [&](std::size_t index) {

@@ -240,6 +240,7 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
         fmt::format("a takeover with a witness was interrupted: server={}", record.owner.server));
   }
   record.witness.reset();
+  record.min_owner_sequence = {};
   record.is_owner_incomplete = false;
   record.owner = best.location;
   record.standbys.clear();
@@ -316,6 +317,16 @@ std::map<AccountId, Evidence> collect_evidence(const DirectoryContents& previous
     return evidence.previous == nullptr && evidence.copies.size() == 1 &&
            evidence.copies.front()->label.is_unclaimed();
   });
+  // If the owner's disk is gone, only the witness may know of itself.
+  for (const ServerSurvey& survey : surveys) {
+    for (const CopyLabel& label : survey.witness_labels) {
+      if (const auto entry = label.record ? accounts.find(label.record->id) : accounts.end();
+          entry != accounts.end() && !entry->second.copies.empty() &&
+          (entry->second.newest == nullptr || is_newer(*label.record, *entry->second.newest))) {
+        entry->second.newest = &*label.record;
+      }
+    }
+  }
   for (auto& [id, evidence] : accounts) {
     for (const SurveyedCopy* copy : evidence.copies) {
       if (const auto& record = copy->label.record;

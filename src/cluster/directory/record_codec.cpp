@@ -70,6 +70,9 @@ void encode_members(const AccountRecord& record, wire::Account& message) {
   if (record.commits_alone) {
     message.mutable_members()->set_commits_alone(true);
   }
+  if (record.min_owner_sequence != Sequence{}) {
+    message.mutable_members()->set_min_owner_sequence(to_number(record.min_owner_sequence));
+  }
   if (message.has_members()) {
     message.mutable_members()->set_forced_epoch(get_forced_epoch(record.epoch));
   }
@@ -91,6 +94,7 @@ void decode_members(const wire::Account& message, AccountRecord& record) {
                       CopyId{members.witness_predecessor()}};
     record.is_owner_incomplete = members.is_owner_incomplete();
   }
+  record.min_owner_sequence = Sequence{members.min_owner_sequence()};
   // Release 0.3.0 does not reset it when it publishes a standby.
   record.commits_alone = members.commits_alone() && record.standbys.empty();
 }

@@ -92,6 +92,9 @@ struct AccountRecord {
   // The owner has found no witness. Only with this does it acknowledge commits that are on one
   // disk.
   bool commits_alone = false;
+  // This was committed when the account lost its last standby, so an owner without it has come from
+  // an old image of its disk.
+  Sequence min_owner_sequence{};
   std::optional<MoveRequest> move;
   int copy_count = 0;  // An operator's choice for this account; 0 selects the owner's default.
   // The only copy may lack acknowledged commits. It does not serve until an operator accepts it.

@@ -34,6 +34,7 @@ struct ServerSurvey {
   Generation generation{};  // The highest that the server has seen.
   int copy_count = 0;       // As in ClusterOptions.
   std::vector<SurveyedCopy> copies;
+  std::vector<CopyLabel> witness_labels;
   DroppedAccounts dropped_accounts;
 };
 

@@ -227,7 +227,7 @@ class RoleMachine {
   bool check_witness_log();
   bool complete_log();
   bool extend_log();
-  bool compare_with_witness();
+  bool check_restarted_log();
   void fetch_witness_log(WitnessFetch purpose);
   bool has_recent_fetch(WitnessFetch purpose) const;
   WitnessState get_witness_state();

@@ -92,6 +92,9 @@ bool RoleMachine::add_witness(AccountRecord& next, CopyId predecessor,
     ownership_->witness_time =
         witness ? TimePoint::min() : input_.now + options_.placement_interval;
   }
+  if (witness || !next.commits_alone) {
+    next.min_owner_sequence = input_.committed;
+  }
   next = assign_witness(std::move(next), std::move(witness), options_.allows_commits_alone);
   witness_results_.choice_expiry_time = TimePoint::min();
   return true;
@@ -200,17 +203,17 @@ bool RoleMachine::extend_log() {
 }
 
 // A restarted owner may have come from an old image of its disk.
-bool RoleMachine::compare_with_witness() {
+bool RoleMachine::check_restarted_log() {
   const Result<void>& result = witness_results_.result;
   const bool has_result = has_recent_fetch(WitnessFetch::kExtend);
-  if (input_.sequenced < record_.witness->start ||
+  if (input_.sequenced < record_.min_owner_sequence ||
       (has_result && result.has_error(ErrorCode::kFailedPrecondition))) {
-    TDB_PROBE("cluster.owner_behind_witness");
+    TDB_PROBE("cluster.owner_found_outdated");
     require_confirmation(CopyHealth::kOutdated);
     return false;
   }
   // Without the witness, it knows as much as an owner that has committed alone.
-  if (has_result && (result.ok() || result.has_error(ErrorCode::kNotFound))) {
+  if (!record_.witness || (has_result && (result.ok() || result.has_error(ErrorCode::kNotFound)))) {
     return true;
   }
   if (can_send_request() && check_timer(witness_results_.fetch_time)) {
@@ -224,7 +227,7 @@ bool RoleMachine::complete_log() {
     return false;
   }
   if (!record_.is_owner_incomplete) {
-    return is_current_ || !record_.witness || compare_with_witness();
+    return is_current_ || (!record_.witness && !record_.standbys.empty()) || check_restarted_log();
   }
   // After a failure, the former owner may answer, and then takes the account back.
   if (is_current_ || (has_recent_fetch(WitnessFetch::kComplete) && !record_.standbys.empty())) {

@@ -204,6 +204,22 @@ TEST(WitnessTest, OwnerFromAnImageBeforeTheWitnessLeavesTheAccountToThePredecess
   }
 }
 
+TEST(WitnessTest, OwnerFromAnImageBeforeItCommittedAloneNeedsRecovery) {
+  ScriptedCluster::run(make_scenario(2), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Machine& owner = cluster.get_machine("s0");
+    std::unique_ptr<Disk> image = owner.get_disk().take_image();
+    cluster.insert_key("shop", "on the standby").value();
+    standby.kill(std::nullopt);
+    cluster.insert_key("shop", "alone").value();
+    owner.cut_power(100ms);
+    owner.replace_disk(std::move(image));
+    standby.start();
+    EXPECT_FALSE(wait_until_writable(cluster, 5s));
+    EXPECT_TRUE(cluster.get_record("shop").needs_recovery);
+  });
+}
+
 TEST(WitnessTest, ArchiveReplacesThePredecessorUnlessItEndsBeforeTheWitnessBegins) {
   for (const bool has_gap : {false, true}) {
     Scenario scenario = make_scenario(4);

@@ -85,6 +85,16 @@ TEST_F(RebuildPlanTest, PredecessorOfAWitnessMayHaveTakenOver) {
   EXPECT_FALSE(plan_.contents.accounts.at("shop").witness);
 }
 
+TEST_F(RebuildPlanTest, UndecidedRecordNamesAWitnessThatOnlyItsOwnLabelKnows) {
+  AccountRecord record = remove_standby(make_record(2, "a", "b"), "b");
+  record.witness = {make_location("c"), Sequence{90}, make_location("b").copy_id};
+  add_server("a");
+  add_copy("b", make_record(1, "a", "b"), 1, 90);
+  add_server("c").witness_labels = {{.record = record, .is_witness = true}};
+  EXPECT_THAT(decide_owner(true), HasSubstr("last known owner is missing"));
+  EXPECT_EQ(plan_.contents.accounts.at("shop").witness, record.witness);
+}
+
 TEST_F(RebuildPlanTest, EpochExceedsThatOfALostRebuildAlthoughTheLogIsUnreadable) {
   SurveyedCopy& copy = add_copy("a", make_record(2, "a"), 2, 100);
   ASSERT_EQ(decide_owner(true), "a");
