@@ -31,7 +31,12 @@ constexpr std::string_view kSampleTables = R"(
       (1, 1, 'custard pie', -1.5, 1e300, '2024-02-29 01:02:03.456', '-838:59:59', '2020-01-01',
        2024, 'a', 'a,b', 257, x'00ff', '{"a": [1, null]}'),
       (2, 1, '', 99999999999999999999, 0, 0, 0, 0, 0, 'b', '', 0, '', '1');
-    INSERT INTO t () VALUES ())";
+    INSERT INTO t () VALUES ();
+    CREATE TABLE w (id INT PRIMARY KEY, n INT NOT NULL, s TEXT);
+    CREATE FUNCTION r(a TEXT) RETURNS INT RETURN (SELECT COUNT(*) FROM u WHERE s > a);
+    CREATE FUNCTION x(a INT) RETURNS TEXT BEGIN REPLACE w VALUES (1, a, a); RETURN a; END;
+    CREATE TRIGGER b BEFORE INSERT ON w FOR EACH ROW SET NEW.n = COALESCE(NEW.n, r(NEW.s));
+    CREATE PROCEDURE p(a INT, INOUT b TEXT) BEGIN SELECT a, b; SET b = x(a); END)";
 
 class CheckingSink final : public ResultSink {
  public:
@@ -107,7 +112,12 @@ class SampleAccount final : private SessionHost {
     while (!text.empty()) {
       CheckingSink sink;
       session->set_local_file(text);  // LOAD DATA reads the input itself.
-      const Reply& reply = session->execute(text, true, sink);
+      Reply reply = session->execute(text, true, sink);
+      for (const std::string_view remaining_text = reply.remaining_text;
+           reply.outcome == Outcome::kSuspended;) {
+        reply = session->continue_call(sink);
+        reply.remaining_text = remaining_text;
+      }
       if (reply.outcome != Outcome::kSucceeded) {
         TDB_CHECK(reply.outcome == Outcome::kFailed, "outcome={}", to_number(reply.outcome));
         return std::string(reply.message);
