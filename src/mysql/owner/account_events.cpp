@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "cluster/directory/copy_label.h"
+#include "cluster/router.h"
 #include "sql/catalog/definitions.h"
 #include "txn/replay_barrier.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr std::chrono::microseconds kRetryDelay = 5s;
 // After an error that a change of the role or a suspension normally explains.
 constexpr std::chrono::microseconds kShortRetryDelay = 100ms;
+// For the routes to follow a change of the role.
+constexpr Duration kRoleTimeout = 500ms;
 constexpr std::chrono::microseconds kMaxWait = 10s;
 // Each commit of a run changes the schedule, and each change is followed by a listing.
 constexpr Duration kMinListingInterval = 20ms;
@@ -48,6 +51,11 @@ std::optional<WallTime> AccountEvents::run_due_events() {
 }
 
 Result<std::optional<WallTime>> AccountEvents::run_until_idle() {
+  // A copy can be the owner and admit no session, as that of a dropped account does.
+  if (!context_.router.get_local_account(account_.get_key().account,
+                                         context_.runtime.now() + kRoleTimeout)) {
+    return std::optional(context_.runtime.get_wall_time() + kRetryDelay);
+  }
   dependencies_.open_permits.acquire();
   auto transactions = dependencies_.is_stopping
                           ? Error{ErrorCode::kCancelled, "the server is stopping"}
@@ -57,6 +65,9 @@ Result<std::optional<WallTime>> AccountEvents::run_until_idle() {
   transactions_->get_replay_barrier().wait_for_replays();
   while (!dependencies_.is_stopping) {
     collect_ended_runs();
+    if (runs_.empty() && retry_time_ > context_.runtime.get_wall_time()) {
+      return std::optional(retry_time_);
+    }
     Result<std::optional<WallTime>> due_time = start_due_runs();
     if (runs_.empty() || due_time.has_error(ErrorCode::kNotOwner)) {
       return due_time;

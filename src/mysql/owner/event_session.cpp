@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/resources/session_meter.h"
 #include "base/task.h"
+#include "cluster/router.h"
 #include "mysql/owner/owner_services.h"
 #include "mysql/owner/session_admission.h"
 
@@ -69,6 +70,8 @@ Result<void> EventSession::run_session() {
 }
 
 Result<void> EventSession::check_admission() {
+  // A drop that this misses signals the session.
+  TDB_TRY(context_.router.get_local_account(header_.account_id, context_.runtime.now()));
   const sql::EventRun& run = runner_.get_run();
   TDB_ASSIGN(const Admission admission,
              admit_session(context_.registry.get_kill_table(), header_.account_id, *transactions_,
