@@ -82,6 +82,7 @@ struct IndexDefinition {
   // The order, from 1, in which InnoDB would write the indexes, and check their foreign keys.
   std::uint32_t write_position = kNewWritePosition;
   bool is_spatial = false;  // Declared SPATIAL. It is a plain index on a prefix of the value.
+  bool is_declared_btree = false;  // Dumps keep it, since it matters to MariaDB's MEMORY engine.
 
   bool is_unique() const { return kind == IndexKind::kPrimary || kind == IndexKind::kUnique; }
 };

@@ -106,6 +106,7 @@ void encode_index(const IndexDefinition& index, stored::Index& message) {
   message.set_is_implicit(index.is_implicit);
   message.set_write_position(index.write_position);
   message.set_is_spatial(index.is_spatial);
+  message.set_is_declared_btree(index.is_declared_btree);
 }
 
 IndexDefinition decode_index(const stored::Index& message, std::size_t column_count) {
@@ -114,7 +115,8 @@ IndexDefinition decode_index(const stored::Index& message, std::size_t column_co
                         .comment = message.comment(),
                         .is_implicit = message.is_implicit(),
                         .write_position = message.write_position(),
-                        .is_spatial = message.is_spatial()};
+                        .is_spatial = message.is_spatial(),
+                        .is_declared_btree = message.is_declared_btree()};
   for (const stored::KeyPart& part : message.parts()) {
     require(part.column_index() < column_count, "key column");
     index.parts.push_back({part.column_index(), part.prefix_length(), part.is_descending()});

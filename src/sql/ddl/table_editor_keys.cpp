@@ -108,7 +108,8 @@ void TableEditor::add_index(const Change& change) {
   IndexDefinition index{
       .name = std::string(syntax.name),
       .kind = is_spatial ? IndexKind::kPlain : static_cast<IndexKind>(syntax.type),
-      .is_spatial = is_spatial};
+      .is_spatial = is_spatial,
+      .is_declared_btree = syntax.is_declared_btree};
   for (const ast::KeyPart& part : syntax.parts) {
     const std::uint32_t column = part.expression != nullptr
                                      ? add_index_expression(*part.expression, index.kind)

@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 
+#include "sql/ddl/columns.h"
 #include "sql/executor/block_runner.h"
 #include "sql/executor/grouping.h"
 #include "sql/planner/access_paths.h"
@@ -61,6 +62,67 @@ TextList list_used_indexes(const Source& source, const AccessPath& path) {
     names.push_back(get_name(*path.index->index));
   if (path.intersected_index != nullptr) names.push_back(get_name(*path.intersected_index->index));
   return names;
+}
+
+// The bytes of the first `part_count` parts in MariaDB's key format.
+std::string format_key_length(const Source& source, const IndexOption& index,
+                              std::size_t part_count) {
+  constexpr std::uint64_t kLengthBytes = 2;
+  std::uint64_t byte_count = 0;
+  for (const KeyPart& part : std::span(index.parts).first(part_count)) {
+    const Type& type = source.definition->columns[part.column_index].type;
+    const bool is_text = type.is_string() && !type.is_uuid();
+    const std::uint64_t length = part.prefix_length != 0 ? part.prefix_length : type.length;
+    byte_count +=
+        is_text ? length * get_max_character_bytes(type.get_charset()) : get_stored_size(type);
+    byte_count +=
+        (is_text && type.id != TypeId::kChar ? kLengthBytes : 0) + (type.is_nullable ? 1 : 0);
+  }
+  return std::to_string(byte_count);
+}
+
+// Whether a leaf of `predicate` restricts `column`, with `is_equality` to one value.
+bool restricts_column(const Predicate& predicate, std::uint32_t column, bool is_equality) {
+  if (predicate.is_leaf()) {
+    return predicate.column == column && (!is_equality || predicate.is_equality() ||
+                                          predicate.kind == Predicate::Kind::kInSubquery);
+  }
+  return std::ranges::any_of(predicate.children, [&](const Predicate& child) {
+    return restricts_column(child, column, is_equality);
+  });
+}
+
+// A range extends to the next part only after an equality.
+std::string format_range_key_length(const Source& source, const IndexOption& index,
+                                    const Predicate& predicate) {
+  std::size_t part_count = 1;
+  while (part_count < index.searchable_part_count &&
+         restricts_column(predicate, index.parts[part_count - 1].column_index, true) &&
+         restricts_column(predicate, index.parts[part_count].column_index, false)) {
+    ++part_count;
+  }
+  return format_key_length(source, index, part_count);
+}
+
+// One for each of list_used_indexes().
+TextList list_key_lengths(const Source& source, const AccessPath& path) {
+  TextList lengths;
+  if (path.method == Method::kFulltext) {
+    lengths.emplace_back("0");
+  } else if (path.method == Method::kRangeUnion) {
+    for (const auto& [index, predicate] : path.union_indexes)
+      lengths.push_back(format_range_key_length(source, *index, *predicate));
+  } else if (path.method == Method::kRanges) {
+    lengths.push_back(format_range_key_length(source, *path.index, source.predicate));
+  } else if (get_access_type(path) != "ALL") {
+    const std::size_t declared_count = source.definition->indexes[*path.index->index].parts.size();
+    lengths.push_back(
+        format_key_length(source, *path.index,
+                          path.method == Method::kScan ? declared_count : path.equalities.size()));
+  }
+  if (path.intersected_index != nullptr)
+    lengths.push_back(format_range_key_length(source, *path.intersected_index, source.predicate));
+  return lengths;
 }
 
 TextList list_searchable_indexes(const Source& source) {
@@ -146,6 +208,7 @@ class Explainer {
     set_text(kType, {(step.hash_keys.empty() ? "" : "hash_") + std::string(get_access_type(path))});
     set_text(kPossibleKeys, list_searchable_indexes(source));
     set_text(kKey, list_used_indexes(source, path));
+    set_text(kKeyLength, list_key_lengths(source, path));
     set_text(kReference, list_references(join, path));
     const double row_count = join.fixed_order
                                  ? execution_.get_estimated_order(join).steps[1].path.row_count

@@ -184,7 +184,7 @@ ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace) {
   tokens.expect("INDEX");
   const bool is_conditional = accept_if_not_exists(tokens);
   index.name = tokens.read_identifier();
-  skip_index_algorithm(tokens);
+  parse_index_algorithm(tokens, index);
   tokens.expect("ON");
   alter.name = tokens.read_table_name();
   parse_index_body(tokens, index);

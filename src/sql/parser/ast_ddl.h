@@ -61,6 +61,7 @@ struct IndexDefinition {
   std::string_view name;
   List<KeyPart> parts;
   std::string_view comment;
+  bool is_declared_btree = false;
 };
 
 enum class ReferentialAction : std::uint8_t { kRestrict, kNoAction, kCascade, kSetNull };

@@ -116,7 +116,7 @@ bool try_parse_constraint(TokenStream& tokens, TableChanges& changes);
 const ast::Expression* parse_default_value(TokenStream& tokens);
 // The key parts and index options.
 void parse_index_body(TokenStream& tokens, ast::IndexDefinition& index);
-void skip_index_algorithm(TokenStream& tokens);
+void parse_index_algorithm(TokenStream& tokens, ast::IndexDefinition& index);
 bool try_parse_character_set_option(TokenStream& tokens, ast::CharacterSetClause& clause);
 bool try_parse_table_option(TokenStream& tokens, ast::TableOptions& options);
 

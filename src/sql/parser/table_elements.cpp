@@ -304,9 +304,10 @@ void parse_column_definition(TokenStream& tokens, Change change, TableChanges& c
 }
 
 // Every index is ordered; as in InnoDB, USING HASH is only a hint.
-void skip_index_algorithm(TokenStream& tokens) {
+void parse_index_algorithm(TokenStream& tokens, ast::IndexDefinition& index) {
   if (tokens.accept_any({"USING", "TYPE"})) {
     tokens.reject_any({"RTREE"}, "index type ");
+    index.is_declared_btree = tokens.is_at("BTREE");
     tokens.expect_any({"BTREE", "HASH"});
   }
 }
@@ -316,7 +317,7 @@ void parse_index_body(TokenStream& tokens, ast::IndexDefinition& index) {
   index.parts = tokens.read_list(parse_key_part);
   tokens.expect(")");
   while (true) {
-    skip_index_algorithm(tokens);
+    parse_index_algorithm(tokens, index);
     if (tokens.is_at("WITH", "PARSER")) {
       throw_not_supported("FULLTEXT parsers");
     }
@@ -351,7 +352,7 @@ bool try_parse_constraint(TokenStream& tokens, TableChanges& changes) {
                        .index = &index});
     index.type = *type;
     index.name = tokens.is_at_identifier() ? tokens.read_identifier() : name;
-    skip_index_algorithm(tokens);
+    parse_index_algorithm(tokens, index);
     parse_index_body(tokens, index);
   } else if (is_constraint) {
     tokens.throw_syntax_error();

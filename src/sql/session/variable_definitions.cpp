@@ -448,6 +448,7 @@ constexpr NamedValue kConstants[] = {
     {"innodb_read_only", "OFF"},
     {"innodb_rollback_on_timeout", "OFF"},
     {"innodb_stats_on_metadata", "OFF"},
+    {"innodb_stats_persistent", "OFF"},
     {"key_buffer_size", "134217728"},
     {"license", ""},
     {"local_infile", "ON"},

@@ -132,7 +132,7 @@ class TableFormatter {
     }
     std::string options;
     if ((mode_.flags & (SqlMode::kNoKeyOptions | SqlMode::kNoFieldOptions | SqlMode::kAnsi)) == 0) {
-      options += is_hashed ? " USING HASH" : "";
+      options += is_hashed ? " USING HASH" : index.is_declared_btree ? " USING BTREE" : "";
       options += index.comment.empty() ? "" : " COMMENT " + quote_string(index.comment);
     }
     return fmt::format(
