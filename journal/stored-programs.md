@@ -39,6 +39,7 @@ invariant 2, a receipt needs only the step's ordinary outcome and the values tha
 - Whether a query writes, through a function, is known only when it is bound. In the middle of a batch, it is then put off to the next request.
 - A move in the middle of a batch first gives the gateway a suspension, so that its journal has the finished steps. The next request reports the move.
 - Cursors and program text travel with the settings, which are sent only when they change. With the progress, a committing loop over a cursor would be quadratic.
+  While they are the larger part, other changes of the settings, such as those of user variables, travel with the progress.
 - The state is signed, because it decides which code runs with a definer's privileges.
 - Error 1213 invites a retry, so a call that has committed and cannot continue closes the connection instead.
 

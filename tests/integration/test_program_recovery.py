@@ -12,8 +12,9 @@ from pymysql.constants import CLIENT
 from harness import query_rows, query_value, wait_until
 from harness.background import run_in_background
 from harness.reply_proxy import ReplyProxy
-from harness.sql import read_replies
+from harness.sql import get_error_number, read_replies
 
+TRANSACTION_LOST = 1213
 CONNECTION_LOST = 2013
 SCHEMA = [
     "CREATE TABLE t (id INT PRIMARY KEY, n INT) SELECT 1 AS id, 0 AS n UNION SELECT 2, 0",
@@ -285,3 +286,59 @@ def test_calls_transaction_survives_a_failover_after_a_move(make_cluster):
         cluster.servers[1].kill()
         call.result()
         assert query_rows(connection, "SELECT * FROM t") == [(1,)]
+
+
+def test_replay_that_finds_another_procedure_loses_the_transaction(make_cluster):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    connection = open_case(
+        account, "shop", "CREATE PROCEDURE p(OUT n INT) SET n = 1", "BEGIN", "DO increment()",
+        "CALL p(@n)")
+    account.execute("CREATE OR REPLACE PROCEDURE shop.p(OUT n INT) SET n = 2")
+    replace_owner(account)
+    assert get_error_number(connection, "COMMIT") == TRANSACTION_LOST
+    assert query_rows(connection, "SELECT @n, SUM(n) FROM t") == [(1, 0)]
+
+
+def test_loop_over_a_large_cursor_keeps_its_user_variables_through_moves(make_cluster):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    connection = open_case(account, "shop", "SET @total = 0")
+    with keep_injecting(account, "move"):
+        query_rows(
+            connection, "BEGIN NOT ATOMIC DECLARE number INT; DECLARE c CURSOR FOR WITH RECURSIVE"
+            " r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < 500)"
+            " SELECT n, REPEAT('x', 100) FROM r; DECLARE EXIT HANDLER FOR NOT FOUND DO 0; OPEN c;"
+            " LOOP FETCH c INTO number, @padding; SET @total = @total + number;"
+            " UPDATE t SET n = @total; DO SLEEP(0.002); END LOOP; END")
+    assert query_rows(connection, "SELECT @total, MAX(n) FROM t") == [(125250, 125250)]
+
+
+@pytest.mark.parametrize("kill", ["KILL", "KILL QUERY"])
+def test_killed_run_stays_ended_and_later_runs_start(make_cluster, kill):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    connection = open_case(
+        account, "shop", "CREATE TABLE runs (id BIGINT, has_ended BOOL)",
+        "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND DO BEGIN"
+        " INSERT INTO runs VALUES (CONNECTION_ID(), FALSE);"
+        " IF (SELECT COUNT(*) FROM runs) = 1 THEN DO SLEEP(5); END IF;"
+        " UPDATE runs SET has_ended = TRUE WHERE id = CONNECTION_ID(); END")
+    first_id = wait_until(lambda: query_rows(connection, "SELECT id FROM runs"), "it starts")[0][0]
+    query_rows(connection, f"{kill} {first_id}")
+    replace_owner(account)
+    wait_until(lambda: query_value(connection, "SELECT SUM(has_ended) FROM runs") >= 2,
+               "later runs have ended")
+    assert query_rows(connection, f"SELECT has_ended FROM runs WHERE id = {first_id}") == [(0,)]
+
+
+@pytest.mark.parametrize("stop, restart", [("suspend", "resume"), ("drop", "undrop")])
+def test_account_that_admits_no_session_runs_no_event(make_cluster, stop, restart):
+    account = create_account(make_cluster(server_count=1))
+    account.execute(
+        "CREATE DATABASE shop", "CREATE TABLE shop.runs (time DOUBLE)",
+        "CREATE EVENT shop.e ON SCHEDULE AT NOW() + INTERVAL 3 SECOND"
+        " DO INSERT INTO runs VALUES (UNIX_TIMESTAMP(NOW(6)))")
+    account.cluster.run("account", stop, account.name)
+    time.sleep(4)
+    resume_time = time.time()
+    account.cluster.run("account", restart, account.name)
+    runs = wait_until(lambda: account.execute("SELECT * FROM shop.runs"), "the event has run")
+    assert runs[0][0] >= resume_time

@@ -186,3 +186,91 @@ def test_failed_fetch_skips_no_row(connection):
         " DECLARE CONTINUE HANDLER FOR 1264 FETCH c INTO n;"
         " OPEN c; FETCH c INTO n; SET @n = n; END")
     assert query_value(connection, "SELECT @n") == 2
+
+
+def wait_for_statement(account, connection):
+    """Returns once the connection's statement has run, or waited, for a second."""
+    wait_until(lambda: account.execute(
+        "SELECT 1 FROM information_schema.processlist"
+        f" WHERE id = {connection.thread_id()} AND info IS NOT NULL AND time >= 1"), "it waits")
+
+
+def test_first_statement_gives_way_to_a_change_of_its_triggers_table(account, connection):
+    execute_all(
+        connection, "CREATE TABLE a (n INT)", "CREATE TABLE z (n INT)",
+        "CREATE TRIGGER g AFTER INSERT ON z FOR EACH ROW INSERT INTO a VALUES (NEW.n)")
+    reader, renamer = account.connect("shop"), account.connect("shop")
+    execute_all(reader, "BEGIN", "SELECT * FROM t")
+    with ThreadPoolExecutor() as pool:
+        # It locks a, and waits for t before it asks for z.
+        rename = pool.submit(
+            query_rows, renamer, "RENAME TABLE a TO b, t TO a, z TO y, y TO z, b TO t")
+        wait_for_statement(account, renamer)
+        insert = pool.submit(execute_all, connection, "BEGIN", "INSERT INTO z VALUES (1)", "COMMIT")
+        wait_for_statement(account, connection)
+        reader.commit()
+        rename.result(), insert.result()
+    assert query_rows(connection, "SELECT * FROM a") == [(1,)]
+
+
+@pytest.mark.parametrize("isolation", ["REPEATABLE READ", "READ COMMITTED"])
+def test_trigger_reads_the_commit_that_its_statement_has_waited_for(account, connection, isolation):
+    execute_all(
+        connection, "CREATE TABLE rates (n INT) SELECT 1 AS n", "INSERT INTO t VALUES (0), (0)",
+        "CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW SET NEW.n = (SELECT n FROM rates)",
+        f"SET SESSION TRANSACTION ISOLATION LEVEL {isolation}", "BEGIN", "SELECT * FROM rates")
+    other = account.connect("shop")
+    execute_all(other, "BEGIN", "UPDATE rates SET n = 2")
+    with ThreadPoolExecutor() as pool:
+        update = pool.submit(query_rows, connection, "UPDATE t SET n = 5")
+        wait_for_statement(account, connection)
+        other.commit()
+        update.result()
+    assert query_rows(connection, "SELECT * FROM t") == [(2,), (2,)]
+
+
+def test_only_the_handler_of_a_call_catches_a_lock_timeout(account, connection):
+    execute_all(
+        connection, "INSERT INTO t VALUES (0)", "SET innodb_lock_wait_timeout = 0",
+        f"CREATE PROCEDURE p() BEGIN {IGNORE_ERRORS}; DELETE FROM t; END",
+        "CREATE FUNCTION f() RETURNS INT BEGIN CALL p(); RETURN 1; END")
+    other = account.connect("shop")
+    execute_all(other, "BEGIN", "UPDATE t SET n = 1")
+    assert [get_error_number(connection, text) for text in ("CALL p()", "DO f()")] == [None, 1205]
+
+
+def test_function_cannot_write_in_a_statement_that_commits_around_it(connection):
+    query_rows(
+        connection, "CREATE FUNCTION f() RETURNS INT BEGIN INSERT t VALUES (1); RETURN 1; END")
+    assert {get_error_number(connection, statement) for statement in (
+        "SET autocommit = f()", "SET STATEMENT sql_notes = f() FOR DO 1", "KILL f()",
+        "CREATE TABLE u SELECT f()", "EXECUTE IMMEDIATE 'DO ?' USING (SELECT f())")} == {1235}
+    assert query_rows(connection, "SELECT * FROM t") == []
+
+
+def test_state_of_a_call_is_bounded(connection):
+    assert get_error_number(
+        connection, "BEGIN NOT ATOMIC DECLARE a, b LONGTEXT DEFAULT REPEAT('x', 40 << 20);"
+        " INSERT INTO t VALUES (1); END") == 1037
+    assert query_rows(connection, "SELECT * FROM t") == []
+
+
+def test_restored_account_has_its_programs(account, connection, tmp_path):
+    execute_all(
+        connection, "CREATE TABLE copies (n INT)", "CREATE PROCEDURE p(n INT) INSERT t VALUES (n)",
+        "CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW INSERT INTO copies VALUES (NEW.n)",
+        "CALL p(1)", "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND DO"
+        " IF EXISTS (SELECT * FROM t WHERE n = 2) THEN DELETE FROM t; END IF")
+    snapshot = tmp_path / "snapshot"
+    account.cluster.run("snapshot", "create", account.name, "--output", snapshot)
+    name = f"{account.name}_copy"
+    account.cluster.run("restore", name, "--snapshot", snapshot)
+    with open_connection(
+            account.cluster.servers[0].sql_port, name, account.password, "shop") as restored:
+        query_rows(restored, "CALL p(2)")
+        wait_until(lambda: not query_rows(restored, "SELECT * FROM t"), "the event has run")
+        assert query_rows(restored, "SELECT * FROM copies") == [(1,), (2,)]
+    account.cluster.run("verify", account.name, "--snapshot", snapshot)
+    assert account.read_change_log("shop")[-1]["changes"] == []
+    query_rows(connection, "DROP EVENT e")
+    account.cluster.run("account", "drop", name, "--purge")

@@ -187,12 +187,11 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
     runner_.reset();
   }
   // A statement that may run again can still be killed. Any reply to a remote gateway can be lost.
-  handle_.get_activity().set_statement({}, context_.runtime.now(),
-                                       has_reply(response.completion) &&
-                                               response.completion != Completion::kSuspended &&
-                                               !handle_.is_forwarded()
-                                           ? 0
-                                           : request.statement_number);
+  if (response.completion != Completion::kSuspended) [[likely]] {
+    handle_.get_activity().set_statement(
+        {}, context_.runtime.now(),
+        has_reply(response.completion) && !handle_.is_forwarded() ? 0 : request.statement_number);
+  }
   if (has_reply(response.completion)) {
     if (session_->get_transaction_id() == TransactionId{} || !session_->is_statement_replayable()) {
       return response;

@@ -25,6 +25,14 @@ struct CatalogAttachment final : txn::Attachment {
   std::shared_ptr<CatalogCache> cache TDB_GUARDED_BY(mutex);
 };
 
+std::size_t estimate_table_bytes(const Table& table) {
+  std::size_t byte_count = estimate_definition_bytes(*table.definition);
+  for (const ProgramDefinitionPtr& trigger : table.triggers) {
+    byte_count += sizeof(ProgramDefinition) + trigger->body.size();
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 std::shared_ptr<CatalogCache> CatalogCache::get_current(txn::TransactionManager& transactions) {
@@ -64,7 +72,7 @@ const Table* CatalogCache::find_table(std::string_view database, std::string_vie
         CatalogStore store(transaction, txn::LockMode::kNone);
         const std::optional<Database> found = store.find_database(database);
         TablePtr table = found ? store.find_table(*found, name) : nullptr;
-        const std::int64_t byte_count = table ? estimate_definition_bytes(*table->definition) : 0;
+        const std::int64_t byte_count = table ? estimate_table_bytes(*table) : 0;
         table_bytes_ += byte_count;
         process_table_bytes += byte_count;
         return table;

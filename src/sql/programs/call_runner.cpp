@@ -15,6 +15,8 @@ namespace {
 
 // Bounds a batch's trace, and the time until the gateway notices a closed client or a new route.
 constexpr std::size_t kMaxBatchInputBytes = 32 << 10;
+// The gateway holds a copy of them.
+constexpr std::size_t kMaxValueBytes = std::size_t{64} << 20;
 
 std::uint16_t to_warning_count(std::uint64_t count) {
   return static_cast<std::uint16_t>(std::min<std::uint64_t>(count, UINT16_MAX));
@@ -134,6 +136,14 @@ void CallRunner::record_final_state() {
 // gateway therefore first gets a suspension, which it records, and the loss with the next request.
 void CallRunner::suspend_call(Outcome outcome) {
   context_.get_memory_limits().lift_limits();
+  if (call_->count_value_bytes() > kMaxValueBytes) {
+    request_.must_close |= outcome != Outcome::kSuspended;
+    return fail_call(
+        {ErrorNumber::kOutOfMemory,
+         fmt::format("Out of memory: the variables and cursors of a CALL can hold {} bytes",
+                     kMaxValueBytes)},
+        false);
+  }
   if (outcome != Outcome::kSuspended && !context_.is_replaying() &&
       (!has_continued_call_ || log_.get_step_count() != 0)) {
     owner_loss_ = std::exchange(outcome, Outcome::kSuspended);

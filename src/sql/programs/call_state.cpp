@@ -231,13 +231,46 @@ class Decoder {
   const std::string& signing_key_;
 };
 
+// A loop over a large cursor may assign a user variable for each row. `blob_version` is the
+// exported version of the settings, if that has the current blobs.
+void choose_settings_export(SessionContext& context, std::optional<std::uint64_t> blob_version,
+                            SuspendedCall& call) {
+  call.settings_version = context.get_settings_version();
+  std::size_t blob_bytes = 0;
+  for (const auto& [key, data] : context.get_settings().call_blobs) {
+    blob_bytes += data.size();
+  }
+  if (blob_version && blob_version != call.settings_version && blob_bytes != 0) {
+    exported::Settings message;
+    encode_settings_without_blobs(context.get_settings(), message);
+    if (message.ByteSizeLong() < blob_bytes) {
+      call.newer_settings = message.SerializeAsString();
+      call.settings_version = blob_version;
+    }
+  }
+}
+
 }  // namespace
 
 CallState::CallState(SessionContext& context)
     : signing_key(get_cached_session_key(context.get_catalog()) +
                   "call:" + context.get_identity().login_name) {}
 
+std::size_t CallState::count_value_bytes() const {
+  std::size_t byte_count = 0;
+  for (const auto& activation : stack.activations) {
+    for (const OwnedValue& variable : activation->variables) {
+      byte_count += variable.get().get_external_bytes().size();
+    }
+    for (const CursorState& cursor : activation->cursors) {
+      byte_count += cursor.rows.size();
+    }
+  }
+  return byte_count;
+}
+
 void CallState::encode_state(SessionContext& context) {
+  const std::uint64_t initial_settings_version = context.get_settings_version();
   EncodedCall message;
   message.set_format_version(kFormatVersion);
   Encoder encoder(context, signing_key);
@@ -250,8 +283,13 @@ void CallState::encode_state(SessionContext& context) {
   message.set_step_count(step_count);
   std::string bytes = message.SerializeAsString();
   bytes += compute_signature(signing_key, bytes);
-  context.get_progress().call = {std::move(bytes), context.get_timer().get_call_duration(),
-                                 has_committed};
+  SuspendedCall suspended{std::move(bytes), context.get_timer().get_call_duration(), has_committed};
+  std::optional<SuspendedCall>& previous = context.get_progress().call;
+  const bool has_same_blobs =
+      previous && context.get_settings_version() == initial_settings_version;
+  choose_settings_export(context, has_same_blobs ? previous->settings_version : std::nullopt,
+                         suspended);
+  previous = std::move(suspended);
 }
 
 void CallState::decode_state(SessionContext& context) {

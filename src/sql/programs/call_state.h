@@ -15,6 +15,7 @@ namespace tenantdb::sql {
 struct CallState {
   explicit CallState(SessionContext& context);
 
+  std::size_t count_value_bytes() const;  // Of variables and cursors.
   void encode_state(SessionContext& context);
   void decode_state(SessionContext& context);
   // What the current step has computed, for the outcome of its commit. It is never empty.

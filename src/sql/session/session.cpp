@@ -135,7 +135,11 @@ class LocalSession final : public Session {
         std::min<std::uint64_t>(context_.get_variables().write_timeout_seconds, UINT32_MAX));
   }
 
-  std::uint64_t get_settings_version() const override { return context_.get_settings_version(); }
+  std::uint64_t get_settings_version() const override {
+    const std::optional<SuspendedCall>& call = context_.get_progress().call;
+    return call && call->settings_version ? *call->settings_version
+                                          : context_.get_settings_version();
+  }
 
   void export_settings(std::string& output) const override {
     exported::Settings message;
@@ -157,10 +161,16 @@ class LocalSession final : public Session {
     try {
       calls_.forget_call();
       context_.clear_state();
-      const auto message = parse_exported<exported::Settings>(settings);
-      decode_settings(message, context_.change_settings());
-      context_.set_authentication(decode_authentication(message));
-      return import_progress(parse_exported<exported::Progress>(progress), may_be_outdated);
+      auto settings_message = parse_exported<exported::Settings>(settings);
+      const auto progress_message = parse_exported<exported::Progress>(progress);
+      context_.set_authentication(decode_authentication(settings_message));
+      if (progress_message.call().has_newer_settings()) {
+        auto newer = parse_exported<exported::Settings>(progress_message.call().newer_settings());
+        newer.mutable_call_blobs()->Swap(settings_message.mutable_call_blobs());
+        settings_message = std::move(newer);
+      }
+      decode_settings(settings_message, context_.change_settings());
+      return import_progress(progress_message, may_be_outdated);
     } catch (const SqlError& error) {
       return make_error(ErrorCode::kInvalidArgument, "session state is invalid: {}",
                         error.message());

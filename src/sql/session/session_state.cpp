@@ -179,6 +179,9 @@ void encode_progress(const SessionProgress& progress, exported::Progress& output
     call.set_elapsed_nanoseconds(progress.call->duration.total / 1ns);
     call.set_account_limit_nanoseconds(progress.call->duration.account_limit_part / 1ns);
     call.set_has_committed(progress.call->has_committed);
+    if (progress.call->newer_settings) {
+      call.set_newer_settings(*progress.call->newer_settings);
+    }
   }
   const RecoveryState& recovery = progress.recovery.get_state();
   output.set_has_lost_transaction(recovery.has_lost_transaction);
@@ -210,9 +213,11 @@ SessionProgress decode_progress(const exported::Progress& input) {
     progress.unreported_variables.insert(&get_variable_definition(name));
   }
   if (const exported::SuspendedCall& call = input.call(); input.has_call()) {
-    progress.call = {call.state(),
-                     {call.elapsed_nanoseconds() * 1ns, call.account_limit_nanoseconds() * 1ns},
-                     call.has_committed()};
+    progress.call = {
+        call.state(),
+        {call.elapsed_nanoseconds() * 1ns, call.account_limit_nanoseconds() * 1ns},
+        call.has_committed(),
+        call.has_newer_settings() ? std::optional(call.newer_settings()) : std::nullopt};
   }
   return progress;
 }

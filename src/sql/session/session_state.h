@@ -69,6 +69,10 @@ struct SuspendedCall {
   std::string state;  // See CallState.
   CallDuration duration;
   bool has_committed = false;
+  // If set, these replace the exported settings other than their blobs, which are much larger.
+  std::optional<std::string> newer_settings;
+  // What the session reports meanwhile, so that the blobs are not exported again. Not encoded.
+  std::optional<std::uint64_t> settings_version;
 };
 
 struct SessionProgress {

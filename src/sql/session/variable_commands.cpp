@@ -209,7 +209,7 @@ class VariableChange {
     }
     const VariableDefinition& definition = get_variable_definition(assignment.name);
     if (definition.flag == &SystemVariables::runs_triggers &&
-        !context_.get_session_login().get_login({}).is_main) {
+        !context_.get_session_login().get_login().is_main) {
       throw_error(ErrorNumber::kPrivilegeRequired,
                   "Access denied; only the main login can set '{}'", definition.name);
     }
