@@ -13,7 +13,7 @@ MAX_DEPTH = 3
 TYPES = ("INT", "INT", "BIGINT", "TINYINT", "SMALLINT UNSIGNED", "DECIMAL(6,2)", "VARCHAR(9)")
 CONDITIONS = ("SQLEXCEPTION", "SQLEXCEPTION", "SQLWARNING", "NOT FOUND", "1062", "1264", "1172",
               "SQLSTATE '23000'", "SQLSTATE '45000'")
-TABLES = ("balances", "totals")
+TABLES = ("balances", "tallies")
 
 
 @dataclass(frozen=True)
@@ -169,7 +169,7 @@ class ProgramGenerator:
         return f"BEGIN DECLARE {counter} INT DEFAULT 0; {label}: {loop}; END"
 
     def _generate_write(self, scope: Scope) -> str:
-        table = self._pick(*TABLES) if scope.kind == "PROCEDURE" else "totals"
+        table = self._pick(*TABLES) if scope.kind == "PROCEDURE" else "tallies"
         key, other_key = self._random.randrange(6), self._random.randrange(6)
         # MariaDB locks a statement's tables in advance, so a function finds them in use even if the
         # statement calls it before reading them.
