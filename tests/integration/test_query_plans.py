@@ -63,6 +63,23 @@ def test_access_paths(shop: Connection, query: str, expected: list[tuple[Any, ..
     assert explain(shop, query) == expected
 
 
+@pytest.mark.parametrize("condition, expected", [
+    ("id = 5", "4"), ("state = 1", "5"), ("state = 1 AND day > 998", "10"),
+    ("state > 0 AND day = 999", "5"), ("state = 1 OR customer_id = 3", "5,5"), ("note = ''", None),
+])
+def test_key_length_counts_used_parts(shop: Connection, condition: str, expected: Any) -> None:
+    assert query_rows(shop, f"EXPLAIN SELECT note FROM sale WHERE {condition}")[0][6] == expected
+
+
+@pytest.mark.parametrize("column_type, expected", [
+    ("VARCHAR(10) CHARSET utf8mb4", "43"), ("CHAR(3) CHARSET latin1 NOT NULL", "3"),
+    ("DECIMAL(12,2)", "7"), ("DATETIME(3)", "8"), ("DATE", "4"), ("ENUM('a')", "2"), ("UUID", "17"),
+])
+def test_key_length_of_types(shop: Connection, column_type: str, expected: str) -> None:
+    query_rows(shop, f"CREATE OR REPLACE TABLE typed (c {column_type}, KEY (c))")
+    assert query_rows(shop, "EXPLAIN SELECT c FROM typed ORDER BY c")[0][6] == expected
+
+
 def test_grouped_derived_table_reads_only_the_joined_groups(shop: Connection) -> None:
     """Any other group would overflow."""
     assert query_rows(

@@ -64,6 +64,42 @@ TextList list_used_indexes(const Source& source, const AccessPath& path) {
   return names;
 }
 
+// The bytes of one value in MariaDB's key format, without a length and a NULL flag.
+std::uint64_t get_key_part_size(const Type& type, const KeyPart& part) {
+  // Four bytes hold nine digits.
+  const auto get_digit_bytes = [](std::uint64_t count) {
+    return count / 9 * 4 + (count % 9 + 1) / 2;
+  };
+  const std::uint64_t fraction_bytes = (type.scale + 1) / 2;
+  switch (type.id) {
+    case TypeId::kDecimal:
+      return get_digit_bytes(type.length - type.scale) + get_digit_bytes(type.scale);
+    case TypeId::kDouble:
+      return 8;
+    case TypeId::kBit:
+      return (type.length + 7) / 8;
+    case TypeId::kYear:
+      return 1;
+    case TypeId::kDate:
+    case TypeId::kTime:
+      return 3 + fraction_bytes;
+    case TypeId::kDatetime:
+      return 5 + fraction_bytes;
+    case TypeId::kTimestamp:
+      return 4 + fraction_bytes;
+    case TypeId::kEnum:
+      return type.members->size() < 256 ? 1 : 2;
+    case TypeId::kSet:
+      return type.members->size() > 32 ? 8 : (type.members->size() + 7) / 8;
+    default:
+      break;
+  }
+  if (type.is_uuid()) return 16;
+  return part.prefix_length != 0
+             ? std::uint64_t{part.prefix_length} * get_max_character_bytes(type.get_charset())
+             : get_stored_size(type);
+}
+
 // The bytes of the first `part_count` parts in MariaDB's key format.
 std::string format_key_length(const Source& source, const IndexOption& index,
                               std::size_t part_count) {
@@ -72,9 +108,7 @@ std::string format_key_length(const Source& source, const IndexOption& index,
   for (const KeyPart& part : std::span(index.parts).first(part_count)) {
     const Type& type = source.definition->columns[part.column_index].type;
     const bool is_text = type.is_string() && !type.is_uuid();
-    const std::uint64_t length = part.prefix_length != 0 ? part.prefix_length : type.length;
-    byte_count +=
-        is_text ? length * get_max_character_bytes(type.get_charset()) : get_stored_size(type);
+    byte_count += get_key_part_size(type, part);
     byte_count +=
         (is_text && type.id != TypeId::kChar ? kLengthBytes : 0) + (type.is_nullable ? 1 : 0);
   }
@@ -82,13 +116,13 @@ std::string format_key_length(const Source& source, const IndexOption& index,
 }
 
 // Whether a leaf of `predicate` restricts `column`, with `is_equality` to one value.
-bool restricts_column(const Predicate& predicate, std::uint32_t column, bool is_equality) {
+bool has_leaf_on_column(const Predicate& predicate, std::uint32_t column, bool is_equality) {
   if (predicate.is_leaf()) {
     return predicate.column == column && (!is_equality || predicate.is_equality() ||
                                           predicate.kind == Predicate::Kind::kInSubquery);
   }
   return std::ranges::any_of(predicate.children, [&](const Predicate& child) {
-    return restricts_column(child, column, is_equality);
+    return has_leaf_on_column(child, column, is_equality);
   });
 }
 
@@ -97,8 +131,8 @@ std::string format_range_key_length(const Source& source, const IndexOption& ind
                                     const Predicate& predicate) {
   std::size_t part_count = 1;
   while (part_count < index.searchable_part_count &&
-         restricts_column(predicate, index.parts[part_count - 1].column_index, true) &&
-         restricts_column(predicate, index.parts[part_count].column_index, false)) {
+         has_leaf_on_column(predicate, index.parts[part_count - 1].column_index, true) &&
+         has_leaf_on_column(predicate, index.parts[part_count].column_index, false)) {
     ++part_count;
   }
   return format_key_length(source, index, part_count);
