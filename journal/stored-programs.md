@@ -71,9 +71,13 @@ in the checkpoint file, so each start or takeover opens the accounts that have e
 `tests/unit/mysql_failover` injects a move, a lost reply and a takeover before each gate entry, pipeline call and flush of
 scripts with triggers, functions and calls, and a move and a takeover before each of an event's. `test_program_recovery.py` does the like on real processes.
 
+`test_online_schema_change.py` runs pt-online-schema-change under writes. The schemas of Sakila, and of Debian's Zabbix and Cacti packages,
+were loaded, dumped and loaded again between tenantdb and MariaDB once by hand, with equal contents; no test repeats that.
+
 ## What went wrong
 
 - A recovered commit lost the rows that the step's functions had changed, so the call's count of affected rows was too low.
+- A dropped account ran its events until its data was deleted, because the scheduler checked only for suspension. It now asks the router, as a session does.
 - A step for a procedure's arguments precedes the procedure. If the lookup failed only in the repetition, a handler's statement would have taken the stored outcome.
 - The generator of the differential test avoids the documented differences, decimal `%` and `DIV`, and five defects of MariaDB: a handler's cursor is confused
   with one of the raising block, a block's handler hides an error of its `DEFAULT` from outer handlers, affected rows are counted twice, a trigger
