@@ -95,7 +95,7 @@ class EventStepsTest : public testing::TestWithParam<bool>, private sql::Session
     return Error{ErrorCode::kNotFound, "there is no process list"};
   }
 
-  const sql::SqlOptions options_;
+  const sql::SqlOptions options_{};
   ResumingClient client_{account_, 1};
 };
 
