@@ -72,3 +72,23 @@ The 30 s timer also released `AUTO_INCREMENT` reservations, and that part stays.
   passed on every fifth account. No real power was cut.
 - One server with 25,000 new accounts and one copy was ready 2.2 to 2.4 s after `kill -9`, on a busy machine, with no account open.
   The store took 0.15 s of that. It then had 411 MiB resident.
+
+## Figures
+
+`bench/run density --scale 0.2 --cpus 4 --waves 1 --wave-seconds 35`, so 500 owners and 500 standbys, in three alternating runs at a load average
+near 80 on 32 CPUs. The new side includes all other changes since `fa871b1`, among them the archive and cheaper heartbeats, which explain
+its idle figures.
+
+| | `fa871b1` | `a8a5ee9` |
+|---|---|---|
+| Syncs of a wave besides the WAL's | 7,500 in each run | 4 in each run |
+| CPU-seconds of a wave's 35 s, owner | 4.36-4.42 | 0.95-0.98 |
+| The same on the standby | 4.32-4.44 | 0.63-0.66 |
+| Median latency in the wave | 3.5-4.6 ms | 3.1-3.8 ms |
+| Idle after a start: CPU | 2.0-2.2% | 1.1-1.5% |
+| Idle after a start: resident memory | 53-54 MiB | 62-64 MiB |
+| A closed account's first page | 5.9-6.2 ms | 5.7-9.8 ms |
+| Ready after `kill -9` | 460-481 ms | 320-409 ms |
+
+The shared checkpoint by itself, at `8a3290d` with 2,500 accounts and one run: 5 syncs besides the WAL's for each wave, and still 6% of a
+CPU and 129 MiB when idle. A closed account's page has not become faster; accounts just close far less often.
