@@ -52,3 +52,23 @@ Three first guesses failed in that model:
 - A timeout for the new base that counted intervals never expired, because intervals grow as the rate falls: 32% after a route change.
 - At 10 Mbit/s the first rate is ten times too high, and the windows stop the sender before the pacer does. The delay then stays
   constant, and steps of 15% were too slow. A decrease now also counts how little the writers waited.
+
+## On the emulated network
+
+Single runs on the large machine, of builds before copies omitted archived history. The link has 1 Gbit/s. Times are in ms, and figures
+without a move are in brackets.
+
+| Run | Steal | Stall | Longest service | Neighbours' median | Their p99 | Share of the link |
+|---|---|---|---|---|---|---|
+| Half of the standard rates, 3 moves | 0.04 | Median 42 (16), worst 69 (18) | 69 (18) | 2.54 (2.48) | 5.4 (4.0) | 82% |
+| 50 accounts at once, out and back | 0.22 | Worst 38 (26) | | | 8.5 (5.6) | |
+| A closed loop, 4 moves | 0.84 | Median 43 (31), worst 93 (46) | 93 (46) | 4.7 (4.0) | 20 (11) | 73% |
+| The standard rates, 8 moves | 2.6 | Median 32,030 (33,887) | 110 (117) | 6.2 (5.1) | 28 (27) | 70% |
+| The same, 4 moves, with the delay program on any CPU | 2.4 | Median 6,473 (7,035) | 57 (31) | 5.1 (4.0) | 14 (9.5) | 71% |
+
+In the last two rows the moving account made only 1,716 and 2,740 of its 3,000 transactions a second, so its backlog grew. With a median of
+4 ms for a single write, the gateway, the clients and the emulation leave 32 connections no slack even without a move. A backlog that a
+move adds to then never clears. **The bound of 2 s is therefore not shown at the standard rates.** The first run had the delay program on the clients' CPUs.
+
+The servers used 7 to 14 CPU-seconds a GB in these runs, against 4.5 on loopback. The estimate is noisy, since it subtracts the load's
+own CPU time, but small bursts and their timers do cost more.
