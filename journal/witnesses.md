@@ -12,6 +12,7 @@ For a full server, the new copies take from 20 minutes to hours.
    Commits and reads wait for a member from before it can enable a takeover until its removal is in the directory.
 2. An owner that should have a standby acknowledges a commit on one disk only while the record has `commits_alone`.
    With a record that has no standby, no witness and no such flag, commits wait.
+   The write that sets the flag, or names a witness, also stores the committed sequence. An owner that restarts without it is outdated.
 3. A witness is *current* once, in this process, it has made durable all that a current owner had sequenced when a feed began.
    It never stores that, since its disk may be an old image.
 4. The predecessor becomes the owner by a compare-and-swap that marks it as incomplete and makes the former owner its standby.
@@ -36,6 +37,22 @@ For a full server, the new copies take from 20 minutes to hours.
 | The archive | The owner fills the witness back to the archived position | Rejected. Commits would wait for up to an upload interval of records, on every busy account at once. The owner uploads at once instead, which closes the same gap without a stall, but not while the archive is down. |
 | | Name the restored copy as the predecessor first | Rejected. A failed restore would have cost the real predecessor its right. One write names the finished copy and promotes it. |
 | Three copies | A quorum of two | Not built. It breaks invariant 1, on which every takeover relies. |
+
+## Checks
+
+| Check | Covers |
+|---|---|
+| `tests/model/member_model_test.cpp` | Invariants 1 to 5 and the first half of 6, in 1.5 and 1.2 million states. Each of ten rules, when removed, gives a violation. |
+| `WitnessFaultTest` | A power loss of the owner, the predecessor or the witness at each disk change, network send and directory write of joining, leaving, a move and a takeover |
+| Simulator seeds | P6 at each acknowledgement. About a third of the seeds with standbys and three or more servers have three copies. |
+| `tests/faults/test_second_failure.py` | The sequence above on real processes: with the standby's disk returning, with both disks gone and an archive, and with two of three disks gone |
+
+## Not built
+
+- **Serving on while etcd and the standby are down.** A third member cannot decide that safely unless it was named beforehand: the standby takes
+  over by a compare-and-swap alone, which an owner without etcd cannot exclude. A witness named in advance, and fenced by every takeover,
+  would allow it, at the price of a third server in each failover.
+- **Trimming the witness's log** to the archived position. The owner replaces a full witness instead.
 
 ## Wrong guesses
 
