@@ -115,16 +115,20 @@ def check_locks_follow_a_move_over_a_broken_link(cluster, firewall, account):
 def check_rebuild_with_partitioned_owner(cluster, firewall, account):
     """The owner commits alone, while the disk of its former standby still names the pair."""
     standby = cluster.get_server(account.get_status()["standby"])
+    third_server = cluster.get_server("s2" if standby.name == "s1" else "s1")
     etcd = cluster.etcd_members[0]
     with account.connect("d", server="s0") as connection:
+        third_server.kill()  # It would become the witness.
         standby.kill()
         query_rows(connection, "INSERT INTO t VALUES (1)")
+        assert account.get_status()["commits_alone"]
         firewall.drop_packets(["s0"], ["s1", "s2", "etcd0"])
         etcd.kill()
         shutil.rmtree(etcd.directory / "data")
         start_member(etcd, firewall)
         standby.configure({"sql.routing_timeout": "2s"})
         start_member(standby, firewall)
+        start_member(third_server, firewall)
 
         result = cluster.run("directory", "rebuild", "--wait", 6, check=False)
         assert result.returncode == 1 and account.name in result.stdout
