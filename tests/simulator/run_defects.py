@@ -52,6 +52,15 @@ DEFECTS = [
         "recycle_wal_before_shared_directory_sync", "src/txn/store/shared_file_writer.cpp",
         "return context_.file_system.sync_directory(get_parent_path(*path_));", "return {};"),
     Defect(
+        "omit_history_that_no_segment_has", "src/archive/history_offloader.cpp",
+        "std::min(own_head.sequence, bounds.needed_after)", "bounds.needed_after"),
+    Defect(
+        "delete_pack_before_its_segments", "src/archive/garbage_collector.cpp",
+        "is_needed |= !is_unneeded;", "is_needed |= false && is_unneeded;"),
+    Defect(
+        "expire_base_snapshot", "src/archive/expiry.cpp",
+        "snapshot.head.sequence < chain.floor", "snapshot.head.sequence <= chain.floor"),
+    Defect(
         "delete_source_before_history_arrives", "src/cluster/replication/copy_check.cpp",
         "if (!history_sources.empty()) {", "if (false) {"),
     Defect(
