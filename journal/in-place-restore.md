@@ -58,4 +58,6 @@ an engine snapshot, and remembers the keys that differ. It adds the keys that la
 Under the locks it reads only those keys. Taking the keys from the log alone would avoid the scan, but a snapshot file may have no log that continues it.
 Beyond 64 MiB of keys, the largest space is scanned under the lock as before, since its difference then dominates anyway.
 
-`--table` and `clone` are the same commit with another selection. Views, foreign keys and programs name their own database without a qualifier, so a clone needs no rewriting.
+`--table` and `clone` are the same commit with another selection. Views and foreign keys are stored without their own database's name, so a clone needs no rewriting.
+I wrongly assumed the same of programs, which are stored as text: a cloned trigger wrote into the original. Rewriting cannot tell `shop.x` the table from `shop.x` the column, or look into
+dynamic statements, so such a clone is refused, and events are cloned disabled.

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import CommandError, query_rows
+from harness import CommandError, query_rows, wait_until
 
 
 def read_rows(account, statement):
@@ -95,6 +95,7 @@ def test_refused_clone_creates_nothing(shop):
     shop.cluster.run("account", "limits", shop.name, "--storage", "1MiB")
     for source, target, message in [
             ("shop", f"{shop.name}/child", "the database exists"),
+            ("shop", f"{shop.name}/information_schema", "the database exists"),
             ("missing", f"{shop.name}/copy", "no such database"),
             ("child", f"{shop.name}/copy", "foreign key"),
             ("shop", f"{shop.name}/", "Incorrect database name"),
@@ -103,6 +104,27 @@ def test_refused_clone_creates_nothing(shop):
         with pytest.raises(CommandError, match=message):
             shop.cluster.run("clone", f"{shop.name}/{source}", target)
     assert ("copy",) not in read_rows(shop, "SHOW DATABASES")
+
+
+@pytest.mark.parametrize("program", [
+    "TRIGGER p AFTER DELETE ON posts FOR EACH ROW INSERT INTO shop.visits VALUES ()",
+    "PROCEDURE p() DELETE FROM `shop` . posts",
+    "EVENT p ON SCHEDULE EVERY 1 DAY DO CALL shop.missing()"])
+def test_clone_is_refused_if_a_program_names_the_original(shop, program):
+    shop.execute("USE shop", f"CREATE {program}")
+    with pytest.raises(CommandError, match="program=p has names with the qualifier `shop`"):
+        shop.cluster.run("clone", f"{shop.name}/shop", f"{shop.name}/staging")
+
+
+def test_events_of_a_clone_run_only_once_they_are_enabled(shop):
+    shop.execute("USE shop", "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND "
+                             "DO INSERT INTO posts (title) VALUES ('me@shop.com')")
+    shop.cluster.run("clone", f"{shop.name}/shop", f"{shop.name}/staging")
+    assert read_rows(shop, "SELECT event_schema, status FROM information_schema.events "
+                           "ORDER BY 1") == [("shop", "ENABLED"), ("staging", "DISABLED")]
+    shop.execute("DELETE FROM staging.posts", "ALTER EVENT staging.e ENABLE")
+    wait_until(lambda: read_rows(shop, "SELECT * FROM staging.posts"))
+    shop.execute("DROP EVENT shop.e", "DROP EVENT staging.e")
 
 
 def test_restore_undoes_the_writes_that_run_beside_its_comparison(shop):

@@ -16,7 +16,7 @@ constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::int64_t kSecondsPerDay = 86'400;
 
 // The key of the event's name follows each of these.
-constexpr char kTimerPrefix = kTimerKeyPrefix.front();
+constexpr char kTimerPrefix = 't';
 constexpr char kRunPrefix = 'r';
 constexpr char kSettingsPrefix = 's';
 constexpr char kCheckpointPrefix = 'c';

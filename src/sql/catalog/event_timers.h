@@ -39,9 +39,6 @@ struct EventRun {
   std::uint32_t failed_owner_count = 0;  // Since its last commit.
 };
 
-// Of the timers in txn::kScheduleSpace. The other keys belong to unfinished runs.
-inline constexpr std::string_view kTimerKeyPrefix = "t";
-
 // Reads and writes a database's txn::kScheduleSpace. That is not part of the catalog, so running an
 // event invalidates no cache. `lock` is as for CatalogStore. Methods throw SqlError.
 class ScheduleStore {

@@ -1,17 +1,19 @@
 #include "sql/inspect/database_restore.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <map>
 
 #include "sql/catalog/annotation.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/catalog/event_timers.h"
 #include "sql/catalog/stored_form.h"
 #include "sql/ddl/names.h"
 #include "sql/inspect.h"
 #include "sql/inspect/catch_errors.h"
 #include "sql/inspect/space_differences.h"
 #include "sql/parser/printer.h"
+#include "sql/show/information_schema.h"
 #include "txn/reservation_row.h"
 
 namespace tenantdb::sql {
@@ -105,6 +107,26 @@ void find_differences(const engine::Snapshot& source, const engine::Snapshot& li
   }
 }
 
+// A program's body is its client's text. Strings count too, since they can become statements.
+void require_unqualified_names(const ProgramDefinition& program, const std::string& database) {
+  const std::string& body = program.body;
+  for (std::size_t offset = body.find(database); offset != std::string::npos;
+       offset = body.find(database, offset + 1)) {
+    const char previous = offset == 0 ? ' ' : body[offset - 1];
+    const std::size_t next = body.find_first_not_of("`\" \t\r\n", offset + database.size());
+    // These precede the end of a longer name, or a part of an address.
+    const bool is_word_start = !absl::ascii_isalnum(previous) &&
+                               std::string_view("_$@/").find(previous) == std::string::npos;
+    if (is_word_start && next != std::string::npos && body[next] == '.') {
+      throw_storage_error(make_error(
+          ErrorCode::kFailedPrecondition,
+          "program={} has names with the qualifier {}, so its clone would use the original's data; "
+          "remove that qualifier",
+          program.name, quote_identifier(database)));
+    }
+  }
+}
+
 // One transaction that restores the databases. Methods throw SqlError.
 class RestoreAttempt {
  public:
@@ -171,7 +193,7 @@ class RestoreAttempt {
 
   void lock_clone_name() {
     validate_name(*options_.clone_name, "database", ErrorNumber::kWrongDatabaseName);
-    if (store_.find_database(*options_.clone_name)) {
+    if (is_information_schema(*options_.clone_name) || store_.find_database(*options_.clone_name)) {
       throw_storage_error(make_error(ErrorCode::kAlreadyExists, "the database exists: name={}",
                                      *options_.clone_name));
     }
@@ -337,14 +359,34 @@ class RestoreAttempt {
     if (options_.table_name) {
       return;
     }
-    // An unfinished run of an event belongs to the original.
-    const std::string_view schedule_prefix = options_.clone_name ? kTimerKeyPrefix : "";
+    if (options_.clone_name) {
+      return clone_programs(pair, database);
+    }
     for (const auto& [space, prefix] : {std::pair(txn::kCatalogSpace, kProgramKeyPrefix),
-                                        std::pair(txn::kScheduleSpace, schedule_prefix)}) {
+                                        std::pair(txn::kScheduleSpace, std::string_view())}) {
       const auto source =
           pair.source ? open_space_cursor(source_.snapshot, {pair.source->id, space}, prefix)
                       : nullptr;
       replace_keys({database, space}, source.get(), prefix);
+    }
+  }
+
+  // A clone does nothing by itself, and nothing in it reaches its original.
+  void clone_programs(const DatabasePair& pair, DatabaseId database) {
+    for (const auto& [name, table] : pair.tables) {
+      for (const ProgramDefinitionPtr& trigger : table.source->triggers) {
+        require_unqualified_names(*trigger, pair.source->name);
+      }
+    }
+    const auto programs = open_space_cursor(source_.snapshot, {pair.source->id, txn::kCatalogSpace},
+                                            kProgramKeyPrefix);
+    while (get_or_throw(programs->next())) {
+      ProgramDefinition program = *decode_program(programs->value());
+      require_unqualified_names(program, pair.source->name);
+      if (program.kind == ProgramKind::kEvent) {
+        program.schedule.status = EventStatus::kDisabled;
+      }
+      store_.put_program(database, program);
     }
   }
 
