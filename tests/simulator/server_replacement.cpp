@@ -72,6 +72,19 @@ bool prepare_disk_return(World& world, Machine& machine) {
   return is_prepared;
 }
 
+// A takeover that a restart of the witness has interrupted needs the former owner's copy, or this.
+void recover_incomplete_owners(World& world) {
+  const auto page = world.get_registry().list_accounts("", 100, kNoDeadline).value();
+  for (const cluster::AccountRecord& record : page.accounts) {
+    if (record.is_owner_incomplete && record.standbys.empty()) {
+      TDB_PROBE("fault.incomplete_owner_recovered");
+      world.get_machine(record.owner.server).call("recover", [&](Server& server) {
+        std::ignore = server.node->recover_account(record.name, server.process.now() + 1s);
+      });
+    }
+  }
+}
+
 void recover_accounts(World& world, Machine& machine) {
   machine.call("recover", [&](Server& server) {
     for (const auto& record : list_unreplicated_accounts(world, machine.get_server_name())) {
@@ -167,6 +180,9 @@ void repair_server(World& world, Machine& machine, std::unique_ptr<Disk> origina
           world.root.now() > deadline - kRepairTimeout / 2) {
         discard_diverged_copies(world, world.machines[index], allows_any_difference);
       }
+    }
+    if (world.root.now() > deadline - kRepairTimeout / 2) {
+      recover_incomplete_owners(world);
     }
     if (asks_for_confirmation(state)) {
       confirm_disks(world);

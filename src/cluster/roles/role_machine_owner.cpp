@@ -119,9 +119,10 @@ void RoleMachine::advance_owner() {
     write_record(record_);
   }
   apply_decision(decision, view);
-  if (state_ == RoleState::kServing &&
-      (record_.is_owner_incomplete ||
-       (record_.commits_alone && view.witness == WitnessState::kReady))) {
+  // While the owner is marked as incomplete, a restart makes it depend on the witness again.
+  if ((is_current_ && record_.is_owner_incomplete) ||
+      (state_ == RoleState::kServing && record_.commits_alone &&
+       view.witness == WitnessState::kReady)) {
     AccountRecord next = record_;
     next.commits_alone &= view.witness != WitnessState::kReady;
     write_record(std::move(next));
