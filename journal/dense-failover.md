@@ -40,9 +40,22 @@ What remains linear: a lost peer still queues every account once, and a start st
 
 ## Measurements
 
-One run of `bench/run dense-kill --idle-accounts 25000 --cpus 2 --scale 0.1`, before witnesses, while other work kept all 32 CPUs busy:
-no abort, no client error and no false takeover. The slowest busy client waited 102 ms, and the slowest first visit to an idle account
-421 ms. The restart took 2.9 s, and all copies were back 8.8 s later. Before, the standby aborted.
+Two runs of `bench/run dense-kill --idle-accounts 25000 --cpus 2 --scale 0.1`, while other work kept all 32 CPUs busy, at load averages of 45 to 110.
+They show that the mechanism works, and are no measure of its speed. Before, the standby aborted.
+
+| | Before witnesses | With witnesses |
+|---|---|---|
+| Aborts, client errors, false takeovers | 0 | 0 |
+| Slowest busy client | 102 ms | 207 ms |
+| Slowest first visit to an idle account | 421 ms | 286 ms |
+| Restart | 2.9 s | 3.3 s |
+| From then until all copies were back | 8.8 s | 11 s |
+| Idle CPU and memory | 5.5%, 478 MiB | 6.7%, 605 MiB |
+
+A profile of the second showed the archiver's pass over all copies as the largest periodic work.
+
+The first version reported demand whenever a route changed its owner. A new controller does that under the controller table's lock,
+which the report took again. The simulator's seed hung at no CPU time, which its CPU limit does not end. Only clients' calls report demand now.
 
 ## etcd with a million accounts
 

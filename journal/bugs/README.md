@@ -365,6 +365,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: crashes
 
+- [A standby aborted when it took over 18,000 accounts](takeover_of_many_accounts_aborts_standby.md)
 - [A chain of aliases through subqueries overflowed the stack](alias_chain_overflows_stack.md)
 - [A command could crash after it had succeeded](command_crashes_at_exit.md)
 - [Conditions on a long UNION took unbounded memory](condition_pushdown_exhausts_owner_and_standby.md)
