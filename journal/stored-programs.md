@@ -73,11 +73,13 @@ scripts with triggers, functions and calls, and a move and a takeover before eac
 
 `test_online_schema_change.py` runs pt-online-schema-change under writes. The schemas of Sakila, and of Debian's Zabbix and Cacti packages,
 were loaded, dumped and loaded again between tenantdb and MariaDB once by hand, with equal contents; no test repeats that.
+Also by hand: through a gateway of 0.1.0, triggers and functions ran on upgraded servers, and `CALL` got error 1235.
 
 ## What went wrong
 
 - A recovered commit lost the rows that the step's functions had changed, so the call's count of affected rows was too low.
-- A dropped account ran its events until its data was deleted, because the scheduler checked only for suspension. It now asks the router, as a session does.
+- A dropped account ran its events until its data was deleted, because the scheduler checked only for suspension. It now asks the router, as a session does,
+  and asks again every 5 s while an event is due.
 - A step for a procedure's arguments precedes the procedure. If the lookup failed only in the repetition, a handler's statement would have taken the stored outcome.
 - The generator of the differential test avoids the documented differences, decimal `%` and `DIV`, and five defects of MariaDB: a handler's cursor is confused
   with one of the raising block, a block's handler hides an error of its `DEFAULT` from outer handlers, affected rows are counted twice, a trigger
