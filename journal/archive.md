@@ -96,3 +96,15 @@ A snapshot is a copy of table files, which can hold overwritten rows until a com
 A third of the simulator's seeds run the archive against a store that fails, is slow, applies failed writes late, or shows one host an empty directory.
 Crashes, pauses and partitions also strike before and after a server's n-th request. Without retention, the history check reads each change log from position 1
 through segments alone. Every such seed ends with a restore from the archive alone.
+`run_defects.py` plants three defects here: omitting commits that no segment has, deleting a pack before its segments, and expiring the base snapshot. Seeds 7, 100 and 61 found them.
+
+## Cost
+
+`bench/run archive archive-dense` measures the lag and the cost. In scaled-down runs on a loaded machine, the highest lag was 2.0 to 2.6 s, and throughput varied too much to compare.
+A profile of the owner under autocommit writes gave zstd 2.3% of the samples, and all bulk and blocking threads, flushes included, 5.5%.
+
+## Open
+
+- Uploads to S3 go through libcurl, and so are not paced like a move's bulk streams.
+- Each cycle looks at every stored copy, which costs about 4% of a CPU with 25,000 idle accounts.
+- An owner from an old disk is not detected by commits that are only in a segment of the last 30 s, until its next listing.

@@ -57,6 +57,7 @@ The restore compared every row while it held its table locks, so undoing one row
 an engine snapshot, and remembers the keys that differ. It adds the keys that later commits write, from the commit stream, once before and once after it has the locks.
 Under the locks it reads only those keys. Taking the keys from the log alone would avoid the scan, but a snapshot file may have no log that continues it.
 Beyond 64 MiB of keys, the largest space is scanned under the lock as before, since its difference then dominates anyway.
+In one run on a loaded machine, with a million rows and one writer, the longest write took 1.8 s on 0.3.0 and 65 ms with this change. The whole restore took 1.9 and 2.5 s.
 
 `--table` and `clone` are the same commit with another selection. Views and foreign keys are stored without their own database's name, so a clone needs no rewriting.
 I wrongly assumed the same of programs, which are stored as text: a cloned trigger wrote into the original. Rewriting cannot tell `shop.x` the table from `shop.x` the column, or look into
