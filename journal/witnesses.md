@@ -47,6 +47,20 @@ For a full server, the new copies take from 20 minutes to hours.
 | Simulator seeds | P6 at each acknowledgement. About a third of the seeds with standbys and three or more servers have three copies. |
 | `tests/faults/test_second_failure.py` | The sequence above on real processes: with the standby's disk returning, with both disks gone and an archive, and with two of three disks gone |
 
+## Cost
+
+`bench/run latency --repeats 1 --seconds 3 --scale 0.1 --cpus 2 --systems tenantdb`, with `--copies 2`, `--witness` and `--copies 3` in turn,
+at `93c7eb9e`: 2,000 commits a second. The 32 CPUs had a load of about 100 from other work, so the latencies (medians of 1.8 to 3.8 ms in all
+three) show nothing, and the CPU times are only a rough guide. A measurement on a quiet machine is still due.
+
+| CPU µs for each commit, three runs | Owner | One standby, or the witness |
+|---|---|---|
+| Two copies | 237, 261, 220 | 81, 99, 88 |
+| Owner and witness | 228, 230, 264 | 90, 71, 80 |
+| Three copies | 279, 261, 274 | 101, 93, 98, and presumably as much on the other |
+
+A witness costs no more than the standby that it replaces. A third copy costs a second standby, and the owner about 15% more.
+
 ## Not built
 
 - **Serving on while etcd and the standby are down.** A third member cannot decide that safely unless it was named beforehand: the standby takes
@@ -64,5 +78,7 @@ For a full server, the new copies take from 20 minutes to hours.
 - A restarted owner at first ignored a failed fetch. From an image older than the witness's start, it served without the later commits and
   replaced the witness, which then deleted them. A test on real processes found that; the simulator uses no undetectable image of an only full copy.
 - The simulator's check of P6 failed once in the first sweep: retiring the last candidate reset `commits_alone` before the owner knew.
+- One of 1,500 seeds crashed a new owner after its fetch but before the removal of the former owner, whose disk was then replaced. That needed an operator,
+  so the owner now clears its mark as soon as it has the log.
 - The first takeover on the simulator never happened: the write looked like the publication of the lost owner, and waited for a check of its process.
 - The first 500 seeds passed with that bug, since their lost owners all return. The scripted tests found it.
