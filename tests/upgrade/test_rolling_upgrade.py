@@ -1,12 +1,14 @@
 """The documented rolling upgrade under load. $OLD_TENANTDB is the program of fa871b1."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
 
 from faults.admin import wait_until_healthy
 from harness.background import run_in_background
+from harness.polling import wait_until
 from harness.shop import create_shop, kill_owner, open_session
 from harness.sql import get_error_number, query_rows
 from histories.checker import check_replies, check_rows
@@ -119,3 +121,26 @@ def test_upgraded_table_applies_keys_in_index_order(make_cluster, monkeypatch):
         assert get_error_number(connection, "DELETE FROM links") == 1451
     account.execute("DELETE FROM shop.users")
     assert account.execute("SELECT * FROM shop.tokens") == []
+
+
+def test_old_server_is_neither_a_witness_nor_one_of_two_standbys(make_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
+        cluster = make_cluster()
+    cluster.run("drain", "s2")
+    for server in cluster.servers[:2]:
+        server.restart()
+    account = cluster.create_account(server="s0")
+    cluster.run("drain", "s2", "--cancel")
+    cluster.run("account", "placement", account.name, "--copies", 3)
+    time.sleep(3)  # The owner looks for a server every 2 s.
+    assert account.get_status()["copies"] == ["s0", "s1"]
+
+    cluster.servers[1].kill()
+    account.execute("CREATE DATABASE shop")
+    assert account.get_status()["witness"] is None
+    wait_until(lambda: account.get_status()["copies"] == ["s0", "s2"])
+    cluster.servers[1].start()
+    cluster.servers[2].restart()
+    wait_until(lambda: len(account.get_status()["copies"]) == 3)
+    assert account.verify()["match"]
