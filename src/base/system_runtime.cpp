@@ -24,7 +24,7 @@ constexpr std::size_t kLoopsPerBulkLoop = 2;
 
 }  // namespace
 
-SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops)
+SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops, Duration busy_poll_time)
     : blocking_pool_(std::make_unique<BlockingPool>(ThreadKind::kBackground)),
       bulk_pool_(std::make_unique<BlockingPool>(ThreadKind::kBulk)),
       control_loop_(std::make_unique<EventLoop>(0, "control", ThreadKind::kInteractive)),
@@ -36,9 +36,9 @@ SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops)
   // Fewer loops than CPUs suggest several servers on the machine, whose pins would collide.
   pins_loops &= loop_count == cpus.size();
   for (std::size_t index = 0; index < loop_count; ++index) {
-    loops_.push_back(
-        std::make_unique<EventLoop>(index, "loop", ThreadKind::kInteractive,
-                                    pins_loops ? std::optional(cpus[index]) : std::nullopt));
+    loops_.push_back(std::make_unique<EventLoop>(
+        index, "loop", ThreadKind::kInteractive,
+        pins_loops ? std::optional(cpus[index]) : std::nullopt, busy_poll_time));
     if (index % kLoopsPerBulkLoop == 0) {
       bulk_loops_.push_back(std::make_unique<EventLoop>(0, "bulk", ThreadKind::kBulk));
     }

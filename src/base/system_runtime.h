@@ -19,8 +19,9 @@ class SystemRuntime final : public Runtime {
  public:
   // A `loop_count` of 0 selects one loop per CPU that the process may run on. With that many
   // loops, `pins_loops` binds each to its own CPU: the kernel would queue one behind another for
-  // milliseconds while CPUs are idle (journal/tail-latency.md).
-  explicit SystemRuntime(std::size_t loop_count = 0, bool pins_loops = true);
+  // milliseconds while CPUs are idle (journal/tail-latency.md). See EventLoop for `busy_poll_time`.
+  explicit SystemRuntime(std::size_t loop_count = 0, bool pins_loops = true,
+                         Duration busy_poll_time = {});
   // Waits for all tasks to end. Requires: not called on one of them.
   ~SystemRuntime() override;
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -58,6 +59,9 @@ class RpcStream {
   virtual bool is_closed() const = 0;
   // Whether its connection has failed for another reason than the peer's silence.
   virtual bool is_connection_reset() const { return false; }
+  // The event loop that serves its connection, once that is open. A user that runs there too saves
+  // two wake-ups for each round trip.
+  virtual std::optional<std::size_t> get_loop_index() const { return std::nullopt; }
   // The estimated rate of the stream's connection; infinite unless this side paces it.
   virtual double get_link_bytes_per_second() const {
     return std::numeric_limits<double>::infinity();

@@ -222,7 +222,10 @@ class TlsStream final : public Stream {
     std::size_t total = 0;
     while (total < buffer.size() && (!buffers_.input.empty() || SSL_pending(session_.get()) > 0)) {
       std::size_t count = 0;
-      ERR_clear_error();
+      // SSL_get_error() needs an empty queue. Clearing visits all of its slots.
+      if (ERR_peek_error() != 0) {
+        ERR_clear_error();
+      }
       if (SSL_read_ex(session_.get(), buffer.data() + total, buffer.size() - total, &count) == 1) {
         total += count;
         continue;

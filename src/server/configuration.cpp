@@ -29,6 +29,9 @@ void bind_process_settings(Settings& settings, Configuration& configuration) {
                        "The number of event loop threads; 0 selects one for each CPU.");
   settings.add_flag("pin_threads", configuration.pins_threads,
                     "Binds each event loop to its own CPU, if there is one loop for each CPU.");
+  settings.add_duration(
+      "busy_poll", configuration.busy_poll_time, 0s,
+      "How long an event loop polls before it sleeps. \"1ms\" lowers latency, but uses idle CPUs.");
   settings.add_duration("handover_timeout", configuration.handover_timeout, 0s,
                         "How long SIGTERM waits for the accounts to move to their standbys.");
 }

@@ -33,6 +33,9 @@ struct Configuration {
   std::string zone;
   std::size_t thread_count = 0;
   bool pins_threads = true;
+  // Polling spares a request the wake-ups of event loops. It is off because it burns idle CPU time;
+  // turn it on where the process has its CPUs to itself. See journal/request-path.md.
+  Duration busy_poll_time{};
   Duration handover_timeout = 30s;
   std::optional<std::uint64_t> server_memory_bytes;  // By default, most of the available memory.
 

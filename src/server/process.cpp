@@ -166,7 +166,8 @@ Result<void> run_process(ProcessKind kind, Configuration configuration) {
     log_warning("{}", result.error().message);
   }
 
-  SystemRuntime runtime(configuration.thread_count, configuration.pins_threads);
+  SystemRuntime runtime(configuration.thread_count, configuration.pins_threads,
+                        configuration.busy_poll_time);
   TDB_TRY(run_service(runtime, kind, configuration));
   log_info("stopped: name={}", configuration.name);
   return {};

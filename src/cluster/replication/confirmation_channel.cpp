@@ -73,6 +73,7 @@ void ConfirmationChannel::open_stream(const std::string& address) {
   wire::FeedAddress link;
   link.set_server(parameters_.owner);
   link.set_link_id(to_number(parameters_.link_id));
+  link.set_is_from_gateway(parameters_.lane == net::Lane::kSession);
   std::ignore = send_message(*stream, link);  // The receiver sees the same error.
   const std::lock_guard guard(lock_);
   if (stream_ || is_closed_) {

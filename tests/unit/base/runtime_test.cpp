@@ -150,6 +150,93 @@ TEST_F(RuntimeTest, BurstContinuesFibersTogetherAndBoundsTheirWait) {
   EXPECT_LT(started_counts.front(), kFiberCount);
 }
 
+TEST_F(RuntimeTest, PrioritizedFiberRunsBetweenBursts) {
+  constexpr int kFiberCount = 200;
+  int finished_count = 0;
+  Event first_has_run;
+  tasks_.spawn("prioritized", [&] {
+    EventLoop::prioritize_fiber();
+    const auto finish = [&] {
+      ++finished_count;
+      first_has_run.set();
+    };
+    for (int index = 0; index < kFiberCount; ++index) {
+      tasks_.spawn("ordinary", finish, Placement::kCurrentLoop);
+    }
+    first_has_run.wait();
+    EXPECT_LT(finished_count, kFiberCount / 4);
+  });
+  tasks_.join();
+  EXPECT_EQ(finished_count, kFiberCount);
+}
+
+TEST_F(RuntimeTest, PrioritizedFibersDoNotStarveOthers) {
+  bool is_done = false;
+  std::array<Semaphore, 2> turns{Semaphore(1), Semaphore(0)};
+  for (const std::size_t index : {0, 1}) {
+    tasks_.spawn_on_loop(0, "prioritized", [&, index] {
+      EventLoop::prioritize_fiber();
+      while (!is_done) {
+        turns[index].acquire();
+        turns[1 - index].release();
+      }
+    });
+  }
+  tasks_.spawn_on_loop(0, "finish", [&] {
+    runtime_.sleep_for(5ms);
+    is_done = true;
+  });
+  tasks_.join();
+  EXPECT_TRUE(is_done);
+}
+
+TEST_F(RuntimeTest, AdmissionFinishesStartedWorkFirstAndKeepsGroupsTogether) {
+  constexpr std::uint64_t kFiberCount = 400;
+  constexpr std::uint64_t kGroupCount = 10;
+  Event has_work;
+  int running_count = 0;
+  int max_running_count = 0;
+  std::vector<std::uint64_t> started_groups;
+  const auto run_work = [&](std::uint64_t group) {
+    {
+      const EventLoop::AdmissionScope admission(group);
+      has_work.wait();
+    }
+    started_groups.push_back(group);
+    max_running_count = std::max(max_running_count, ++running_count);
+    for (int step = 0; step < 4; ++step) {
+      get_current_task().yield();
+    }
+    --running_count;
+  };
+  for (std::uint64_t index = 0; index < kFiberCount; ++index) {
+    tasks_.spawn_on_loop(0, "work", [&, index] { run_work(index % kGroupCount); });
+  }
+  tasks_.spawn_on_loop(0, "start", [&] { has_work.set(); });
+  tasks_.join();
+  EXPECT_EQ(started_groups.size(), kFiberCount);
+  EXPECT_TRUE(std::ranges::is_sorted(started_groups));
+  EXPECT_LT(max_running_count, kFiberCount / 4);
+}
+
+TEST_F(RuntimeTest, StartedWorkDoesNotStarveNewWork) {
+  bool is_admitted = false;
+  for (int index = 0; index < 100; ++index) {
+    tasks_.spawn_on_loop(0, "started", [&] {
+      while (!is_admitted) {
+        get_current_task().yield();
+      }
+    });
+  }
+  tasks_.spawn_on_loop(0, "new", [&] {
+    const EventLoop::AdmissionScope admission(1);
+    runtime_.sleep_for(1ms);
+    is_admitted = true;
+  });
+  tasks_.join();
+  EXPECT_TRUE(is_admitted);
+}
+
 TEST_F(RuntimeTest, LongComputationYieldsToOtherFibers) {
   std::atomic<bool> is_done = false;
   tasks_.spawn_on_loop(0, "compute", [&] {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/event_loop.h"
 #include "base/system_runtime.h"
 #include "support/faulty_file_system.h"
 #include "support/temporary_directory.h"
@@ -86,6 +87,32 @@ TEST_F(WalTest, NotifiesAListenerOfItsLastToken) {
   EXPECT_TRUE(std::ranges::is_sorted(listener.tokens));
   EXPECT_EQ(listener.tokens.back(), 1000);
   EXPECT_LE(listener.tokens.size() - 1, wal_->get_statistics().sync_count);
+}
+
+TEST_F(WalTest, EntriesFromALoopWithABacklogBecomeDurableWithoutASync) {
+  struct DurabilityEvent : DurabilityListener {
+    void on_durable(std::uint64_t /*token*/) override { event.set(); }
+    Event event;
+  };
+  std::array<DurabilityEvent, 200> listeners;
+  TaskGroup tasks(runtime_);
+  tasks.spawn("parent", [&] {
+    for (DurabilityEvent& listener : listeners) {
+      const auto commit = [&] {
+        EXPECT_GT(EventLoop::get_backlog_time(), 1ms);
+        wal_->append({}, "body", &listener);
+        EXPECT_TRUE(listener.event.wait_until(runtime_.now() + 30s));
+      };
+      tasks.spawn("commit", commit, Placement::kCurrentLoop);
+    }
+    for (const TimePoint end_time = runtime_.now() + 10ms; runtime_.now() < end_time;) {
+      // Only a loop that has been busy for some time reports a backlog.
+    }
+    wal_->append({}, "the previous group");
+  });
+  tasks.join();
+  reopen_wal().value();
+  EXPECT_EQ(entries_.size(), listeners.size() + 1);
 }
 
 TEST_F(WalTest, LimitsAListenersShareOfABatch) {
