@@ -141,6 +141,7 @@ struct SessionSummary {
   Epoch takeover_epoch{};
   std::uint64_t revocation_count = kUnknownRevocationCount;  // See sql::Authentication.
   Epoch owner_epoch{};                                       // As in cluster::CommitWatermark.
+  std::size_t resume_token_bytes = 0;  // At the start of SessionState::settings.
 };
 
 struct Response {
@@ -149,6 +150,7 @@ struct Response {
   std::size_t executed_text_bytes = 0;
   bool has_sent_rows = false;  // The client has received part of a result.
   bool is_withdrawn = false;   // With kOutcomeUnknown: the reply is unconfirmed, and has no commit.
+  bool is_constant_set = false;  // See sql::Reply.
   // Of the reply so far; empty for a whole reply that no replay needs or allows. Valid until the
   // next request.
   std::string_view trace;
@@ -202,6 +204,9 @@ class Backend {
   // Announces the request that will follow the next one if that succeeds. Returns true if both will
   // be sent together; after kOwnerLost for the first, `request` may then have run.
   virtual bool pipeline_request(const Request& /*request*/) { return false; }
+  // Returns true if `text` will run before the next request. Requires: the last response has
+  // sql::SessionStatus::next_isolation.
+  virtual bool defer_statement(std::string_view /*text*/) { return false; }
   // Brings `state` up to date with the last response. Returns the old settings if it replaces them.
   virtual std::optional<std::string> update_state(SessionState& state) = 0;
   // Makes the request with that number fail, and no other. Callable from any task; never suspends.

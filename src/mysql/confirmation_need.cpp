@@ -25,6 +25,7 @@ ConfirmationNeed predict_confirmation_need(const Request& request, const Session
       return status.is_in_transaction || !status.is_autocommit ? kLikely : kUnlikely;
     case StatementClass::kKill:  // Its target could end during a wait before it.
       return kUnlikely;
+    case StatementClass::kSet:
     case StatementClass::kOther:
       break;
   }

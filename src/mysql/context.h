@@ -8,6 +8,7 @@
 #include "base/resources/resource_governor.h"
 #include "cluster/node.h"
 #include "mysql/gateway/buffer_budget.h"
+#include "mysql/gateway/deferred_statements.h"
 #include "mysql/gateway/handover_tracker.h"
 #include "mysql/gateway/loop_balancer.h"
 #include "mysql/login_queue.h"
@@ -55,6 +56,7 @@ struct Context : Server::Dependencies {
                                        node ? node->get_local_feed_finder() : nullptr};
   HandoverTracker handovers{runtime, rpc, registry};
   LoginQueue login_queue{runtime, options.max_login_backlog};
+  SetResultCache set_results;
   LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
   ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes};

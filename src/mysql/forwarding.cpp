@@ -69,6 +69,10 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
   fields.set_has_ansi_quotes(session.status.has_ansi_quotes);
   fields.set_has_session_state(session.status.has_session_state);
   fields.set_has_writes(session.status.has_writes);
+  if (session.status.next_isolation) {
+    fields.set_next_isolation(*session.status.next_isolation);
+  }
+  fields.set_resume_token_bytes(session.resume_token_bytes);
   fields.set_wait_timeout_seconds(session.wait_timeout / 1s);
   fields.set_known_sequence(to_number(session.known_sequence));
   fields.set_transaction_id(to_number(session.transaction_id));
@@ -80,13 +84,16 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
 SessionSummary decode_summary(const wire::SessionSummary& fields) {
   return {{fields.is_in_transaction(), fields.is_read_only_transaction(), fields.is_autocommit(),
            fields.has_no_backslash_escapes(), fields.has_ansi_quotes(), fields.has_session_state(),
-           fields.has_writes()},
+           fields.has_writes(),
+           fields.has_next_isolation() ? std::optional<std::uint8_t>(fields.next_isolation())
+                                       : std::nullopt},
           fields.wait_timeout_seconds() * 1s,
           Sequence{fields.known_sequence()},
           TransactionId{fields.transaction_id()},
           Epoch{fields.takeover_epoch()},
           fields.has_revocation_count() ? fields.revocation_count() : kUnknownRevocationCount,
-          Epoch{fields.owner_epoch()}};
+          Epoch{fields.owner_epoch()},
+          fields.resume_token_bytes()};
 }
 
 using SessionIdField = google::protobuf::RepeatedField<std::uint64_t>;
@@ -175,6 +182,9 @@ void encode_request(const ForwardedRequest& forwarded, std::string& message) {
   fields.set_watermark_sequence(to_number(request.watermark.sequence));
   fields.set_is_outcome_unknown(request.is_outcome_unknown);
   fields.set_has_no_commit(request.has_no_commit);
+  if (!forwarded.deferred_statements.empty()) {
+    fields.set_deferred_statements(forwarded.deferred_statements);
+  }
   fields.set_ticket_id(to_number(request.ticket_id));
   if (forwarded.known_ticket_id) {
     fields.set_known_ticket_id(to_number(*forwarded.known_ticket_id));
@@ -212,6 +222,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   request.watermark = {Epoch{fields.watermark_epoch()}, Sequence{fields.watermark_sequence()}};
   request.is_outcome_unknown = fields.is_outcome_unknown();
   request.has_no_commit = fields.has_no_commit();
+  forwarded.deferred_statements = fields.deferred_statements();
   request.ticket_id = txn::TicketId{fields.ticket_id()};
   if (fields.has_known_ticket_id()) {
     forwarded.known_ticket_id = txn::TicketId{fields.known_ticket_id()};
@@ -233,6 +244,7 @@ void encode_reply(const ForwardedReply& reply, std::string& message) {
     fields.set_ticket(*reply.ticket);
   }
   if (reply.response) {
+    fields.set_is_constant_set(reply.response->is_constant_set);
     fields.set_is_withdrawn(reply.response->is_withdrawn);
     fields.set_completion(to_number(reply.response->completion));
     fields.set_error_code(reply.response->error_code);
@@ -274,7 +286,8 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
     reply.response = {.completion = static_cast<Completion>(fields.completion()),
                       .error_code = static_cast<std::uint16_t>(fields.error_code()),
                       .executed_text_bytes = fields.executed_text_bytes(),
-                      .is_withdrawn = fields.is_withdrawn()};
+                      .is_withdrawn = fields.is_withdrawn(),
+                      .is_constant_set = fields.is_constant_set()};
     if (fields.has_session()) {
       reply.response->session = decode_summary(fields.session());
     }

@@ -29,6 +29,8 @@ struct ForwardedRequest {
   std::uint8_t sequence_id = 0;  // Of the reply's first packet.
   bool continues_query = false;  // The text is not sent: it is the rest of the previous request's.
   std::optional<txn::TicketId> known_ticket_id;  // If set, the owner sends its ticket unless equal.
+  // Length-prefixed. They run first, and their replies are discarded; see StatementDeferrer.
+  std::string deferred_statements;
 };
 
 void encode_request(const ForwardedRequest& forwarded, std::string& message);

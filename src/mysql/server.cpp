@@ -28,7 +28,8 @@ constexpr std::array kTotals = {
     &ServerStatistics::forwarded_request_count,   &ServerStatistics::resumed_session_count,
     &ServerStatistics::unknown_outcome_count,     &ServerStatistics::loop_migration_count,
     &ServerStatistics::recovered_commit_count,    &ServerStatistics::replayed_transaction_count,
-    &ServerStatistics::lost_transaction_count,    &ServerStatistics::parallel_confirmation_count};
+    &ServerStatistics::lost_transaction_count,    &ServerStatistics::parallel_confirmation_count,
+    &ServerStatistics::deferred_statement_count};
 
 }  // namespace
 

@@ -57,6 +57,8 @@ StatementClass classify_statement(std::string_view text) {
     result = kCommit;
   } else if (is_keyword(word, "ROLLBACK")) {
     result = kRollback;
+  } else if (is_keyword(word, "SET")) {
+    return kSet;
   } else {
     return is_keyword(word, "KILL") ? kKill : kOther;
   }

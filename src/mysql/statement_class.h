@@ -13,6 +13,7 @@ enum class StatementClass : std::uint8_t {
   // These go by the first word.
   kWrite,
   kKill,
+  kSet,
   kOther,
 };
 

@@ -17,7 +17,8 @@ struct ServerStatistics {
   std::uint64_t slow_query_count = 0;
   std::uint64_t forwarded_request_count = 0;      // Sent to another server.
   std::uint64_t parallel_confirmation_count = 0;  // Replies that this gateway has confirmed.
-  std::uint64_t resumed_session_count = 0;        // After a move or a failover.
+  std::uint64_t deferred_statement_count = 0;
+  std::uint64_t resumed_session_count = 0;  // After a move or a failover.
   std::uint64_t loop_migration_count = 0;
   // Sessions that resumed here after their owner was lost.
   std::uint64_t recovered_commit_count = 0;

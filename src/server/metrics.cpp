@@ -123,6 +123,9 @@ std::string format_sql_metrics(const mysql::ServerStatistics& statistics) {
   metrics.add_counter("tenantdb_parallel_confirmations_total",
                       "Replies that this gateway has confirmed in place of the owner.",
                       statistics.parallel_confirmation_count);
+  metrics.add_counter("tenantdb_statements_deferred_total",
+                      "Statements that this gateway has answered, and sent with the next one.",
+                      statistics.deferred_statement_count);
   metrics.add_counter("tenantdb_sessions_resumed_total", "Sessions resumed on a new owner.",
                       statistics.resumed_session_count);
   metrics.add_counter("tenantdb_connection_migrations_total",

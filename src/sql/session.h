@@ -97,7 +97,8 @@ struct Reply {
   std::string_view remaining_text;
   // A result set that the sink has not received, from ResultSink::encode_rows() on a former owner.
   std::string_view encoded_rows;
-  SessionChanges changes;  // After kSucceeded without a result set.
+  SessionChanges changes;        // After kSucceeded without a result set.
+  bool is_constant_set = false;  // See ExecutionResult.
 };
 
 struct SessionStatus {
@@ -108,7 +109,12 @@ struct SessionStatus {
   bool has_ansi_quotes = false;
   bool has_session_state = false;  // Named locks, table locks or temporary tables.
   bool has_writes = false;         // Of the open transaction.
+  // Set if BEGIN would do nothing but open a read-write transaction, with this isolation level.
+  std::optional<std::uint8_t> next_isolation;
 };
+
+// Changes the result of Session::export_progress() as such a BEGIN would.
+void apply_begin(std::uint8_t isolation, std::string& progress);
 
 // Plain data that is not tied to a session or a server.
 struct PreparedStatement {

@@ -15,6 +15,7 @@ constexpr Duration kCheckInterval = 50ms;
 // been idle for longer than this renews that first.
 constexpr Duration kMaxKnownSequenceAge = 2s;
 constexpr Duration kPathRecoveryTimeout = 600ms;
+constexpr std::size_t kMaxDeferredBytes = 4 << 10;
 
 }  // namespace
 
@@ -25,6 +26,7 @@ RemoteBackend::RemoteBackend(Dependencies dependencies, std::shared_ptr<const cl
       account_(dependencies.account),
       client_(dependencies.client),
       handover_(dependencies.handover),
+      summary_(dependencies.summary),
       on_partial_reply_(std::move(on_partial_reply)),
       route_(std::move(route)),
       ticket_(account_.get_ticket()),
@@ -113,6 +115,15 @@ bool RemoteBackend::pipeline_request(const Request& request) {
   return true;
 }
 
+bool RemoteBackend::defer_statement(std::string_view text) {
+  if (deferred_statements_.size() + text.size() > kMaxDeferredBytes) {
+    return false;
+  }
+  append_length_prefixed(deferred_statements_, text);
+  context_.counters.increment(&ServerStatistics::deferred_statement_count);
+  return true;
+}
+
 void RemoteBackend::start_confirmation(const Request& request) {
   if (ticket_ != nullptr && ticket_->owner == route_->server &&
       request.kind != RequestKind::kResume && request.kind != RequestKind::kCheckOwnership &&
@@ -137,9 +148,10 @@ Result<void> RemoteBackend::send_request(Request request, ReplyChannel& channel,
                                request.text.data() == remaining_text_.data();
   remaining_text_ = {};
   request.ticket_id = confirmation_ ? confirmation_->get_ticket_id() : txn::TicketId{};
-  encode_request({request, channel.get_writer().get_sequence_id(), continues_query,
-                  ticket_ != nullptr ? ticket_->id : txn::TicketId{}},
-                 message_);
+  encode_request(
+      {request, channel.get_writer().get_sequence_id(), continues_query,
+       ticket_ != nullptr ? ticket_->id : txn::TicketId{}, std::exchange(deferred_statements_, {})},
+      message_);
   Result<void> sent = send_split_message(message_, [&](std::string_view part) {
     return wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(part, until); });
   });
@@ -254,7 +266,6 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
       if (reply_.statement && request.statement != nullptr) {
         *request.statement = std::move(*reply_.statement);
       }
-      summary_ = response.session.value_or(summary_);
       reply_time_ = context_.runtime.now();
       return response;
     }

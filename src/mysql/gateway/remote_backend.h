@@ -22,6 +22,7 @@ class RemoteBackend final : public Backend {
     cluster::AccountRoute& account;
     const net::Stream& client;
     const HandoverTracker::Session& handover;
+    const SessionSummary& summary;
   };
 
   // `on_stream_end` is the stream's idle callback. `on_partial_reply` precedes each flush.
@@ -31,6 +32,7 @@ class RemoteBackend final : public Backend {
 
   Response execute(const Request& request, ReplyChannel& channel) override;
   bool pipeline_request(const Request& request) override;
+  bool defer_statement(std::string_view text) override;
   std::optional<std::string> update_state(SessionState& state) override;
   Completion check_health() override;
   bool is_connection_reset() const override { return stream_->is_connection_reset(); }
@@ -61,6 +63,7 @@ class RemoteBackend final : public Backend {
   cluster::AccountRoute& account_;
   const net::Stream& client_;
   const HandoverTracker::Session& handover_;
+  const SessionSummary& summary_;
   const std::function<void()> on_partial_reply_;
   const std::shared_ptr<const cluster::Route> route_;
   std::string message_;
@@ -69,7 +72,7 @@ class RemoteBackend final : public Backend {
   TimePoint reply_time_ = kNoDeadline;
   TimePoint path_change_time_ = kNoDeadline;  // When the current wait first saw another address.
   std::string partial_trace_;
-  SessionSummary summary_;  // Of the last response that had one.
+  std::string deferred_statements_;
   std::shared_ptr<const cluster::ConfirmationTicket> ticket_;
   std::optional<cluster::ParallelConfirmer::Confirmation> confirmation_;  // Of the request.
   std::string_view remaining_text_;             // Of the last request, which the owner has kept.

@@ -114,6 +114,10 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
       !check_backend(channel)) {
     return kClosedResponse;
   }
+  if (backend_ != nullptr && !is_local() &&
+      deferrer_.try_defer(request, route_->version, *backend_, channel.get_writer())) {
+    return {};
+  }
   std::string trace;
   request_machine_ =
       sql::RequestMachine(/*continues_call=*/request.kind == RequestKind::kContinueCall);
@@ -124,6 +128,7 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
       channel.get_writer().clear();  // The client might take an error for the rest of a row.
     }
     if (is_final(response)) {
+      deferrer_.record_response(response, channel.get_writer());
       return response;
     }
     const bool may_continue = request_machine_.record_failed_attempt(
@@ -317,13 +322,14 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
 }
 
 void RoutedSession::create_backend() {
+  deferrer_.cancel_recording();
   header_.backend_number = ++context_.last_backend_number;
   is_relayed_ = net::is_relayed_address(route_->peer_address);
   if (route_->local_account != nullptr) {
     replace_backend(std::make_unique<HostedSession>(context_, header_, client_));
   } else {
     replace_backend(std::make_unique<RemoteBackend>(
-        RemoteBackend::Dependencies{context_, *account_, client_, *this}, route_, header_,
+        RemoteBackend::Dependencies{context_, *account_, client_, *this, summary_}, route_, header_,
         [this] { request_backend_check(); },
         [this] {
           if (has_transaction || summary_.status.has_session_state) {

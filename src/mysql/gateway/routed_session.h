@@ -7,6 +7,7 @@
 #include "cluster/router.h"
 #include "mysql/backend.h"
 #include "mysql/context.h"
+#include "mysql/gateway/deferred_statements.h"
 #include "mysql/gateway/replay_journal.h"
 #include "mysql/session_activity.h"
 #include "net/network.h"
@@ -86,6 +87,7 @@ class RoutedSession final : private HandoverTracker::Session {
   std::shared_ptr<const cluster::Route> route_;  // Of the current or last backend.
   bool is_relayed_ = false;                      // The backend, which may have outlasted its route.
   SessionState state_;                           // As of the last response.
+  StatementDeferrer deferrer_{context_.set_results, header_, state_, summary_};
   ReplayJournal journal_{context_.journal_budget, header_.account_id};
   sql::RequestMachine request_machine_;    // Of the running request.
   TimePoint follow_time_ = kNoDeadline;    // When an idle session acts on a change.

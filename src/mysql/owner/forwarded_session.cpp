@@ -78,6 +78,11 @@ class ForwardedSession final : private ReplyChannel {
         return send_final_reply(
             forwarded, reply_with_error(*this, kTooManyConnections, "Too many connections"));
       }
+      if (!forwarded.deferred_statements.empty() &&
+          !session_.run_deferred_statements(forwarded.deferred_statements)) {
+        TDB_TRY(send_final_reply(forwarded, {.completion = Completion::kNotOwner}));
+        continue;
+      }
       is_executing_ = forwarded.request.kind != RequestKind::kResume;
       if (stream_.is_closed()) {
         return {};  // The idle callback has already run, so nothing would cancel the request.

@@ -60,13 +60,27 @@ Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
 }
 
 SessionSummary HostedSession::make_summary() const {
-  return {session_->get_status(),
-          session_->get_wait_timeout(),
-          known_sequence_,
-          session_->get_transaction_id(),
-          takeover_epoch_,
-          session_->get_authentication().revocation_count,
-          owner_epoch_};
+  return {session_->get_status(), session_->get_wait_timeout(),
+          known_sequence_,        session_->get_transaction_id(),
+          takeover_epoch_,        session_->get_authentication().revocation_count,
+          owner_epoch_,           resume_token_.size()};
+}
+
+bool HostedSession::run_deferred_statements(std::string_view statements) {
+  if (released_state_ && !restore_released_session()) [[unlikely]] {
+    return false;
+  }
+  handle_.start_request(/*statement_number=*/0);  // KILL QUERY cannot mean an answered statement.
+  ColumnCollector sink(header_.capabilities);
+  for (ByteReader reader(statements); runner_ && !reader.empty();) {
+    context_.counters.increment(&ServerStatistics::statement_count);
+    if (!session_->get_status().next_isolation ||
+        session_->execute(reader.read_length_prefixed(), /*allows_multiple=*/false, sink).outcome !=
+            sql::Outcome::kSucceeded) {
+      runner_.reset();
+    }
+  }
+  return runner_.has_value();
 }
 
 std::optional<std::string> HostedSession::export_changed_ticket(txn::TicketId known_id) const {

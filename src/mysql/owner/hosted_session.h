@@ -41,6 +41,8 @@ class HostedSession final : public Backend {
 
   // See resume_token.h. Empty unless it is required and the session has been created.
   const std::string& get_resume_token() const { return resume_token_; }
+  // See ForwardedRequest. After a failure, the session must resume from the gateway's state.
+  bool run_deferred_statements(std::string_view statements);
   // Returns the owner's ticket, which may be empty, unless it is `known_id`.
   std::optional<std::string> export_changed_ticket(txn::TicketId known_id) const;
   // During a flush of the reply channel; see TracedReply.

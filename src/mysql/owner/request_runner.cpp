@@ -264,7 +264,7 @@ Response RequestRunner::finish_statement(const sql::Reply& reply, StreamingSink&
              {reply.affected_rows, reply.insert_id, flags, reply.warning_count, reply.message,
               encode_session_changes(reply.changes, capabilities_)});
   }
-  return {};
+  return {.is_constant_set = reply.is_constant_set};
 }
 
 }  // namespace tenantdb::mysql

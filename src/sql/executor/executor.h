@@ -26,6 +26,8 @@ struct ExecutionResult {
   std::optional<std::uint64_t> found_rows;    // The new value of FOUND_ROWS().
   std::optional<std::string> requested_file;  // LOAD DATA cannot run without it.
   std::string info;                           // "Rows matched: 1  Changed: 1  Warnings: 0"
+  // A SET whose reply and effect depend only on its text and on the session's exported state.
+  bool is_constant_set = false;
 };
 
 // The progress of a scan of a whole table that may take several calls.

@@ -32,6 +32,16 @@ const ast::LocalFile* find_local_file(const ast::Statement& statement) {
   return insert != nullptr ? insert->file : nullptr;
 }
 
+bool is_constant_assignment(const ast::VariableAssignment& assignment) {
+  using enum ast::VariableAssignment::Type;
+  if (assignment.type == kNames) {
+    return !assignment.name.empty();
+  }
+  return (assignment.type == kSystemVariable || assignment.type == kNextTransaction) &&
+         assignment.scope != ast::VariableScope::kGlobal && assignment.value != nullptr &&
+         assignment.value->kind == ast::ExpressionKind::kLiteral;
+}
+
 // These would let prepared statements run each other, and only a query can request a file.
 bool is_preparable(const ast::Statement& statement) {
   if (const auto* set = statement.try_as<ast::SetStatement>()) {
@@ -233,7 +243,11 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
     case Kind::kUse:
       return use_database(context_, statement.as<ast::Use>().database);
     case Kind::kSet:
-      return assign_variables(context_, statement.as<ast::Set>().assignments, parameters);
+      assign_variables(context_, statement.as<ast::Set>().assignments, parameters);
+      result_.is_constant_set =
+          context_.get_prefix_values().empty() &&
+          std::ranges::all_of(statement.as<ast::Set>().assignments, is_constant_assignment);
+      return;
     case Kind::kDo:
       for (const ast::Expression* expression : statement.as<ast::Do>().expressions) {
         context_.evaluate(*expression, parameters);

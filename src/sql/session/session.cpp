@@ -118,7 +118,11 @@ class LocalSession final : public Session {
     return statement ? statement->elapsed : Duration::zero();
   }
 
-  SessionStatus get_status() const override { return context_.get_status(); }
+  SessionStatus get_status() const override {
+    SessionStatus status = context_.get_status();
+    status.next_isolation = get_next_isolation();
+    return status;
+  }
 
   std::string_view get_database() const override { return context_.get_settings().database; }
   Charset get_client_charset() const override { return context_.get_variables().client_charset; }
@@ -259,6 +263,17 @@ class LocalSession final : public Session {
   }
 
  private:
+  std::optional<std::uint8_t> get_next_isolation() const {
+    const TransactionControl& transactions = context_.get_transactions();
+    const SessionProgress& progress = context_.get_progress();
+    if (transactions.is_in_transaction() || transactions.has_session_transaction() ||
+        transactions.is_read_only() || progress.recovery.has_loss() ||
+        progress.recovery.has_commit() || progress.call || !progress.unreported_variables.empty()) {
+      return std::nullopt;
+    }
+    return static_cast<std::uint8_t>(transactions.get_isolation());
+  }
+
   RecoveryMachine& get_recovery() { return context_.get_progress().recovery; }
 
   // Runs a client's statement, and starts the program that it may request.
@@ -305,6 +320,16 @@ class LocalSession final : public Session {
 };
 
 }  // namespace
+
+void apply_begin(std::uint8_t isolation, std::string& progress) {
+  exported::Progress message;
+  message.ParseFromString(progress);
+  message.set_is_in_transaction(true);
+  message.set_isolation(isolation);
+  message.set_is_read_only(false);
+  message.clear_affected_rows();
+  message.SerializeToString(&progress);
+}
 
 std::unique_ptr<Session> Session::create(Dependencies dependencies, SessionIdentity identity) {
   return std::make_unique<LocalSession>(std::move(dependencies), std::move(identity));

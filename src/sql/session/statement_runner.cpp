@@ -265,6 +265,7 @@ void StatementRunner::record_result(const ExecutionResult& result) {
   reply_.insert_id = result.insert_id;
   reply_.message = result.info;
   if (!result.has_result_set && context_.get_step_number() == 0) {
+    reply_.is_constant_set = result.is_constant_set;
     reply_.changes = take_session_changes(context_);
   }
 }
