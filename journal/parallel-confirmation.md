@@ -56,6 +56,10 @@ for one more round trip. So the owner confirms first whenever the gateway would 
 
 **One confirmation for a whole transaction or page** is not enough: each statement may follow a write that its client has heard of.
 
+## Gain
+
+A page across a network takes 44% less time, and a transaction 32%. [The request path](request-path.md) has the runs.
+
 ## Checks
 
 | Check | Result |
