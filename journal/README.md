@@ -13,4 +13,4 @@ Figures here belong to the commit and machine that the entry names. The current 
 | Serving | [Execution model](execution-model.md), [the request path](request-path.md), [CPU cost of a statement](statement-cost.md), [steady-state throughput](steady-state.md), [an abusive tenant](abusive-tenant.md), [overload](overload.md), [resource isolation](resource-isolation.md), [session hand-over](session-handover.md), [sessions after a failover](session-recovery.md), [recovery machines and the kill table](session-machines.md), [stored programs](stored-programs.md), [statements during a move](running-statements.md), [writes behind a table replacement](table-replacement-order.md) |
 | SQL | [Values](values.md), [variables, instants and frames](late-bound-values.md), [planner and executor](query-planner.md), [plan cache](plan-cache.md), [online DDL](online-ddl.md), [engines, cascades and definers](schema-semantics.md), [verdicts on the differences from MariaDB](mariadb-differences.md), [default variables](account-defaults.md), [application compatibility](application-compatibility.md) |
 | Operations | [Limits, failing disks, certificates and installation](operations.md), [importing from MariaDB](import.md), [the archive](archive.md), [restoring in place](in-place-restore.md), [documented limits](documented-limits.md) |
-| Testing | [Simulator](simulator.md), [black-box faults](fault-testing.md), [soak](soak.md), [differential testing](differential-testing.md), [fuzzing and sanitizers](fuzzing-and-sanitizers.md), [audit of the promises](promise-audit.md) and [that of the first release](promise-audit-first-release.md), [assumptions about storage](assumptions-storage.md) and about [etcd and the MySQL protocol](assumptions-etcd-mysql.md) |
+| Testing | [Simulator](simulator.md), [black-box faults](fault-testing.md), [soak](soak.md), [differential testing](differential-testing.md), [fuzzing and sanitizers](fuzzing-and-sanitizers.md), [audit of the promises](promise-audit.md) and [that of the first release](promise-audit-first-release.md), [independent checks of 0.4.0](independent-checks-0.4.md), [assumptions about storage](assumptions-storage.md) and about [etcd and the MySQL protocol](assumptions-etcd-mysql.md) |
