@@ -65,5 +65,5 @@ A page across a network takes 44% less time, and a transaction 32%. [The request
 | Check | Result |
 |---|---|
 | `tests/model/read_model_test.cpp`: two members that come and go, failing feeds, takeovers, a hand-over, two requests | No stale read. Each of seven rules, when removed, gives one. |
-| The simulator's forwarded reads use the production ticket, queries and term confirmation, under all of its faults | See `gateway_ignores_closed_feed` in `run_defects.py` |
-| `tests/faults/test_parallel_confirmation.py`: an owner and a gateway that sleep through a takeover, a cut link to the standby, a reply that waits through a move | See `reply_without_confirmation` |
+| The simulator's forwarded reads use the production ticket, queries and term confirmation, under all of its faults | No stale read. With `gateway_ignores_closed_feed` of `run_defects.py`, 200 seeds showed none either, so a scripted test with stopped clocks covers that. |
+| `tests/faults/test_parallel_confirmation.py`: an owner and a gateway that sleep through a takeover, a cut link to the standby, a reply that waits through a move | No stale read, and stale ones with `reply_without_confirmation` |

@@ -146,9 +146,8 @@ DEFECTS = [
         "return query.wait_for_answer(deadline) && query.get_lease();",
         "return query.wait_for_answer(deadline) || true;"),
     Defect(
-        "reply_without_confirmation", "src/mysql/owner/confirmed_reply.cpp",
-        "state_ == State::kDelegated && !has_committed()", "false",
-        "tests/faults/test_stale_reads.py"),
+        "reply_without_confirmation", "src/mysql/gateway/remote_backend.cpp",
+        "return confirmation_ &&", "return true ||", "tests/faults/test_parallel_confirmation.py"),
     Defect(
         "delete_copy_before_replacement", "src/cluster/replication/retired_copies.cpp",
         "return copy.is_awaiting_snapshot();", "return true;"),
