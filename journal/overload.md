@@ -24,4 +24,10 @@ Statements that run long leave the loop for worker threads, so this does not not
 
 ## Measurements
 
-One run of `bench/run overload --cpus 1 --scale 0.5` on a busy machine gave a goodput of 88%, normal latency after 2.25 s and no role change.
+`bench/run overload --cpus 1 --scale 0.5`, on a machine that other work kept busy. The capacity varied from 1,557 to 2,482 pages a second between runs,
+so these figures are rough. They predate the loop's scheduling by urgency.
+
+| | Goodput | Normal after | Role changes |
+|---|---|---|---|
+| `fa871b1`, one run | 12% | Not within 10 s | 0 |
+| With the queue, three runs | 80%, 88% and 101% | 1.25 to 4.75 s | 0 |
