@@ -139,8 +139,12 @@ def test_recovery_of_a_lost_server_says_what_each_account_lost(make_cluster, has
     recover = ["account", "recover", "--lost-server", "s0", "--accept-data-loss"]
     refusal = cluster.run(*recover, check=False)
     assert "failed_count=2" in refusal.stderr
-    for server in reversed(cluster.servers[1:]):
-        server.restart()
+    for server in cluster.servers[2:]:
+        server.kill()
+    cluster.get_server("s1").start()
+    if has_witness:
+        assert "start the witness's server" in cluster.run(*recover, check=False).stdout
+        cluster.get_server("s2").start()
     results = cluster.run_json(*recover)["accounts"]
     assert [(row["name"], row["server"], row["may_have_lost_commits"]) for row in results] == [
         (account.name, "s1", not has_witness) for account in accounts

@@ -124,12 +124,26 @@ Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
     return is_served(copies[record.name]) ||
            cluster::get_role(record, lost_server) == cluster::CopyRole::kCandidate;
   });
+  std::map<std::string, bool> is_witness_down;  // By server.
+  for (const cluster::AccountRecord& record : records) {
+    if (record.witness && !is_witness_down.contains(record.witness->location.server)) {
+      const std::string& server = record.witness->location.server;
+      is_witness_down[server] =
+          server != lost_server && !cluster.call_server(server, {"copies/list"});
+    }
+  }
   json::array rows(records.size());
   run_in_parallel(
       cluster.get_runtime(), records.size(), kMaxParallelRecoveries, [&](std::size_t index) {
         const cluster::AccountRecord& record = records[index];
-        const Result<std::string> server =
-            choose_survivor(record, copies.at(record.name), lost_server);
+        Result<std::string> server = choose_survivor(record, copies.at(record.name), lost_server);
+        if (server && !is_complete(record, *server) && record.witness &&
+            is_witness_down.at(record.witness->location.server)) {
+          server =
+              make_error(ErrorCode::kUnavailable,
+                         "start the witness's server, which holds the latest commits: server={}",
+                         record.witness->location.server);
+        }
         const Result<json::object> result =
             server ? recover_account(cluster, record.name, *server, &record) : server.error();
         rows[index] = result
