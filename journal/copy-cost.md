@@ -62,3 +62,43 @@ second exceeded its time limit, so it gave no figures.
 - A move to the standby, as in a drain, loads only the blocks of recent writes. The source's row cache holds the whole hot set, but has no
   index by account.
 - Uploads to an object store use libcurl's own sockets, and are [not paced](link-pacing.md).
+
+## Against `fa871b1`
+
+Alternating runs of `b7b7d48` and `fa871b1`. No idle machine was available: this one had a load average of 50 to 120 on 32 CPUs, so only
+the copied bytes are exact. No run was made against the baseline `ec553a3`.
+
+```sh
+unshare --net bench/run move --real-network --moves 2 --repeats 1 --scale 0.25 --mover-megabytes 600 --settle-seconds 2
+bench/run move --moves 4 --repeats 1 --scale 0.1 --mover-megabytes 2300 --cpus 4
+```
+
+| 1 Gbit/s, a quarter of the standard rates | `fa871b1` | `b7b7d48` |
+|---|---|---|
+| Median stall, ms | 4,655; 2,650; 2,132 | 992; 540; 1,778 |
+| Worst stall, ms | 5,652; 3,183; 2,365 | 1,099; 648; **2,854** |
+| Median stall without a move, ms | 4,120; 1,464; 1,298 | 740; 283; 1,632 |
+| Neighbours' median, ms | 17.8; 12.6; 15.1 | 7.5; 6.3; 18.3 |
+| The same without a move, ms | 9.2; 6.7; 7.5 | 6.4; 5.6; 14.1 |
+| Duration, s | 4.4; 4.5; 4.3 | 3.5; 3.6; 4.5 |
+| Copied bytes, relative to the tables | 2.12 in each | 1.12; 1.16; 1.12 |
+| Share of the link, % | 88; 87; 89 | 57; 60; 46 |
+
+| Loopback, a tenth of the standard rates | `fa871b1` | `b7b7d48` |
+|---|---|---|
+| Median stall, ms | 136; 30.3 | 156; 80.2 |
+| Worst stall, ms | 148; 53.9 | 601; 104 |
+| Median stall without a move, ms | 132; 30.8 | 225; 42.7 |
+| Duration, ms | 3,238; 1,571 | 2,219; 1,317 |
+| Copied bytes, relative to the tables | 2.09; 2.08 | 1.08; 1.07 |
+| CPU-seconds a GB | 2.11; 4.84 | 4.08; 5.95 |
+
+The smaller copy is due to [the archive](archive.md). These runs show no gain in the stall on loopback, and none in the CPU time for a GB.
+
+Single runs on an idle machine, with all history copied and before that comparison:
+
+- Ten standard moves on loopback took 1.33 s and 4.5 CPU-s/GB at the median. They stalled 20.5 ms, against 11.2 without a move, and paused for 1.77 ms.
+- Two standard drains took 17.5 and 19.2 s, and stalled 143 and 232 ms. That is twice the time recorded for `fa871b1`, and the cause is open. At half
+  the scale on the busy machine, both builds took 9.0 s without an archive. With an archive that had yet to upload the loaded rows, the new one took 18.8 s.
+
+On the busy machine, `tail-replay` at a tenth of its scale replayed 145,000 commits a second, after its source had made 43,000.
