@@ -93,7 +93,8 @@ bench/run move --moves 4 --repeats 1 --scale 0.1 --mover-megabytes 2300 --cpus 4
 | Copied bytes, relative to the tables | 2.09; 2.08 | 1.08; 1.07 |
 | CPU-seconds a GB | 2.11; 4.84 | 4.08; 5.95 |
 
-The smaller copy is due to [the archive](archive.md). These runs show no gain in the stall on loopback, and none in the CPU time for a GB.
+The smaller copy is due to [the archive](archive.md). On loopback the new build had the longer stalls, with and without a
+move, and the higher CPU time for a GB, in both pairs. It alone ran an archive. That needs a repetition on an idle machine.
 
 Single runs on an idle machine, with all history copied and before that comparison:
 
