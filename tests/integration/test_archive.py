@@ -323,3 +323,18 @@ def test_cluster_that_returns_from_old_files_begins_a_new_timeline(
     target = make_cluster(server_count=1)
     restore_all(target, url)
     assert read_ids(target, "acme") == [9]
+
+
+def test_running_cluster_restores_an_account_that_has_lost_its_disk(make_cluster, url):
+    cluster = make_cluster(server_count=2, copies=1,
+                           settings={"archive.url": url, "archive.upload_interval": "100ms"})
+    insert_row(create_shop(cluster, "acme", "s1"), 1)
+    insert_row(create_shop(cluster, "other", "s0"), 2)
+    wait_until_archived(cluster)
+    cluster.servers[1].kill()
+    shutil.rmtree(cluster.servers[1].data_directory)
+    cluster.servers[1].start()
+    cluster.run("drain", "s1", "--cancel")
+    cluster.run("account", "drop", "acme")
+    assert restore_all(cluster, url) == {"acme": "restored", "other": "already_restored"}
+    assert (read_ids(cluster, "acme"), read_ids(cluster, "other")) == ([1], [2])
