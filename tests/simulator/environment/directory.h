@@ -26,6 +26,8 @@ class DirectoryService {
                                                     std::function<void()> on_commit);
   // Direct access, without delays or faults. During a data loss, to what has been lost.
   cluster::MemoryDirectory& get_contents() { return has_lost_data_ ? lost_contents_ : contents_; }
+  // What the servers see, also during a data loss.
+  cluster::MemoryDirectory& get_served_contents() { return contents_; }
   // Makes the servers see `backup`, which may be empty.
   void begin_data_loss(cluster::MemoryDirectory& backup);
   void end_data_loss() { has_lost_data_ = false; }

@@ -194,7 +194,7 @@ class Session : public std::enable_shared_from_this<Session> {
     CommitAttempt& attempt = history_.commits[transaction.get_id()];
     attempt = {changes, Outcome::kUnknown, server.process.get_name(), history_.advance_clock()};
     const TimePoint start_time = world_.root.now();
-    const bool was_alone = world_.get_record(account_).commits_alone;
+    const bool was_alone = may_commit_alone();
     const Result<void> status = transaction.commit();
     has_tried_commit_ = !status.has_error(ErrorCode::kNotOwner);
     attempt.end = history_.advance_clock();
@@ -210,12 +210,19 @@ class Session : public std::enable_shared_from_this<Session> {
     return status;
   }
 
+  // Until a rebuild has reached all servers, World::get_record() shows the lost directory.
+  bool may_commit_alone() {
+    const auto served = cluster::Registry(world_.directory.get_served_contents())
+                            .get_account(account_.name, kNoDeadline);
+    return (served.ok() && served->commits_alone) || world_.get_record(account_).commits_alone;
+  }
+
   // P6, for the commit that `owner` has just acknowledged.
   void check_second_disk(Server& owner, Sequence sequence, TimePoint start_time) {
     const auto holder_count = std::ranges::count_if(world_.machines, [&](const Machine& machine) {
       return machine.may_hold_commit(account_.id, sequence, start_time);
     });
-    TDB_CHECK(holder_count >= 2 || world_.get_record(account_).commits_alone,
+    TDB_CHECK(holder_count >= 2 || may_commit_alone(),
               "P6: a commit is on one disk, which the record does not allow: account={} process={}",
               account_.name, owner.process.get_name());
   }
