@@ -126,12 +126,10 @@ def measure_moves(options: Options) -> Figures:
 
 
 def summarize_sizes(statuses: list[Any]) -> Figures:
-    """Returns the mean sizes in these outputs of `account show`."""
+    """Takes outputs of `account show`. Only the first has all history, which copies may omit."""
     return {
         "table_mb": statistics.mean(status["data_bytes"] for status in statuses) / 1e6,
-        "history_mb": statistics.mean(
-            sum(database["log_bytes"] for database in status["databases"]) for status in statuses
-        ) / 1e6,
+        "history_mb": sum(database["log_bytes"] for database in statuses[0]["databases"]) / 1e6,
     }
 
 
