@@ -92,3 +92,15 @@ its idle figures.
 
 The shared checkpoint by itself, at `8a3290d` with 2,500 accounts and one run: 5 syncs besides the WAL's for each wave, and still 6% of a
 CPU and 129 MiB when idle. A closed account's page has not become faster; accounts just close far less often.
+
+Beside MariaDB with a semi-synchronous replica, under the same conditions but with two waves 10 s apart. Its redo log had 128 MiB instead of the benchmark's 2 GiB.
+
+| | `a8a5ee9` | MariaDB | Target |
+|---|---|---|---|
+| CPU-seconds of a wave's 10 s, owner | 0.57-0.62 | 0.39-0.41 | **Missed** |
+| The same on the standby | 0.31-0.36 | 0.13-0.16 | **Missed** |
+| All syncs of a wave, owner | 388-448 | 534-860 | |
+| Median latency in the wave | 2.7-3.0 ms | 3.3-12.9 ms | Met, within the noise |
+| A page of an open account | 2.8-3.3 ms | 1.7-1.8 ms | **Missed** |
+
+In a profile of the waves, storage no longer shows: the time goes to connections, statements and sends. No run was on an idle machine.
