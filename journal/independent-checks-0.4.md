@@ -22,13 +22,15 @@ exactly-once effects, reads and locks. P6 and P7 have the checks further below.
 |---|---|---|
 | Shared checkpoint | `2bc6836c` to `842ccf1f` | 20, 60 and 900 small accounts: 36,384 commits through kills, moves, drops, in-place restores and 6 damaged shared files, then `verify` and `restore --all`. A full disk, also at a restart. |
 | Archive | `2bc6836c`, `3ebb1474` | A restore after each of 10 faults, at the first report of no lag. Reads of trimmed history, an absent archive, a purge. |
-| Witnesses, three copies | `b4f72a23`, `c434b7c5` | 62 episodes of overlapping failures. Two needed an operator, as documented. 19 scripted second failures, and 15 with the archive in the predecessor's stead. |
+| Witnesses, three copies | `b4f72a23`, `c434b7c5` | 62 episodes of overlapping failures. Two needed an operator, as documented. Of 19 scripted second failures, 15 recovered by themselves, and the others refused service. With the archive in place of the predecessor, 14 of 15 recovered; in the other, it was unavailable. |
 | Stored programs | `3a8310a1`, `c434b7c5` | 40,477 calls of 14 kinds and 406 runs of events through 110 faults; definers' privileges; 934 table copies by triggers beside writers |
 | Schema changes | `2bc6836c`, `c434b7c5` | 18 kinds on a moving and a static account; 158 changes beside writers, through 261 moves |
 | Serializability | `c434b7c5` | 39,195 commits, repeated in log order, through 52 faults |
 | In-place restore | `842ccf1f` | 27 restores beside writers |
+| Statements that a gateway answers | `2459efd8` | 9,108 short sessions beside the owner's own replies, and 482 with a move or a failover at such a statement |
+| Session recovery | `c434b7c5`, `13c3b07e` | Replies through 190 failovers equal those of a static account, apart from 6 errors 1213. `fa871b1` gave 8 in 206. |
 | Planner | `c434b7c5` | 7,831 random queries beside MariaDB. In 153, MariaDB gives our answer without its indexes and pushdown. In 3, it omits the `ROLLUP` rows that `HAVING column IS NULL` selects. |
-| Earlier reproducers | `3ebb1474` | 335 of 336 pass, two of them with `--purge` added. The other has timed out since `fa871b1`, because etcd refuses its first step. |
+| Earlier reproducers | `3ebb1474` | 335 of 336 pass, two of them with `--purge` added. The other has timed out since `fa871b1`, because etcd refuses its first step. At `842ccf1f`, the 95 for the cluster, storage and failovers gave the same results. |
 
 ## Findings
 
@@ -42,11 +44,11 @@ None came from a random history. Each came from a script aimed at one step of a 
 | After a rebuild of the directory, `account recover` ignored a running witness | Loss | The same |
 | `restore --all --to-time` preferred an account that a later restore had created, and gave its older rows | Wrong answer | The same |
 | A dropped account ran its events | Wrong write | The same |
-| A clone's trigger wrote into the original database | Wrong write | Fixed |
+| A clone's trigger wrote into the original database | Wrong write | The same |
 | `restore --all` omitted dropped accounts; a move with the archive closed the sessions of a paused gateway; `clone` accepted the name `information_schema` | Promise | Fixed |
 | `account recover` deadlocked a server that had a waiting client | Hang | Fixed before the report, and checked again |
-| `account recover --lost-server` goes ahead while the witness is down, and gives up its commits | Announced loss | Reported |
-| An account that has lost all its disks returns from the archive only by `account drop` and then `restore --all` | Missing procedure | Reported |
+| `account recover --lost-server` went ahead while the witness was down, and gave up its commits | Announced loss | Fixed, and checked again |
+| An account that has lost all its disks returns from the archive only by `account drop` and then `restore --all` | Missing procedure | Documented and tested |
 
 ## Verdicts on the open losses
 
