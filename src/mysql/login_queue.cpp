@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/event_loop.h"
+
 namespace tenantdb::mysql {
 namespace {
 
@@ -14,6 +16,13 @@ constexpr Duration kMaxAdmissionInterval = 4ms;
 // A longer iteration is a pause of the process.
 constexpr Duration kMaxIterationDuration = 100ms;
 constexpr Duration kRateInterval = 500ms;
+// About 20 runnable sessions, which keep a loop busy.
+constexpr Duration kMaxLoopBacklog = 600us;
+
+// A loop keeps its iterations short however many sessions are runnable.
+bool is_loop_saturated() {
+  return EventLoop::get_backlog_time() >= kMaxLoopBacklog;
+}
 
 }  // namespace
 
@@ -27,14 +36,14 @@ bool LoginQueue::wait_for_turn(AccountId account) {
   const std::size_t loop_index = runtime_.get_current_loop_index();
   Shard& shard = shards_[loop_index];
   std::unique_lock lock(shard.lock);
-  if (!std::exchange(shard.has_dispatcher, true)) {
-    lock.unlock();
-    dispatchers_.spawn_on_loop(loop_index, "login queue",
-                               [this, &shard] { run_dispatcher(shard); });
-    return true;
-  }
+  const bool needs_dispatcher = !std::exchange(shard.has_dispatcher, true);
   Waiter waiter;
-  add_waiter(shard, account, waiter);
+  if (needs_dispatcher && !is_loop_saturated()) {
+    waiter.is_admitted = true;
+    waiter.decided.set();
+  } else {
+    add_waiter(shard, account, waiter);
+  }
   // Two for each arrival shrink the queue, but only while logins keep arriving.
   for (int count = 0; count < 2 && shard.overload_duration > kOverloadGracePeriod &&
                       shard.waiter_count > shard.max_waiter_count;
@@ -42,6 +51,10 @@ bool LoginQueue::wait_for_turn(AccountId account) {
     finish_waiter(shard, shard.queue_sizes.rbegin()->second, /*is_admitted=*/false);
   }
   lock.unlock();
+  if (needs_dispatcher) {
+    dispatchers_.spawn_on_loop(loop_index, "login queue",
+                               [this, &shard] { run_dispatcher(shard); });
+  }
   waiter.decided.wait();
   return waiter.is_admitted;
 }
@@ -49,14 +62,18 @@ bool LoginQueue::wait_for_turn(AccountId account) {
 void LoginQueue::run_dispatcher(Shard& shard) {
   TimePoint time = runtime_.now();
   Duration interval_duration{};
+  Duration unused_duration{};      // Has not yet counted toward a login.
   std::size_t admitted_count = 0;  // In `interval_duration`.
   std::unique_lock lock(shard.lock);
   shard.max_waiter_count = kMinWaiterLimit;
   while (shard.waiter_count > 0) {
     const TimePoint previous_time = std::exchange(time, runtime_.now());
     const Duration elapsed = std::min(time - previous_time, kMaxIterationDuration);
-    for (auto count = elapsed / kMaxAdmissionInterval; count >= 0 && shard.waiter_count > 0;
-         --count) {
+    unused_duration += elapsed;
+    auto count = std::max<Duration::rep>(unused_duration / kMaxAdmissionInterval,
+                                         is_loop_saturated() ? 0 : 1);
+    for (; count > 0 && shard.waiter_count > 0; --count) {
+      unused_duration = {};
       shard.turns.splice(shard.turns.end(), shard.turns, shard.turns.begin());
       finish_waiter(shard, shard.turns.back(), /*is_admitted=*/true);
       ++admitted_count;

@@ -17,9 +17,9 @@ namespace tenantdb::mysql {
 inline constexpr std::string_view kOverloadMessage =
     "Too many connections: the server is overloaded";
 
-// Admits logins at the rate at which their event loop gets through its other work: about one for
-// each iteration. Under overload the sessions that have begun therefore end at full speed, and the
-// excess waits here, where it costs nothing. Accounts take turns. Thread-safe.
+// Admits logins at the rate at which their event loop gets through its other work: one for each
+// iteration that has no backlog. Under overload the sessions that have begun therefore end at full
+// speed, and the excess waits here, where it costs nothing. Accounts take turns. Thread-safe.
 class LoginQueue {
  public:
   // See ServerOptions::max_login_backlog.
