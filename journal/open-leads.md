@@ -5,7 +5,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 
 | Area | Lead |
 |---|---|
-| Transactions | One serial re-execution at `8ac2967` ended with other rows, and its first difference was not kept. It did not recur in 153,000 transactions; [two causes that MariaDB shares](interleavings.md) would explain it. |
+| Transactions | One serial re-execution at `8ac2967` ended with other rows, and its first difference was not kept. It did not recur in 153,000 transactions, nor in 39,195 since [a lost upsert](bugs/ignored_upsert_loses_update_after_key_release.md) was fixed; [two causes that MariaDB shares](interleavings.md) would explain it. |
 | | Disjoint updates of 490,000 rows beside a small writer deadlocked in 9 of 28 runs at `30549bb`, probably through lock escalation. |
 | Replay | Django's tests got one unexplained error 1213 under failovers, and TCP resets under load gave some too. |
 | Upgrade | A session with a new temporary table can get error 1053 in a move to an old server. |
@@ -17,5 +17,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Restores | One random schedule of in-place restores that [repeated an id](bugs/restore_after_swap_across_databases_reissues_ids.md) was not read or kept. By reading, the cause of the other two remains where `DROP DATABASE` removed the table, since that commit lists no tables. |
 | Moves | With one copy and a gateway cut off from both servers, one of three moves gave error 1213. Throttled writers under `LOCK TABLES` stalled for 4.4 s. |
 | | Under heavy CPU steal, one benchmark move [stalled for 42 s](cost-of-fixes.md), and one of `f901cce` for 13 s. |
+| Simulator | Seed 201213 near `b08a116` never converges: with one copy, a candidate holds commits of a replaced process, and the simulated operator does not discard it. Seed 5017 at `842ccf1` ends with a witness that cannot prove its log complete, which that operator does not handle either. Neither showed a loss. |
+| Shared checkpoint | An orderly stop writes up to a day's small commits of all copies. It took 17 to 30 s for 5,000 before its concurrency was raised, and was not timed at 25,000 against the unit's 120 s. |
 | Tests | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
 | | `CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated` passes without `count_compaction_write`. `OpenEngineRewritesADamagedManifestOrCurrentFile` injects no failed sync. No test covers the severity that `status` gives an outage with missing history. |

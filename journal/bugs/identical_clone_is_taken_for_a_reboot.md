@@ -15,6 +15,7 @@
   and an identical clone boots. The new process and etcd see the same in both runs, for any length of time, and the
   original sees only an outage of etcd. Refusing the start would need an operator after such a power failure, and refusing the
   original's commits would stop all accounts with one copy in each outage of etcd.
+  [An independent check](../independent-checks-0.4.md#verdicts-on-the-open-losses) agrees, but notes that the original could report its commits once it reaches etcd, which is not built.
 - Test: In `tests/integration/test_replaced_servers.py`, `test_hung_original_acknowledges_nothing_once_an_identical_clone_serves`
   passes, and `test_only_server_that_is_cut_off_from_etcd_stops_for_its_clone` is expected to fail. `ReplacementTest.IdenticalCloneNeverServesBesideItsOriginal`.
 - Cost: After a crash, a machine whose network interfaces have all been replaced needs `remove-server --force`. Any other

@@ -22,6 +22,7 @@
   the owner has died and etcd restarts. In the second, etcd's files are copied, the owner removes the standby, commits and
   dies, and etcd starts from the copy. The standby sees the same in both runs, however long it waits. If it
   refused, an owner that is lost during an outage of etcd would never be replaced without an operator.
+  [An independent check](../independent-checks-0.4.md#verdicts-on-the-open-losses) agrees for two servers. With more, the standby could first ask its peers for their highest revision, which is not built.
 - Test: In `tests/integration/test_directory_conflicts.py`,
   `test_name_stays_reserved_in_a_backup_that_no_running_server_contradicts` and
   `test_creation_waits_for_a_server_only_after_etcd_and_the_creator_restart` pass.

@@ -139,8 +139,7 @@ def test_account_stays_undecided_while_an_absent_server_may_be_newer(make_cluste
     cluster.start()
     cluster.run("directory", "rebuild")
     ledger.assert_complete("s0")
-    problems = {entry["problem"] for entry in cluster.run_json("status")["degraded_accounts"]}
-    assert problems <= {"no_standby"}
+    wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0)
 
 
 def test_operator_accepts_or_discards_an_undecided_copy(make_cluster):
