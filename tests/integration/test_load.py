@@ -91,7 +91,8 @@ def test_restart_under_load_keeps_logs_of_2500_databases_exact(make_cluster):
 
 
 def test_commits_sync_the_wal_once_per_group_and_no_other_file(make_cluster, tmp_path):
-    cluster = make_cluster(server_count=1, settings={"storage.checkpoint_interval": "1h"})
+    cluster = make_cluster(
+        server_count=1, settings={"storage.checkpoint_interval": "1h", "archive.url": ""})
     group = prepare_group(cluster, "shop", account_count=10, database_count=10, connection_count=64)
     trace_path = tmp_path / "trace"
     tracer = subprocess.Popen(
