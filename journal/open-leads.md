@@ -19,5 +19,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | | Under heavy CPU steal, one benchmark move [stalled for 42 s](cost-of-fixes.md), and one of `f901cce` for 13 s. |
 | Simulator | Seed 201213 near `b08a116` never converges: with one copy, a candidate holds commits of a replaced process, and the simulated operator does not discard it. Seed 5017 at `842ccf1` ends with a witness that cannot prove its log complete, which that operator does not handle either. Neither showed a loss. |
 | Shared checkpoint | An orderly stop writes up to a day's small commits of all copies. It took 17 to 30 s for 5,000 before its concurrency was raised, and was not timed at 25,000 against the unit's 120 s. |
+| Witnesses | After a server has failed, it is not chosen as a witness for up to 16 s, even once it is back. In a cluster of three, a further failure in that time makes the owner commit alone, against P6. |
+| | `directory rebuild` leaves an account undecided while the server of its witness or of its removed standby is absent. |
 | Tests | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
 | | `CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated` passes without `count_compaction_write`. `OpenEngineRewritesADamagedManifestOrCurrentFile` injects no failed sync. No test covers the severity that `status` gives an outage with missing history. |

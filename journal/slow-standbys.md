@@ -20,4 +20,7 @@ With 20 ms added to its round trip, a standby took pages from 10 to 260 ms for a
 | 15 ms | 5 ms | A full queue of 1,000 frames at 1 Gbit/s adds 12 ms |
 | Only silence counts as an outage | Every lost connection | Restarts in quick succession would each delay the return to two copies |
 
+An exclusion first counted as a failure. In the fault test, an owner then removed a working standby while the third server was still in the
+witness selector's back-off, committed alone, and was killed: the account waited 3.4 s for its restart. An excluded standby now stays until a witness is found.
+
 `SlowStandbyTest` checks the 3 s in virtual time, for a slow link and for slow syncs. A slow *owner* is not moved by this: it sees all its peers as slow.

@@ -27,6 +27,7 @@ struct ReplicaView {
   std::optional<FeedId> following_feed;
   bool has_followed = false;
   bool is_disk_degraded = false;      // See DiskMonitor.
+  bool is_excluded = false;           // See PeerClassifier.
   bool supports_member_lists = true;  // See ServerRecord. False until it has answered once.
   bool has_all_commits = true;        // It has acknowledged every committed record.
   // It holds every record from before the latest change of the copies that commits wait for.

@@ -197,7 +197,7 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
   if (!is_standby && !is_destination_ && context_.replication.disks.is_peer_degraded(server)) {
     return ReplicaState::kLost;
   }
-  if (!describe_exclusion().empty()) {
+  if (!is_standby && !describe_exclusion().empty()) {
     return ReplicaState::kLost;
   }
   if (status_.phase == FeedPhase::kFollowing) {
@@ -269,6 +269,7 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .following_feed = feed != nullptr ? std::optional(feed->get_id()) : std::nullopt,
           .has_followed = has_followed_,
           .is_disk_degraded = context_.replication.disks.is_peer_degraded(get_location().server),
+          .is_excluded = !describe_exclusion().empty(),
           .supports_member_lists = supports_member_lists_,
           .has_all_commits = status_.durable >= parameters_.account->get_progress().committed,
           .error = state == ReplicaState::kUnusable && !error_ ? corruption_ : error_,

@@ -143,9 +143,10 @@ class RoleMachine {
     std::string chosen_server;  // This owner has placed a candidate there.
     std::map<CopyId, StandbyPlacement> standby_placements;  // Of those that have been reviewed.
     CopyId reviewed_standby{};                              // The latest.
-    TimePoint review_time = kNoDeadline;        // When to review those again that are not final.
-    TimePoint choice_time = TimePoint::min();   // No server is chosen before it.
-    TimePoint witness_time = TimePoint::min();  // Likewise, for an account without a witness.
+    TimePoint review_time = kNoDeadline;          // When to review those again that are not final.
+    TimePoint choice_time = TimePoint::min();     // No server is chosen before it.
+    TimePoint witness_time = TimePoint::min();    // Likewise, for an account without a witness.
+    TimePoint exclusion_time = TimePoint::min();  // An excluded standby stays until then.
     bool has_found_no_witness = false;
     TimePoint begin_time;
     TimePoint protection_time = TimePoint::min();  // Until then, commits wait for a first standby.

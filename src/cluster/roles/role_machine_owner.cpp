@@ -170,7 +170,9 @@ OwnerView RoleMachine::make_owner_view() {
   for (const CopyLocation& location : record_.standbys) {
     StandbyView& standby = view.standbys.emplace_back(StandbyView{location.server});
     if (const ReplicaView* replica = find_replica(location.server)) {
-      standby.state = replica->state;
+      const bool is_removal_due =
+          replica->is_excluded && is_serving() && check_timer(ownership_->exclusion_time);
+      standby.state = is_removal_due ? ReplicaState::kLost : replica->state;
       standby.is_misplaced = is_ready(*replica) && !view.has_move &&
                              (must_leave(*replica) ||
                               get_standby_placement(location) >= StandbyPlacement::kNeedsOtherZone);
@@ -250,11 +252,19 @@ void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView&
 void RoleMachine::remove_failed_standby(const ReplicaView& standby) {
   const std::string& server = standby.location.server;
   AccountRecord next = remove_standby(record_, server);
+  const bool has_failed =
+      standby.state == ReplicaState::kLost || standby.state == ReplicaState::kUnusable;
   // An owner that can send but not receive would remove the standby and never learn of it, which
   // leaves nobody to serve.
   if (!verify_directory() || input_.is_disk_hung ||
       !add_witness(next, standby.location.copy_id,
-                   standby.state == ReplicaState::kLost ? server : "")) {
+                   standby.state == ReplicaState::kUnusable ? "" : server)) {
+    return;
+  }
+  // A slow second disk is better than none.
+  if (!has_failed && next.standbys.empty() && !next.witness) {
+    ownership_->exclusion_time = input_.now + options_.placement_interval;
+    wake_time_ = input_.now;
     return;
   }
   std::string message =

@@ -217,6 +217,22 @@ TEST(RoleMachineTest, UnansweredSourceSendsTheRecordAndThenTakesTheAccountBack) 
   EXPECT_EQ(source.advance(), "own set_quorum");
 }
 
+TEST(RoleMachineTest, ExcludedStandbyIsRemovedOnlyForAWitness) {
+  ScriptedServer owner("a", "ab--");
+  owner.start_serving("b");
+  owner.observation.replicas.back().is_excluded = true;
+  const auto choose_witness = [&](Duration elapsed, std::optional<std::string> server) {
+    EXPECT_EQ(owner.advance(elapsed), "read");
+    owner.answer_read();
+    EXPECT_EQ(owner.advance(), "choose_witness");
+    owner.answer_witness_choice(std::move(server));
+    return owner.advance();
+  };
+  EXPECT_EQ(choose_witness(1s, std::nullopt), "");
+  EXPECT_EQ(choose_witness(owner.options.placement_interval, "c"), "write");
+  EXPECT_EQ(owner.get_last<action::WriteRecord>().after->witness->location.server, "c");
+}
+
 TEST(RoleMachineTest, DestinationThatMissedTheHandoverComparesLogsBeforeItServes) {
   ScriptedServer destination("b", "ab-b");
   destination.follow_owner();
