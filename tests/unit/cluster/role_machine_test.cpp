@@ -228,7 +228,8 @@ TEST(RoleMachineTest, ExcludedStandbyIsRemovedOnlyForAWitness) {
     owner.answer_witness_choice(std::move(server));
     return owner.advance();
   };
-  EXPECT_EQ(choose_witness(1s, std::nullopt), "");
+  EXPECT_EQ(choose_witness(1s, std::nullopt), "review_standby");
+  owner.handle(&RoleMachine::handle_standby_review, StandbyPlacement::kFinal);
   EXPECT_EQ(choose_witness(owner.options.placement_interval, "c"), "write");
   EXPECT_EQ(owner.get_last<action::WriteRecord>().after->witness->location.server, "c");
 }
