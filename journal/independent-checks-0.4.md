@@ -15,6 +15,11 @@ exactly-once effects, reads and locks. P6 and P7 have the checks further below.
 | `c434b7c5` | An upgrade from `fa871b1`, with kills and pauses; one gateway stayed old | 240,137 | 11 | 268 | 0 |
 | `c434b7c5` | A second server is killed, wiped, paused or cut off while the first is down | 581,898 | 40 pairs | 421 | 0 |
 | `842ccf1f` | Two copies, defaults | 611,522 | 53 | 573 | 0 |
+| `aaf79bb5` | One copy, defaults | 447,766 | 27 | 418 | 0 |
+| `aaf79bb5` | Two copies | 527,846 | 33 | 587 | 0 |
+| `aaf79bb5` | Three copies | 526,993 | 32 | 738 | 0 |
+| `aaf79bb5` | An upgrade from `fa871b1` | 167,898 | 5 restarts | 249 | 0 |
+| `ac501cf8` | Two copies | 501,525 | 25 | 587 | 0 |
 
 ## Other checks that found nothing
 
@@ -34,7 +39,7 @@ exactly-once effects, reads and locks. P6 and P7 have the checks further below.
 
 ## Findings
 
-None came from a random history. Each came from a script aimed at one step of a mechanism.
+None came from these histories. All but the last came from a script aimed at one step of a mechanism.
 
 | Finding | Kind | State |
 |---|---|---|
@@ -49,6 +54,7 @@ None came from a random history. Each came from a script aimed at one step of a 
 | `account recover` deadlocked a server that had a waiting client | Hang | Fixed before the report, and checked again |
 | `account recover --lost-server` went ahead while the witness was down, and gave up its commits | Announced loss | Fixed, and checked again |
 | An account that has lost all its disks returns from the archive only by `account drop` and then `restore --all` | Missing procedure | Documented and tested |
+| [An undrop did not reach the archive](bugs/undrop_is_not_archived.md) | Loss | Fixed after the last history |
 
 ## Verdicts on the open losses
 
@@ -70,7 +76,7 @@ All changes to the tests of `fa871b1`, up to `13c3b07e`, were read. These check 
 | `test_write_stays_behind_a_waiting_swap_through_a_failover` | It was expected to fail. Its replacement accepts that writes overtake the swap of a paused gateway, provided that the swap then fails. |
 | `test_move_of_a_busy_account_to_a_slow_disk_ends` | It lost its mark of an expected failure, but runs with `moves.stall_timeout` at 10 s instead of 60 s. |
 | `test_simulated_transactions_keep_the_stall_bound` | Deleted with [a verdict](bugs/simulated_transaction_exceeds_stall_bound.md), and no fix |
-| `test_account_stays_undecided_while_an_absent_server_may_be_newer` | It ended with `status --check`, and now reads only the degraded accounts. Waiting until the check passes would be as strict. |
+| `test_account_stays_undecided_while_an_absent_server_may_be_newer` | It ended with `status --check`, and now reads only the degraded accounts. It now waits until the check passes, which is as strict. |
 | `PendingSessionTest.KillOfAQueryEndsWithItsStatement` | Deleted with the interface that it used. `KillTable` has no unit test of its own. |
 | Three rolling upgrade tests | Deleted with the support for a rolling upgrade from `f901cce` |
 

@@ -23,6 +23,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: lost data
 
+- [An undrop soon after the drop did not reach the archive](undrop_is_not_archived.md)
 - [`account drop` deleted all data at once](account_drop_is_final.md)
 - [A change of type rounded values silently](alter_text_to_integer_drops_fractions.md)
 - [Bytes beside a UTF-8 column became question marks](binary_operand_becomes_question_mark.md)

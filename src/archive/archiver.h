@@ -60,6 +60,8 @@ class Archiver final : private GarbageCollector::Host {
     Epoch epoch{};
     std::string name;
     std::string previous_owner;
+    // A position from before the rename may have the same name, but not the archive's last one.
+    bool is_renamed = false;
     // `mutex_` guards the rest.
     bool has_read_states = false;  // No update starts before that.
     bool is_known_to_be_archived = false;

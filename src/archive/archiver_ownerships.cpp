@@ -60,8 +60,13 @@ void Archiver::track_ownerships() {
         ownership->epoch != epoch) {
       const std::string& previous_owner =
           ownership ? ownership->previous_owner : previous_owners[key.account];
-      ownership = std::make_shared<Ownership>(Ownership{
-          key, epoch, copy.record.name, previous_owner.empty() ? server_ : previous_owner});
+      const bool is_renamed = ownership && ownership->name != copy.record.name;
+      if (is_renamed) {
+        state_time_.reset();  // Withdraws the position before the new name is archived.
+      }
+      ownership = std::make_shared<Ownership>(
+          Ownership{key, epoch, copy.record.name, previous_owner.empty() ? server_ : previous_owner,
+                    is_renamed});
       ownership->update_time = ownership->listing_time = now;
       ownership->check_number = runtime_.generate_random();
       ownership->check_time =
@@ -124,7 +129,7 @@ Result<void> Archiver::adopt_position(Ownership& ownership, const ArchivedPositi
     ownership.diverged_timeline = position.origin.timeline;
   }
   if (!is_comparable || !head.ok() || *head != position.head || position.has_problem ||
-      position.name != ownership.name ||
+      position.name != ownership.name || ownership.is_renamed ||
       to_number(end) - to_number(position.head.sequence) > kMaxRepeatedCommitCount) {
     return {};
   }
@@ -169,7 +174,7 @@ Result<void> Archiver::publish_state() {
                    ownership->packed_bytes,
                    now - std::min(now, ownership->packed_time),
                    !ownership->problem.empty()};
-    } else {
+    } else if (!ownership->is_renamed) {
       state.insert(earlier_state.extract(id));
     }
   }

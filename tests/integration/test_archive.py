@@ -92,6 +92,22 @@ def test_cluster_destroyed_under_load_is_restored_up_to_the_lag(make_source, mak
     assert restore_all(target, url) == dict.fromkeys(commit_times, "already_restored")
 
 
+def test_undrop_is_archived(make_source, make_cluster, url):
+    source = make_source(**{"archive.upload_interval": "300ms"})
+    account = create_shop(source, "acme")
+    time.sleep(5)  # The owner publishes its positions every 15 intervals.
+    source.run("account", "drop", "acme")
+    time.sleep(2)
+    source.run("account", "undrop", "acme")
+    insert_row(account, 1)
+    time.sleep(1)
+    wait_until_archived(source)
+    source.stop()
+    target = make_cluster(server_count=1)
+    assert restore_all(target, url) == {"acme": "restored"}
+    assert read_ids(target, "acme") == [1]
+
+
 def test_recreated_name_is_restored_as_of_the_chosen_time(
         make_source, make_cluster, url, directory):
     source = make_source()
