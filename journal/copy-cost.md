@@ -103,3 +103,25 @@ Single runs on an idle machine, with all history copied and before that comparis
   the scale on the busy machine, both builds took 9.0 s without an archive. With an archive that had yet to upload the loaded rows, the new one took 18.8 s.
 
 On the busy machine, `tail-replay` at a tenth of its scale replayed 145,000 commits a second, after its source had made 43,000.
+
+## On an idle machine
+
+The runs above suggested longer stalls and slower drains than `fa871b1`'s. Three alternating runs of `aaf79bb` on an idle machine with 32 CPUs
+did not confirm that. [The manual](../docs/performance.md#moves-on-loopback-and-on-a-limited-link) has the main columns, and these are the others.
+
+| Runs 1; 2; 3, in ms | `fa871b1` | `aaf79bb` |
+|---|---|---|
+| Loopback: worst stall without a move | 28; 37; 35 | 22; 14; 30 |
+| Longest service time | 31; 32; 29 | 35; 37; 43 |
+| Pause | 1.43; 1.49; 1.52 | 1.14; 1.32; 1.44 |
+| Neighbours' p99 | 7.1; 6.3; 6.0 | 4.5; 4.9; 6.4 |
+| 1 Gbit/s: longest service time | 257; 276; 288 | 52; 37; 42 |
+| Duration | 6,356; 6,270; 6,442 | 4,191; 4,177; 4,082 |
+| Neighbours' p99 | 40; 25; 82 | 11.9; 6.9; 6.3 |
+| Drain: median of a copy's `send` step | 638; 150; 714 | 138; 126; 101 |
+| Median of its `install` step | 12; 11; 12 | 45; 43; 40 |
+
+- The shorter move comes from the omitted history. The CPU time per GB is unchanged on loopback, and 8 to 13.5 s on the limited link.
+- The first move of each run was slower than `fa871b1`'s, and so was the `install` step. Neither cause is known.
+- The driver now waits for the archive before a drain, so a drain with a lagging archive was not measured again.
+- The changes were not timed singly.

@@ -20,6 +20,7 @@ exactly-once effects, reads and locks. P6 and P7 have the checks further below.
 | `aaf79bb5` | Three copies | 526,993 | 32 | 738 | 0 |
 | `aaf79bb5` | An upgrade from `fa871b1` | 167,898 | 5 restarts | 249 | 0 |
 | `ac501cf8` | Two copies | 501,525 | 25 | 587 | 0 |
+| `5db307fe` | Two copies; run by the author of the last fix | 387,857 | 120 s of them | | 0 |
 
 ## Other checks that found nothing
 
@@ -54,7 +55,7 @@ None came from these histories. All but the last came from a script aimed at one
 | `account recover` deadlocked a server that had a waiting client | Hang | Fixed before the report, and checked again |
 | `account recover --lost-server` went ahead while the witness was down, and gave up its commits | Announced loss | Fixed, and checked again |
 | An account that has lost all its disks returns from the archive only by `account drop` and then `restore --all` | Missing procedure | Documented and tested |
-| [An undrop did not reach the archive](bugs/undrop_is_not_archived.md) | Loss | Fixed after the last history |
+| [An undrop did not reach the archive](bugs/undrop_is_not_archived.md) | Loss | Fixed |
 
 ## Verdicts on the open losses
 
