@@ -76,6 +76,8 @@ def test_cluster_destroyed_under_load_is_restored_up_to_the_lag(make_source, mak
                    for account in accounts]
         accounts[0].move_to("s2")
         time.sleep(3)
+        # SeaweedFS serializes the servers' first writes of the cluster's marker in steps of 2 s.
+        wait_until(lambda: source.run_json("archive", "status")["lag_seconds"] < 2)
         archived_time = time.monotonic() - source.run_json("archive", "status")["lag_seconds"]
         destroy_cluster(source)
         for writer in writers:
