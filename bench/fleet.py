@@ -7,8 +7,6 @@ import argparse
 import collections
 import itertools
 import json
-import multiprocessing
-import os
 import random
 import statistics
 import tempfile
@@ -19,14 +17,15 @@ from pathlib import Path
 from typing import Any, Callable, Iterable
 
 from driver.admin_api import AdminApi
-from driver.fleet_clients import Movers, Visitors, connect_to_account, execute_script
+from driver.fleet_clients import Movers, Visitors
+from driver.fleet_data import create_accounts
 from driver.options import get_quantile
 from harness import Cluster, wait_until
-from harness.load import PASSWORD, Group, create_dataset, list_account_names, make_group, run_load
+from harness.load import Group, create_dataset, list_account_names, make_group, run_load
 
 Server = dict[str, Any]  # An element of the servers in `status --json`.
 Metrics = dict[str, dict[str, float]]  # By address.
-THREADS_PER_PROCESS = 16
+THREAD_COUNT = 16
 VERIFIED_ACCOUNT_COUNT = 20
 
 
@@ -40,10 +39,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, default=Path("/var/tmp"), help="where local servers keep data")
     add("--server-names", nargs="+", help="use only these servers")
     add("--avoid-zones", nargs="+", default=[], help="clients connect to no server in these zones")
+    add("--gateways", nargs="+", default=[], help="SQL addresses that replace those of the servers")
     add("--name", default="fleet", help="the prefix of the accounts' names")
     add("--accounts", type=int, default=100, help="accounts that get traffic and move")
     add("--idle-accounts", type=int, default=0, help="further accounts, a row in each database")
     add("--databases", type=int, default=10, help="databases in each account")
+    add("--creation-threads", type=int, default=16, help="accounts that are created at a time")
     add("--rate", type=int, default=2000, help="commits per second in all; 0 is a closed loop")
     add("--visit-rate", type=float, default=20, help="connections per second to the idle accounts")
     add("--connections", type=int, default=500, help="client connections in all")
@@ -56,44 +57,8 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def map_in_threads(function: Callable[[Any], Any], items: Iterable[Any]) -> list[Any]:
-    with ThreadPoolExecutor(THREADS_PER_PROCESS) as executor:
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
         return list(executor.map(function, items))
-
-
-def create_accounts(
-    cluster_directory: Path, placements: list[tuple[str, Server]], database_count: int
-) -> None:
-    api = AdminApi(cluster_directory)
-    script = "".join(
-        f"CREATE DATABASE d{index}; CREATE TABLE d{index}.t (id INT PRIMARY KEY, title TEXT);"
-        f" INSERT INTO d{index}.t VALUES (1, 'Hello');"
-        for index in range(database_count)
-    )
-
-    def create_account(placement: tuple[str, Server]) -> None:
-        name, server = placement
-        api.call_operation(
-            server["admin_address"], "account/create", account=name, password=PASSWORD
-        )
-        if script:
-            with connect_to_account(server["sql_address"], name) as connection:
-                execute_script(connection, script)
-
-    map_in_threads(create_account, placements)
-
-
-def spread_accounts(
-    api: AdminApi, servers: list[Server], names: list[str], database_count: int
-) -> None:
-    """Creates account `i` on server `i` modulo the count, with one process for each CPU."""
-    placements = [(name, servers[index % len(servers)]) for index, name in enumerate(names)]
-    random.shuffle(placements)
-    process_count = min(8, len(os.sched_getaffinity(0)))
-    with multiprocessing.Pool(process_count) as pool:
-        pool.starmap(create_accounts, [
-            (api.cluster_directory, placements[index::process_count], database_count)
-            for index in range(process_count)
-        ])
 
 
 def summarize_values(values: list[float]) -> dict[str, float]:
@@ -154,8 +119,7 @@ def measure_load(
 ) -> Any:
     admin_addresses = [server["admin_address"] for server in servers]
     names = list_account_names(group)
-    accounts = api.run_command("account", "list")["accounts"] if arguments.moves else []
-    owners = {account["name"]: account["server"] for account in accounts}
+    owners = dict(zip(names, map_in_threads(api.find_owner, names))) if arguments.moves else {}
     sql_addresses = dict(zip(names, itertools.cycle(group["addresses"])))
     idle_addresses = dict(zip(list_idle_names(arguments), itertools.cycle(group["addresses"])))
     time.sleep(max(0, arguments.start_time - time.time()))
@@ -213,11 +177,18 @@ def create_data(
     api: AdminApi, servers: list[Server], group: Group, arguments: argparse.Namespace
 ) -> Any:
     start_time = time.monotonic()
-    spread_accounts(api, servers, list_idle_names(arguments), arguments.databases)
+    errors = create_accounts(
+        api, servers, list_idle_names(arguments), arguments.databases, arguments.creation_threads
+    )
     if arguments.accounts:
-        spread_accounts(api, servers, list_account_names(group), 0)
+        errors += create_accounts(
+            api, servers, list_account_names(group), 0, arguments.creation_threads
+        )
         create_dataset(group)
-    return {"creation_seconds": round(time.monotonic() - start_time, 1)}
+    return {
+        "creation_seconds": round(time.monotonic() - start_time, 1),
+        "creation_errors": collections.Counter(errors),
+    }
 
 
 def run_benchmark(api: AdminApi, arguments: argparse.Namespace) -> Any:
@@ -230,7 +201,7 @@ def run_benchmark(api: AdminApi, arguments: argparse.Namespace) -> Any:
     group = make_group(
         arguments.name, 0, account_count=arguments.accounts, database_count=arguments.databases,
         row_count=20, rate=arguments.rate, connection_count=arguments.connections,
-        addresses=[
+        addresses=arguments.gateways or [
             (random.choice(entry_servers) if server["zone"] in arguments.avoid_zones else server)
             ["sql_address"] for server in servers
         ],

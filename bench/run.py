@@ -28,6 +28,8 @@ from driver.moves import MOVER_RATE, measure_concurrent_moves, measure_drain, me
 from driver.network import EmulatedNetwork
 from driver.options import Figures, Options, Results
 from driver.overload import measure_overload
+from driver.power_loss import measure_power_loss
+from driver.redundancy import PAUSE_CYCLES, measure_repair, measure_slow_standby
 from driver.replays import measure_replays
 from driver.remote_moves import measure_remote_drain, measure_remote_moves
 from driver.stability import measure_stability
@@ -49,7 +51,11 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "dense-kill": partial(measure_dense_failover, kind="kill"),
     "dense-pause": partial(measure_dense_failover, kind="pause"),
     "dense-kill-contended": partial(measure_dense_failover, kind="kill", has_contention=True),
+    **{f"standby-{kind}": partial(measure_slow_standby, kind=kind)
+       for kind in ["syncs", *PAUSE_CYCLES]},
+    "repair": measure_repair,
     "overload": measure_overload,
+    "power-loss": measure_power_loss,
     "saturation": partial(measure_stability, drops_packets=False),
     "packet-loss": partial(measure_stability, drops_packets=True),
     "replay-kill": partial(measure_replays, is_paused=False),
@@ -63,7 +69,8 @@ SYSTEM_BENCHMARKS: dict[str, Callable[[Options], Results]] = {
     "heavy-account": measure_heavy_account,
     "density": measure_density,
     "archive": measure_archive,
-    "archive-dense": partial(measure_archive, account_count=2500, database_count=1),
+    "archive-dense": partial(
+        measure_archive, account_count=2500, database_count=1, connection_count=2500),
 }
 REMOTE_BENCHMARKS = {"move": measure_remote_moves, "drain": measure_remote_drain}
 

@@ -17,6 +17,13 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
 endif()
 add_link_options(-fuse-ld=mold)
 
+# A long request changes its thread (EventLoop::continue_on_thread). If an accessor of a
+# thread-local variable is inlined from another file, it keeps using the previous thread's address.
+if(CMAKE_INTERPROCEDURAL_OPTIMIZATION OR CMAKE_CXX_FLAGS MATCHES "-flto")
+  message(FATAL_ERROR "Link-time optimization makes tenantdb crash. Remove -flto from "
+    "CMAKE_CXX_FLAGS (CXXFLAGS), and unset CMAKE_INTERPROCEDURAL_OPTIMIZATION.")
+endif()
+
 if(TENANTDB_SANITIZERS)
   # Instrumented code compiles much more slowly at -O2, and its stack traces are less exact.
   add_compile_options(-O1 -fsanitize=${TENANTDB_SANITIZERS} -fno-sanitize-recover=undefined)

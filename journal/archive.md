@@ -60,7 +60,7 @@ the lower of its own and another server's. A standby accepts only an owner's mar
 |---|---|
 | The source trims, and then sends an ordinary snapshot | The least code. But after a failover, idle sessions have yet to replay their transactions, and the repair of the standby would remove the history that they need. |
 | The snapshot lacks the files, and the destination removes them from the manifest before it installs it (chosen) | One more flush on the destination. Both sides apply the same function to the same manifest, so they agree on the files. |
-| Cut a change log file at the archived commit | Not built. It would save up to 8 MiB for each database that has committed in the last 5 s. |
+| Cut a change log file at the archived commit | [Added later](copy-cost.md#the-archived-part-of-a-current-segment). It saves up to 8 MiB for each database that has committed in the last 5 s. |
 
 A gateway's known sequence is at most 2 s old when it sends a statement, so the last 5 s nearly always cover the receipts of statements outside a transaction.
 A gateway that is paused may ask for an outcome much later, and lost its sessions in the first version. Keeping 30 s would add 70 MB to the standard move. Instead,
@@ -103,8 +103,37 @@ through segments alone. Every such seed ends with a restore from the archive alo
 `bench/run archive archive-dense` measures the lag and the cost. In scaled-down runs on a loaded machine, the highest lag was 2.0 to 2.6 s, and throughput varied too much to compare.
 A profile of the owner under autocommit writes gave zstd 2.3% of the samples, and all bulk and blocking threads, flushes included, 5.5%.
 
+At saturation on an idle machine the lag reached 8.6 to 10.7 s. One fiber read and compressed all accounts of a pack, on a thread of low priority, and each of its reads from a file and each larger block
+took two thread switches. Eight fibers do that now, the longest reads first. On a busy machine at 25,000 to 28,000 commits/s, the highest lag of one run each was 3.4 s with one fiber and 2.6 s with eight.
+
+On the dense server, two runs of 6 s on an idle machine had a lag of 3.7 s, and cost 9 and 12% of the throughput, which **misses** the 5%. In a profile on a busy machine, zstd took 1.8% of the owner's samples,
+the rest of the archiver 1.4%, and the bulk threads' yields 0.9%. A pack there has 2,500 blocks of about 4 kB.
+
+| Nanoseconds for each byte of records | 600 bytes | 4 kB | 16 kB | 1 MB |
+|---|---|---|---|---|
+| Level 1 with a new zstd context for each block, as in those runs | 32.3 | 7.7 | 3.7 | 2.0 |
+| Level 1 with one context for each thread (chosen) | 13.1 | 4.4 | 2.8 | 1.8 |
+| Level -1, likewise. It drops the entropy coding of literals, which text needs. | 4.5 | 2.9 | 2.9 | 1.6 |
+
 ## Open
 
 - Uploads to S3 go through libcurl, and so are not paced like a move's bulk streams.
-- Each cycle looks at every stored copy, which costs about 4% of a CPU with 25,000 idle accounts.
 - An owner from an old disk is not detected by commits that are only in a segment of the last 30 s, until its next listing.
+
+## Recovering with the archive
+
+An old disk image stopped its account once the archive showed later commits, but `account recover` could only give them up.
+
+**Invariant.** After `account recover --from-archive`, the account has the last archived commit. The command changes no existing copy, and
+its only directory write is the recovery's own. A crash before that write leaves one more retired copy.
+
+| Option | Verdict |
+|---|---|
+| Append the archived commits to the old copy | Cheaper, but impossible once the image has acknowledged a commit of its own, or is missing |
+| Restore a new copy, as a witness's server does | Chosen. The old copy is retired, so the existing comparison deletes it or sets it aside. |
+| Do so without an operator | Rejected. The archive lags by up to an upload interval, so later commits may be lost, and the real disk may return. |
+| Do so in every `account recover` | Rejected. That command is also how an operator chooses one of two histories, and it must work while the archive is down. |
+| Consult the archive before an owner serves | Rejected. Every restart would then wait for the archive. |
+
+`tests/integration/test_archive_recovery.py` covers segments, packs, a diverged image, a witness, an empty disk after a move, and an absent archive.
+The simulator's operator does not use the option.

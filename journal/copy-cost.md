@@ -59,8 +59,7 @@ second exceeded its time limit, so it gave no figures.
 ## Open
 
 - A destination writes through the page cache, which costs most. Direct writes would leave the new owner cold.
-- A move to the standby, as in a drain, loads only the blocks of recent writes. The source's row cache holds the whole hot set, but has no
-  index by account.
+- The [warm-up](move-stall.md#warming-the-new-owner) covers the row cache, and scans only during a copy.
 - Uploads to an object store use libcurl's own sockets, and are [not paced](link-pacing.md).
 
 ## Against `fa871b1`
@@ -107,7 +106,7 @@ On the busy machine, `tail-replay` at a tenth of its scale replayed 145,000 comm
 ## On an idle machine
 
 The runs above suggested longer stalls and slower drains than `fa871b1`'s. Three alternating runs of `aaf79bb` on an idle machine with 32 CPUs
-did not confirm that. [The manual](../docs/performance.md#moves-on-loopback-and-on-a-limited-link) has the main columns, and these are the others.
+did not confirm that. [The earlier figures](figures-before-0.4.0.md#moves-on-loopback-and-on-a-limited-link) have the main columns, and these are the others.
 
 | Runs 1; 2; 3, in ms | `fa871b1` | `aaf79bb` |
 |---|---|---|
@@ -125,3 +124,72 @@ did not confirm that. [The manual](../docs/performance.md#moves-on-loopback-and-
 - The first move of each run was slower than `fa871b1`'s, and so was the `install` step. Neither cause is known.
 - The driver now waits for the archive before a drain, so a drain with a lagging archive was not measured again.
 - The changes were not timed singly.
+
+## Profile under the standard load
+
+`perf` sampled four moves of 366 MB on an idle machine at `c7f2cd31`, less the samples of windows without a move. The figures are CPU-seconds a GB on all servers.
+
+| Work | Loopback | 1 Gbit/s |
+|---|---|---|
+| OpenSSL | 1.0 | 1.2 |
+| Wake-ups, context switches and interrupts | 1.5 | 1.5 |
+| `memmove` and `memset` | 0.7 | 0.9 |
+| The kernel's copies for sockets and files | 0.6 | 0.7 |
+| Zstandard | 0 | 0.8 |
+
+Encryption takes 1.0 here, not the 0.4 of the roofline above. With the kernel's copies, that alone exceeds the target of 1.5, so the target needs another
+cipher implementation or TLS in the kernel, which this machine lacks. The largest avoidable cost is that each chunk passes between two threads on either side.
+
+By reading, the slower `install` step is the flush that removes the omitted history from the new copy's manifest, which `fa871b1` did not have.
+
+A standard drain took 7.3 s with `moves.max_transfers` at 6 and at 16, and stalled 80 and 49 ms, in one run each. Its 250 switches ended after 0.9 s. With 16,
+the median `send` step rose from 132 to 321 ms, so the copies share a limit that is not their number. It was not found.
+
+## The archived part of a current segment
+
+A drain's log showed copies of 17 MB for accounts with 8.2 MB of tables. Each of their ten databases had one change log file, and a commit in the last 5 s, so no
+file could be omitted. That is the normal state of a small database: its file closes at 8 MiB or after hours.
+
+**Invariant.** A new copy has every commit after the omitted range, and lacks only commits within it. Its manifest lists a cut file only once that file has arrived, and
+the installation checks every record in it.
+
+| Option | Verdict |
+|---|---|
+| Close a file after an idle gap, or at a smaller size | The first helps only the benchmark, whose rows are loaded before a pause. The second multiplies files and the manifest. |
+| The source writes the suffix to a new file | It needs disk space, and a move is the remedy for a full disk. |
+| The installation request lists the cuts | A wire change, and a second description of the files that can disagree with them |
+| **A link under the name of a segment that begins at the cut, sent from an offset** | Chosen. The destination derives the cut from the file's first record and size. No format changes. |
+
+The suffix begins with the last omitted commit, not the first retained one, because the manifest needs the time of the last removed commit. Finding it reads the segment,
+outside the flush's lock and for at most 2 s for each snapshot. The simulator adopted 504 suffixes in 72 of 206 seeds with an archive, and all passed.
+
+In three alternating drains of 60 accounts, the copies had 1,023, 1,007 and 1,007 MB before, and 603, 619 and 608 MB after: 2.05 and 1.24 times the tables.
+The machine had a load average of 95 to 120, so the durations (18.9, 5.9 and 7.0 s; 8.5, 8.0 and 7.1 s) show nothing. The threads outside the event loops used
+12.3 to 16.8 CPU-seconds before and 12.0 to 12.4 after, with the new warm-up. So bytes are the smaller part of a small account's cost.
+
+## Where a gigabyte's CPU time goes
+
+Seven moves of 353 MB at a fiftieth of the standard rates, on the busy machine. These are the samples of all bulk and blocking threads, in CPU-seconds a GB.
+
+| Work | | Avoidable? |
+|---|---|---|
+| AES-128-GCM and the rest of OpenSSL | 0.99 | Only with another library. OpenSSL 3.0 encrypts 4.9 GB/s here, which alone is 0.41 for both sides. |
+| Sockets: send, loopback delivery, receive | 0.78 | No |
+| Writing to the page cache, write-back and syncs | 0.83 | Partly, see below |
+| Reading the source's files, and reading back for verification | 0.15 | Half of it |
+| Freeing the old copy | 0.17 | No |
+| Yields, waits and wake-ups | 0.55 | They keep the event loops' waits short. |
+| RocksDB: the flush, and verification | 0.19 | No |
+| `memmove`, `memset`, allocation and page faults | 0.46 | About half, with a record layer of our own |
+| The product's own code, and the rest | 0.41 | |
+| All | 4.53 | |
+
+The first five rows are 2.9, twice the target, and no row that the product controls is a tenth of the total. Nothing here was changed:
+
+| Tried on a file of 64 MiB, in steps of 256 KiB, four runs | Write and sync, CPU-s/GB | Verdict |
+|---|---|---|
+| As the copy does | 0.53 to 0.66 | |
+| `fallocate` for each 16 MiB first | 0.35 to 0.54 | About 3% of a move. `File::allocate` also disables btrfs's checksums, so it would need a second kind. |
+| Direct writes | 0.26 to 0.32 | About 8%, but verification then reads the device, which [was slower](io-scheduler.md#options), and the new owner is cold. |
+
+Compression was 0.01 on loopback, so its attempts on incompressible data do not matter there.

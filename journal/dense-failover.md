@@ -57,6 +57,24 @@ A profile of the second showed the archiver's pass over all copies as the larges
 The first version reported demand whenever a route changed its owner. A new controller does that under the controller table's lock,
 which the report took again. The simulator's seed hung at no CPU time, which its CPU limit does not end. Only clients' calls report demand now.
 
+At `006c8094`, one run of `dense-kill-contended --idle-accounts 25000 --cpus 2 --scale 0.1`, beside ten busy processes on its ten CPUs, had no abort, client error or false takeover.
+The longest wait was 283 ms, and the restart took 3.0 s. A kill of the owner of 18,000 empty accounts, with two threads a server, also passed.
+
+## The longest wait
+
+On an idle machine it was 296 ms with 25,000 accounts, against a target of 100 ms. These runs had 250 busy accounts at 5,000 to 10,000 commits/s, at load averages of 90 to 220.
+
+| Guess | Finding |
+|---|---|
+| The idle accounts' directory writes delay the urgent ones | With 8,000 to 16,000 idle accounts, their actors were held for the first 200 ms in alternate rounds. The waits were 487 to 765 ms without that, and 421 to 802 ms with it. Not kept. With no idle account at all, the wait was as long. |
+| The takeover is slow | Half of the busy accounts had a new owner after 110 to 230 ms. The rest of the wait came after that. |
+| The standbys' copies are closed | Confirmed. Only reads opened a standby, so a write-only account's stayed closed until it had deferred 256 KiB. The two survivors spent 620 ms of CPU time on opens and replays in the first 500 ms. |
+
+A standby now opens after 16 messages with records within 2 s, which no cron job reaches. In two alternating pairs of runs, the blocking threads' CPU time in those 500 ms
+fell from 850 to 260 ms and from 190 to 60 ms. The waits were 639 and 166 ms before, and 473 and 319 ms after, so they show no gain on that machine.
+
+The target has not been seen to hold. The gateway is the next bottleneck: its loops were busy throughout, a fifth of that time with connection attempts while its sessions looked for the new owner.
+
 ## etcd with a million accounts
 
 `bench/directory_size.py` gave a database of 463 MB, a heap of 1.1 GiB, and restarts of 37 to 41 s with 50 to 55 CPU-seconds, for one member of etcd 3.4.23

@@ -79,6 +79,8 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | Seeds 6400000 to 6401319, `31ecf3d`; one loop iteration took 10.4 ms | 1,018,193 | 2 |
 | Seeds 6500000 to 6501319, `887c0f7`; two loop iterations took up to 21.9 ms, at load averages near 80 | 1,018,386 | 2 |
 | Seeds 6600000 to 6601309, `f7fca9e` | 1,009,727 | 4 |
+| Seeds 7200000 to 7200399, 7300000 to 7300499 without `verify`, and 7400000 to 7400099, `2930fd2a` to `492b096d` | 807,468 | 1 |
+| Seeds 8100000 to 8100599, 8200000 to 8200499, and 8300000 to 8300299 of `programs`, `f84bafc3`. [The memory check failed](independent-checks-0.4.md#the-final-code). | 1,027,691 | 3 |
 
 The memory check failed again with 900 seeds in one account. A heap profile put 86% of the live memory under `verify`,
 which replays the account's whole history after each seed. With a new account every 20 seeds, one server passed the
@@ -99,6 +101,11 @@ million statements, and the later ones two more in three million, so a clean run
 | 730253, prepared | Six fractional digits for the result of `DATE_FORMAT` | Ours; fixed |
 | 801704 | `BIGINT UNSIGNED` `BETWEEN 0.1 AND '9223372036854775808'` | As 90641. MySQL shares MariaDB's answer. |
 | 801810 | `FIND_IN_SET('Ä', …)` on a `SET` with the member `a` | Ours; fixed |
+| 7400099 | `IS NULL` on a zero date of a derived table in an outer join | As 810838. Without the `WHERE`, MariaDB finds no such row either. |
+| 8100293 | `MAKE_SET` of a decimal of 2^63 | Ours, and fixed. MariaDB limits it to 2^63 − 1. |
+| 8100299 | A `DOUBLE` column is at least a subquery's `MAX` of 2^64 − 1 | MariaDB's: it returns rows whose values are under 10^8 |
+| 8300184 | `GET DIAGNOSTICS` after a `RESIGNAL` of one of two warnings gives 1062 instead of 1048 | Ours, and fixed: `RESIGNAL` keeps the statement's other warnings. |
+| 963050 | A procedure's earlier error reaches its caller's conditions | Ours, and fixed. After these three fixes, 184,400 fresh statements of `programs` had no difference. |
 | 810838 | `IS NULL` on a zero date of a derived table in an outer join that `WHERE` makes an inner one | Probably as 1200057. The seed no longer differs. |
 | 811038 | `<=> '1e3'` in a strict `INSERT … SELECT` | Left. MariaDB gives error 1292, and we run the statement. |
 | 900328 | `ALTER TABLE` of a `TIME` to `NOT NULL` | As 90677 |

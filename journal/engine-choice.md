@@ -79,6 +79,30 @@ Not tried: a custom `MemTableRep`, because RocksDB's iterator would still see ev
 B+ tree memtable, which should speed up scans of updated rows, where a profile shows mostly cache
 misses on skip list nodes and keys.
 
+## The engine beside RocksDB alone
+
+Microseconds per operation, lowest to highest of three runs of
+`build/tenantdb-engine-benchmark DIRECTORY`: one thread, 500,000 rows of 192 bytes, all in memory,
+Debian's RocksDB 7.8.3, on a shared AMD EPYC virtual machine under other load. "Updated" is after
+200,000 Zipf-distributed updates that have not been flushed.
+
+| | Engine | RocksDB alone |
+|---|---|---|
+| Insert | 1.2-1.6 | 1.8-2.2 |
+| Update, Zipf | 1.0-2.0 | 5.1-6.9 |
+| Point read, uniform | 1.0-1.7 | 5.0-5.4 |
+| Point read, Zipf, updated | 0.3-0.5 | 5.7-9.8 |
+| Point read beyond the last row | 0.4-0.6 | 0.9-1.1 |
+| 100-row scan, uniform | 6.4-9.8 | 36-45 |
+| 100-row scan, uniform, updated | 22-27 | 71-91 |
+| 100-row scan, Zipf, updated | 13-30 | 676-738 |
+| First point read of a row, which fills the caches | 7.8-13 | 4.9-5.5 |
+| First scan of 100 rows, likewise | 68-107 | 36-66 |
+| Flush of 500,000 rows | 654,000-853,000 | 402,000-590,000 |
+
+The last three rows are the price of the design: data that is read only once is up to twice as slow
+as with RocksDB alone, and flushes are slower.
+
 ## RocksDB 7.8.3 faults met on the way
 
 Using RocksDB through ingestion and cache-only reads reaches paths that are less travelled. A

@@ -66,6 +66,12 @@ over 500 ms are not explained. The machine that lost power never held etcd's lea
 Between faults, when the server returned and took 246 accounts back twelve at a time, clients waited up to 766 ms; that
 is not profiled.
 
+## With witnesses
+
+On an idle machine at `bd46ce2f`, one run of `bench/run failover-kill` with two faults gave a slowest client of 92 and 99 ms. One of `dense-kill` with 25,000
+accounts, in which the hypervisor withheld CPUs, gave 296 ms and so missed the 100 ms. On a machine with a load of over 100, at `--scale 0.05`, three pauses gave 427, 435 and 517 ms.
+No client saw an error.
+
 ## Packet loss and saturation
 
 `bench/run packet-loss --scale 0.1` drops 5% of all packets, with 25 accounts at 2,000 commits/s.

@@ -270,3 +270,42 @@ changes were measured together and on a newer commit, in one run each:
 
 No server had failed, so the remaining takeovers are still wrong. Handshakes outside the control loop, or
 TLS session resumption, were the next things to try. [The first has since been done](bugs/handshakes_cause_false_takeovers.md).
+
+## A million accounts
+
+**Questions that need separate machines.** One machine runs about 120 servers before their heartbeats alone use its CPUs, and then measures itself.
+Do 400 servers with 2,500 accounts each run 400 moves at once without a false takeover? What do `status`, a drain, the balancer's plan and the loss of a
+machine take at that size, and what do etcd and the gateways use while idle?
+
+**Size.** With ten servers on one machine, a server took 80 to 120 MiB, 150 descriptors and under 100 MB of disk, and 4.6% of a CPU while idle. The last run with 400 moves took 34% of a CPU for each.
+So ten servers, a gateway, the clients and the tunnel need a machine of 8 cores; with fewer, a false takeover could be the test bed's.
+
+[Fleet performance](../docs/fleet-performance.md) has the figures of the run. Its servers lacked [the rejection of a former owner's feed](bugs/former_owner_keeps_its_role.md), which it led to.
+
+### What the run changed
+
+| Observation | Change | Effect |
+|---|---|---|
+| Each creation sent a range request for which etcd visits 4,096 keys | One key is read first | 4,278 range requests for 4,000 creations before, about 40 a second at 1,000 creations a second after |
+| 252,000 standby removals slowed creations from 1,100 to 450 a second | [Idle accounts keep a slow standby](slow-standbys.md#idle-accounts) | 1,100 to 1,400 a second until the millionth. Silent machines still lose their standbys. |
+| `rebalance` and `top` missed 140 and 127 of 400 healthy servers: parsing 2 MB from each delayed the handshakes | Every read-only call to all servers is repeated, as that of `status` was | None missed. They hold all 2 million copies in memory. |
+| 37 accounts had two servers in the owner's role | [The feed is rejected](bugs/former_owner_keeps_its_role.md) | Reproduced and fixed in the simulator only |
+
+While it created accounts, etcd's leader allocated 950 MB/s and collected garbage five times a second. `--backend-batch-interval=10ms` raised the rate from 780-950 to 1,120 a second, but
+the restart also spread the reads over two members, so its own gain is unknown. `GOGC=400` as well gave 930 to 1,430 a second, for 8 GiB of memory. Neither is shipped, and both were removed before the measurements.
+
+### Missed targets
+
+| Target | Figure | Bottleneck | Tried |
+|---|---|---|---|
+| No false takeover with 400 moves | 18,040 accounts in 60 s | The hosts withheld 36 to 71% of the CPU time of the machines that lost nearly all of them. Their loops stopped for up to 818 ms, with 62 ms of CPU time, against a lease of 300 ms. Takeovers also occurred without load. Starved standbys took 55 accounts from healthy owners. | With a lease of 2 s: 384 and 4,760, again on machines with a steal of 57 to 77%, and worse latency. Few of those followed a silent peer. The rule that decided is unknown, since the logs were not kept. |
+| etcd restarts in 15 s | 87-90 s for a million real accounts; 113-167 s and 154-167 CPU-s for 2.5 million synthetic ones | etcd 3.4 builds its index of all revisions twice, 34 to 44 s each in the fleet. An account has four keys. | `GOGC=400`: 125 CPU-s. etcd 3.5.16: 74-77 CPU-s, and 60 with `GOGC=400`. By proportion, one key for each account would still take 30 s with 3.4, so the stored format was left alone. |
+| etcd idles at 1 CPU | The leader at 183% with 400 servers, a minute after its restart; 267% in a sample with 112 writes a second. With no accounts, 41%. | A server sends 1.8 reads a second, of 13 keys each, and most go to the leader. The followers' 50% with few requests is probably garbage collection over the index. 1,000 servers would send 2.5 times as many. | With 450,000 accounts, `GOGC=400`, the shorter batch interval and reads spread over the members, each took 56 to 71%. Spreading idle reads on purpose is not built. |
+| Gateways idle at 2% | 0.4% without sessions; 2.7% with 10 idle sessions; 20-23% with 400 | Five heartbeats a second from the owner and the standby of each account with a session | Nothing. Slower heartbeats for idle sessions need a message that restores the rate at the next statement, or a partition would be noticed late. |
+
+### Open leads
+
+- In the drain of a whole machine, its servers took 1,143 accounts from healthy ones, 712 of them from a machine that was empty and so received many. They are probably hand-overs that timed out and were taken back.
+- 11 first logins got error 1053, "The directory of logins is unreachable", while etcd or a gateway's directory server was overloaded or cut off.
+- `status` fails while 400 servers read their records. Its message was not kept.
+- In the simulator, whose directory timeout does not follow the latency, no takeover completes once each request takes 150 ms.

@@ -94,6 +94,27 @@ On an idle 32-core machine at `f12c49d`, three runs each, with 1,000 transaction
 
 Earlier runs on overloaded machines took up to 36 s, with the source down to a third of its rate, and pauses of up to 0.7 s.
 
+## The tail at 3,000 transactions a second
+
+With the standard move's account and a standby, `import_account.py` never converged on an idle machine. The tail already put thousands of
+source transactions into one request and one commit. But the gateway runs each statement of a request separately, and each waits for the
+standby's [confirmation](read-confirmation.md). A profile showed mostly wake-ups. The figures are microseconds for each one-row
+statement, in batches of 200 to 12,800, on a machine at a load average of 70 to 90.
+
+| Batch | Elapsed | Owner's CPU | Verdict |
+|---|---|---|---|
+| Separate statements | 68 to 319 | 32 to 178 | The load needs less than 166, and a real network adds its round trip. |
+| One compound statement, with `SELECT ROW_COUNT()` after each step | 429 to 712 | 240 to 395 | Each result set suspends the call. |
+| One compound statement, with `IF ROW_COUNT() <> 1 … SIGNAL` | 25 to 41, and 99 for the first | 25 to 46 | Chosen |
+| One confirmation for all statements of a request | | | Not built. It changes the server's protocol for one client. |
+| One multi-row statement for each table; a connection for each table | | | Not built. The first reorders rows under unique keys and cascades, and the second needs a position for each table. |
+
+Invariant, unchanged: a batch commits with its position only if each statement has matched exactly its rows, without an unexpected warning.
+A compound statement does not tell which step failed, so a failure rolls back to a savepoint and repeats the batch as separate statements.
+
+Each commit of the record within the pause took 30 to 46 ms on that machine, with two reads of etcd and a new TLS connection.
+The command now keeps its connection to the owner, and looks the owner up only after an error.
+
 ## Public schemas
 
 Sakila, `employees`, Northwind, Chinook, phpIPAM, ZoneMinder, Cacti and Zen Cart were loaded into MariaDB and imported.
@@ -116,3 +137,35 @@ Everything above was built and measured on `ddf8d20`, which was never released. 
 - A source in Berlin shifted `NOW()` by an hour, with only a warning. The account now gets the source's default variables.
   Most sources have `time_zone = SYSTEM`, and report only an abbreviation such as `CET` or `CST`. The import therefore asks for the
   source's offset on both sides of every transition in tzdata, and takes the first zone that agrees with all of them.
+
+## Stored generated columns
+
+An independent test wrote `HOUR(ts)` into a `STORED` column from a session in another time zone, after the table's comparison.
+The tail let tenantdb compute the value again, and the import completed with 7 instead of 12. Each applied row of such a table
+is now followed by a statement that matches it only if the computed values equal the binlog's.
+
+## Namespaces
+
+Invariant: a gateway finds a login only in its own namespace, and an account claims its logins only in its own. The one exception is
+the main login, which the account's creation also claims in the default namespace.
+
+The namespace is a key in the account's system database, and the directory's login keys get it as a prefix. A field in the account's
+record would also have needed the copies' labels, the archive and the rebuild to carry it, and all three already read the logins from the
+account itself. The separator is a control character, which `CREATE USER` and the handshake both refuse.
+
+## Host names
+
+Panels grant to `localhost`, to the server's name and to the names of web servers. Resolving each connection at its gateway would put DNS
+into every page load. The owner now resolves an address only if a login with a name pattern precedes the best match by address, and never
+a loopback one. A name that the resolver has confirmed before outlasts a silent name server. Resolving the grant's name instead would be
+simpler, but cannot match `%.example.com`, and lets a customer choose what the servers look up.
+
+## A whole server
+
+The server's checks, its default variables and the trial store are prepared once, and each account is then an ordinary import with its own
+record. So resuming needs no further state. A job waits for its account's seal, which would otherwise leave one source connection for each account.
+
+One run on 32 cores at a load average of 130 to 180, with 16 jobs, durable MariaDB and two copies: 2,500 databases of two tables in 352 s,
+all rows equal, no retry. The pause was 424 ms in the median, 887 at p99 and 1,083 at most. Each switch reads all 2,500 logins again under its
+table lock, which is the first thing to measure on an idle machine. With batches as compound statements, at a load average of 20 to 90, databases of four tables took 151 s, with all rows equal
+and pauses of 75, 300 and 426 ms.

@@ -12,6 +12,7 @@ Earlier runs found [a subquery that ran before its row's lock](bugs/subquery_run
 | 9,700,000, with lock traces | `30549bb` | 7,584 | 9 | 2,407 |
 | 9,800,000, with lock traces | `4969216` | 7,534 | 13 | 2,453 |
 | 9,800,000 | `8ac2967` | 7,245 | 12, and 1 unconfirmed | 2,742 |
+| 31,000,000 | `f84bafc3` | 7,278 | 12 | 2,710 |
 
 No seed broke an invariant. On `8ac2967` the locking patterns had no failure in 90,460 commits and 525 moves.
 The traced runs give a woken statement 60 ms to finish, and the others 15 ms.
@@ -36,6 +37,9 @@ once the statements are sent in the order in which tenantdb completed them.
 
 The run of `8ac2967` reported two further seeds. 9803317 passes the same experiment. In 9800953, under
 `READ COMMITTED`, it is tenantdb that misses such a row; 30 more runs of that seed showed only a deadlock.
+
+By reading, 11 results of `f84bafc3` are of the same kind. In 31002807, a subquery under `READ COMMITTED` misses a row, since tenantdb scans another
+index than MariaDB. With either index forced, the two agree.
 
 ## Waits and deadlocks
 

@@ -72,3 +72,12 @@ move adds to then never clears. **The bound of 2 s is therefore not shown at the
 
 The servers used 7 to 14 CPU-seconds a GB in these runs, against 4.5 on loopback. The estimate is noisy, since it subtracts the load's
 own CPU time, but small bursts and their timers do cost more.
+
+## Under little steal
+
+Single runs near `f7d72eaf`, on an idle machine and at the standard rates. Figures without a move are in brackets.
+
+| Run | Steal | Worst stall, ms | Neighbours' p99, ms |
+|---|---|---|---|
+| 50 accounts at once, out and back | 0.03 | 53 (44) | 9.3 (5.0) |
+| A closed loop, 2 moves, at 72% of the link | 0.06 | 46 (55) | 8.5 (5.7) |

@@ -11,15 +11,21 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Upgrade | A session with a new temporary table can get error 1053 in a move to an old server. |
 | Servers | Clients stalled for 6.3 s with gateways cut from two of three servers, 5 s after a host lost one of its addresses, and 3.5 s behind a paused relay. Some `move` commands timed out around faults. |
 | Backups | `restore --no-replay` failed once during moves, and its message was not kept. It did not recur in 150 restores beside 410 moves among three servers. |
-| SQL | Under `foreign_key_checks=0`, or if one statement makes both columns nullable, error 1833 for a self-referencing cascade differed from MariaDB. Dropping a clustered key that a self-reference needs gives error 1553, where MariaDB gives 1025 or succeeds. |
-| | MariaDB substitutes an equality's constant into other conditions, so `rate = 0.1 AND rate IN (0.1, 5)` matches a `FLOAT(7,3)` only there. |
-| | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
-| Restores | One random schedule of in-place restores that [repeated an id](bugs/restore_after_swap_across_databases_reissues_ids.md) was not read or kept. By reading, the cause of the other two remains where `DROP DATABASE` removed the table, since that commit lists no tables. |
-| Moves | With one copy and a gateway cut off from both servers, one of three moves gave error 1213. Throttled writers under `LOCK TABLES` stalled for 4.4 s. |
-| | Under heavy CPU steal, one benchmark move [stalled for 42 s](cost-of-fixes.md), and one of `f901cce` for 13 s. |
-| Simulator | Seed 201213 near `b08a116` never converges: with one copy, a candidate holds commits of a replaced process, and the simulated operator does not discard it. Seed 5017 at `842ccf1` ends with a witness that cannot prove its log complete, which that operator does not handle either. Neither showed a loss. |
-| Shared checkpoint | An orderly stop writes up to a day's small commits of all copies. It took 17 to 30 s for 5,000 before its concurrency was raised, and was not timed at 25,000 against the unit's 120 s. |
-| Witnesses | After a server has failed, it is not chosen as a witness for up to 16 s, even once it is back. In a cluster of three, a further failure in that time makes the owner commit alone, against P6. |
-| | `directory rebuild` leaves an account undecided while the server of its witness or of its removed standby is absent. |
+| SQL | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
+| | Its memory check [fails](independent-checks-0.4.md#the-final-code) with several clients, through `verify`. |
+| Import | One rollback under load did not end within 150 s; its single connection may not keep up with the binlog. A large `LOAD DATA` starts again after each move, and never ended under five moves a second. |
+| Balancing | With an interval of 300 ms, a stale load reading made the balancer move both of two equal hot accounts. |
+| Moves | On one simulated schedule, the move of `MoveTest.AThrottledLargeCommitDoesNotStallTheWritersOfItsRows` was still catching up after 30 s. A move to a disk with syncs of 75 to 200 ms can switch and then fail, because the new owner leaves its degraded disk by a failover. |
+| SQL | An unfinished differential run on `417a8ea9` showed two results that `fa871b1` has too, and that were not analyzed. Seed 9101017: `YEARWEEK('0000-01-01', 7)` is −48, and 4294967248 in MariaDB. Seed 9104073: a quotient that prints as 0 equals the text `00 01` only in MariaDB. |
 | Tests | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
 | | `CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated` passes without `count_compaction_write`. `OpenEngineRewritesADamagedManifestOrCurrentFile` injects no failed sync. No test covers the severity that `status` gives an outage with missing history. |
+
+## Which could be a loss or a wrong answer
+
+| Lead | Verdict |
+|---|---|
+| The serial re-execution | The only one with other rows. It is not reproducible: [the experiments](interleavings.md#serial-re-execution) found two causes that MariaDB shares, and a lost upsert has since been fixed. |
+| Errors 1213 and 1053 | Neither. Error 1213 follows a complete rollback, and 1053 claims no outcome. |
+| The failed `restore --no-replay` | Neither. It reported its failure, and a restore only reads its source. |
+| The import's rollback that did not end | Neither, since it reported no success |
+| The stalls, the balancer and the slow moves | They cost time only |

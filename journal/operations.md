@@ -98,6 +98,39 @@ source install was not repeated.
 Of 29 variants of a configuration file, in encoding, line ends and spelling, 13 were accepted and 16
 refused with the setting or the line. `--check` prints no values, so a misread would not have shown.
 
+## The manual, followed by a first-time operator
+
+The package of 0.4.0 was installed with `dpkg -i`, and the pages were followed before any source was read. Three etcd members, three servers, a gateway and a
+MariaDB 10.11 ran as their service users (MariaDB as root), on loopback addresses in one private network namespace. There was no systemd, so the units' commands were run by hand. One machine
+forced three changes: a directory for each member, an etcd listener for each address, and etcd certificates that name all three addresses.
+
+| Task | Result, from one run on a busy machine |
+|---|---|
+| Guide: certificates, etcd, zones, TLS, the encrypted archive, a gateway, a move, `verify` | Worked. A login without TLS got error 3159. |
+| Import under writes | 20,000 rows and 37,797 acknowledged inserts gave 57,797 rows. `--all --namespace` worked. |
+| `cordon`, restart and `uncordon` of each server; `gateway --replace`; a placement rule; `drain`; `rebalance`; a certificate reload | 1,077 inserts on one connection and no error. The owners returned. An impossible rule, move and drain were refused. |
+| `kill -9` of all servers and etcd, empty disks, `restore --all` | 11 of 11 accounts, with an equal table checksum and a changed limit. `import --rollback` still worked afterwards. |
+| Automatic balancing | Four busy accounts on one of three servers: two moved 11 s after the load began, and none in the next 30 s. |
+| `--cpu 25%` | A statement of 2.0 s took 6.8 s. |
+| Lock holders, usage, the slow log in `pt-query-digest`, `audit list`, the HTTP API | Worked |
+| The viewer role | 15 reading commands worked, and 7 others were refused. |
+| Snapshot, restores in place and into a new account, clone, revocation by reload, `remove-server`, a gateway's start without etcd | Worked |
+
+| Did not work as written | Change |
+|---|---|
+| The import page's grants do not suffice for `--reverse-replication`, which it recommends | The page names the grant |
+| The binlog page's replica cannot connect to the guide's cluster, which requires TLS | The example has `MASTER_SSL` |
+| The guide installs `archive.key` before it creates it, and does not explain the file `new_cluster` | Both are in step 2 |
+| The guide's gateway file is incomplete, and the gateway has no name in `status` | The guide has the whole file |
+| Without systemd, a gateway may not write its routes to `/etc/tenantdb`, and so has none saved for a start without etcd | The pages name `STATE_DIRECTORY` |
+| The HTTP API refuses a login whose name starts with another account's, which its page did not say | The page says so |
+| The HTTP API added logins to an account in a namespace, but could not create such an account | `POST /v1/accounts` takes `namespace` |
+
+Not followed: the source install, S3, replacing the authority, the Grafana dashboard, and the procedures for damaged disks.
+
+Figures that left the operations page, with 400 servers, 100,000 accounts and etcd members of 8 cores: 50 simultaneous moves took 2.5 cores of
+etcd's leader, and a full `account list` about 0.3 s of etcd's CPU time (the latter at `30a4a0d`).
+
 ## The documented procedures
 
 The independent check of disks and operator's procedures scripted the procedures of `docs/operations.md`: import,

@@ -34,3 +34,19 @@ so these figures are rough.
 | With the queue, three runs | 80%, 88% and 101% | 1.25 to 4.75 s | 0 |
 | The same after loops began to schedule by urgency, three runs | 8 to 10% | Not within 10 s | 0 |
 | With the test of the loop's backlog, one run | 81% | 1 s | 0 |
+
+## The load generator's start
+
+On an idle machine, goodput was 71%. The benchmark's 6,000 client threads waited for one event, and then contended for its spin lock. In one run on a busy machine, no page started for the first 17 s of the 20.
+Each client now has its own event, and the benchmark reports the offered load. All figures above include that defect to an unknown degree.
+
+Five later runs with 2 CPUs, at load averages above 100, had a goodput of 53 to 125%, since the capacity itself varied by a factor of two. They show two losses:
+
+| Loss | Size | Why it stays |
+|---|---|---|
+| A refusal costs 15 to 25% of a page: an accept, two sends that each wake the client, and a close | At 150%, the server can then serve 83 to 91% | A refusal before the greeting would be cheaper, but the account is not known yet, so one tenant's flood would refuse its neighbours |
+| Pages that are served after over 2 s | 5 to 22% of those served, most in the first seconds | They queue during the 3 s before the first refusal. A shorter time would turn short bursts into errors, which applications do not retry. |
+
+On an idle machine, one run of `36ca71f0` offered 150% of 2,708 pages a second, served 71%, and had a goodput of 65.5%. It was normal after 1.25 s, without a role change.
+So the generator's defect did not cause the miss, and the cost of refusals in the table explains only about half of the unserved share. The rest is not explained, and no profile was taken on that machine.
+The target of 90% is **missed**, and the server's admission is unchanged.

@@ -66,4 +66,7 @@ A page across a network takes 44% less time, and a transaction 32%. [The request
 |---|---|
 | `tests/model/read_model_test.cpp`: two members that come and go, failing feeds, takeovers, a hand-over, two requests | No stale read. Each of seven rules, when removed, gives one. |
 | The simulator's forwarded reads use the production ticket, queries and term confirmation, under all of its faults | No stale read. With `gateway_ignores_closed_feed` of `run_defects.py`, 200 seeds showed none either, so a scripted test with stopped clocks covers that. |
-| `tests/faults/test_parallel_confirmation.py`: an owner and a gateway that sleep through a takeover, a cut link to the standby, a reply that waits through a move | No stale read, and stale ones with `reply_without_confirmation` |
+| `tests/faults/test_parallel_confirmation.py`: an owner and a gateway that sleep through a takeover, a cut link to the standby, a reply that waits through a move; a recorded history in which owner and gateway are cut off together, with neither, either and both paused | No stale read, and stale ones with `reply_without_confirmation` |
+
+Clocks stop only in the simulator; the tests on real processes pause with `SIGSTOP`. Before the release, all three checks were repeated with the same results.
+In 300 seeds, gateways confirmed 5,162 reads and withdrew 4, among 155 pauses and 120 partitions.

@@ -78,8 +78,69 @@ Sampling rows alone would see only that `0`. So the estimate is the rows divided
 Plans are cached with parameters in place of literals, so constants cannot be folded when a statement is analyzed. A constant disjunct is a leaf of the predicate instead.
 Unions for each outer row and the early exits apply only to plain reads, so locking statements lock what they did.
 
-Still over 10 times slower: `COUNT(*)` of MyISAM tables, an order that follows a one-row table, `MIN` and `MAX` for each group, `EXISTS` with two correlations,
-`(a, b) IN (SELECT …)` and common terms under `OR`. Statistics are sampled again after a move.
+A second set of rules removed the remaining cliffs among the queries. Both ratios are single runs at 15,000 posts on a busy machine.
+
+| Statement | Rule | Before | After |
+|---|---|---|---|
+| An order that follows a one-row table | Such tables are constants for the order | 158 | 1.0 |
+| `COUNT(*)` of a MyISAM table | The stored count | 109 | 0.9 |
+| `MIN` and `MAX` for each group; the newest row of each group | A skip scan that also reads each group's last entry | 91; 24 | 2.1; 0.9 |
+| `EXISTS` with two correlations; `(a, b) IN (SELECT …)` | The subquery's rows become index ranges | 54; 25 | 0.5; 0.6 |
+| 14 outer joins, ordered by an unindexed column | Sort before joining | 21 | 0.3 |
+| A join condition under `OR` | Factoring alone | 28 | 7.8 |
+| That one, and three more joins whose selective filter has no index | Column samples | 7.8; 7.2; 4.2; 3.9 | 0.4; 0.4; 0.5; 0.4 |
+
+The stored count is that of the newest commit. It is also the snapshot's if no later commit has changed it, so each space remembers the sequence of the last one that did.
+That needs no stored format: after a restart it is the checkpoint's sequence.
+
+Every unindexed filter was assumed to keep half of the rows, which made a scan of the largest table look cheapest. Fixed factors for each operator would
+have fixed these four, and broken `post_status = 'publish'`. A sample costs about 128 seeks once, so only joins that are estimated at over 1 ms take one.
+
+`ADD COLUMN … DEFAULT CURRENT_TIMESTAMP` stores its time as the value of absent fields, and no longer copies. A `VIRTUAL` column still does: the change log and the
+binlog promise complete row images, and their readers cannot evaluate expressions.
+
+`INSERT … SELECT` into a table with three indexes takes 1.7 times MariaDB's time. Its profile is flat: 19% in the write set, 14% in unique checks
+(half of that in the filters of spilled runs), 11% in the lock table and 21% in building table files. Matching MariaDB needs a bulk path without row locks.
+
+An independent check wrote 49 statements without seeing these rules. On a busy machine their geometric mean was 0.43 at two scales, with equal rows, and one exceeded 3: a correlated
+`tag IN (5, 9) AND post = p.id` (3.3 and 3.7). It made a point read for each value and outer row. A plain read now scans from the first range to the last, if the key is
+estimated to have at most four entries for each range, and returns to seeks after skipping that many. Locking reads are unchanged, because they would lock the
+skipped entries. These are the server's CPU milliseconds for 30,000 outer rows with three tags each, the least of six runs on a busy machine.
+
+| Subquery | Seeks | One scan |
+|---|---|---|
+| `EXISTS` with two values | 32 | 28 |
+| `COUNT(*)` with two values; with eight | 52; 172 | 32; 78 |
+| Four values in a non-unique index; its first run after a restart | 91; 557 | 49; 199 |
+| Two values of a key with 100 entries, which keeps its seeks | 29 | 29 |
+
+The independent statement and its tables were not kept, so its 3.7 was not measured again. These variants took 0.7 to 2.5 times MariaDB's time before the change.
+
+A dump of 500 tables had become nine times as slow as MariaDB's with the arrival of triggers. `mariadb-dump` asks for each table's triggers, and each answer decoded
+every table. It now reads the catalog's trigger names, and then only the selected tables. The server's CPU time fell from 7.7 s to 0.17 s, and the ratio to 0.39.
+
+Statistics are still sampled again after a move. The samples are a function of the rows, so they differ only if those have changed.
+
+## What stays slower
+
+One run of the 242 statements at scale 2, at a load average of about 100, had equal results and a geometric mean of 0.52. These exceeded three times MariaDB's time,
+apart from the dump above and the exempt `RENAME`.
+
+| Statement | Ratio | Bottleneck | Tried |
+|---|---|---|---|
+| `ADD COLUMN … VIRTUAL` | 53 | It copies the table. | Designed, not built; see below |
+| `DELETE` of 200 rows with a `FULLTEXT` index | 18; 9.5 in a second run | It deletes each word's entry at once. | Nothing |
+| `DELETE` of posts and their meta rows | 4.2 | 30% write set, 21% key locks | The B-tree below |
+| `INSERT … SELECT`; the worst `LOAD DATA` (all seven: 2.4) | 3.6; 3.5 | 26% key locks, 18% write set, 25% building and compacting files | The same |
+| The top 25 of 40,000 rows by an unindexed column | 4.0; 2.9 and 2.4 in later runs | Not profiled | Nothing |
+
+Queries could compute an added `VIRTUAL` column, as they do one that depends on the time zone. But an older row's before image would lack the value, and the change log promises complete
+images. `log show` and the binlog decode rows without a session or a transaction manager, which the binder needs. So this first needs an evaluator without those. `CHECK TABLE`,
+`CHECKSUM TABLE`, `OLD` in triggers and a later index on the column also read the stored value.
+
+Most of the key locks' time is cache misses in a `std::map`. `65343330` replaced it with a B-tree that holds each key's first 16 bytes. That cut their share of a
+200,000-row copy from 26% to 17%, but raised their share of a one-row transaction from 4.0% to 4.8%, under the account's spin lock. It was reverted.
+Earlier escalation would remove that time, but would lock more rows.
 
 ## Checking
 
@@ -88,6 +149,8 @@ MariaDB 10.11. Seven of 56 generated databases showed a difference, in queries s
 `WHERE c = 0.5` on an indexed integer column, for which MariaDB returned rows. With SQLite as the
 reference for the same generator, restricted to integers and a registered collation, 128,000
 statements showed none. That generator was not kept.
+The differential test's `plans` scenario generates the rewritten shapes on 2,000 skewed rows. It omits two that MariaDB answers wrongly through an index:
+an integer column equal to 2.5, and `LIKE BINARY` under a skip scan.
 `tests/integration/queries/` keeps written cases, which run against MariaDB.
 
 ## Wrong guesses

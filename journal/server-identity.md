@@ -70,6 +70,33 @@ The simulator's `ReplacementTest` crashes the clone and the peers at 18 moments 
 | The original's monotonic clock stops, as in a suspended machine | It serves until its next request to etcd. Only a message for each commit, which is a second copy, avoids that. |
 | The clone includes the memory | Both are the same process to every observer |
 
+## Reports of replaced disks
+
+The first three cases above cannot be prevented, but the original keeps its commits.
+
+**Invariant.** If a process has acknowledged a commit that the account's history lacks, and that process or a later start from its disk reaches etcd,
+then the account stops until `account recover`. A report stops no account whose retained log has the reported commit.
+
+1. The reporter has stopped committing before it reads its heads. It writes them without the condition on its incarnation key. They are evidence only, and change no record.
+2. Every server reads `head_report_version` with each read of its own incarnation key, so an idle fleet sends no further request.
+3. Only a serving owner compares, and it repeats that each second while the report exists. A move, a failover or a crash between the steps therefore only delays the stop.
+4. The stop is one write of the owner, which sets `needs_recovery` and retires the replicas. Their files stay, as for any retired copy.
+
+| Option | Verdict |
+|---|---|
+| The original writes the account's record | It could void a hand-over that only the servers know of |
+| The original asks the owner | An identical clone has the original's own address |
+| Present an epoch and a sequence, as gateways do | Only the first successor knows where its own commits begin, and only until it restarts. The hash holds on any copy. |
+| The stop that a gateway's proof causes | It makes the standby take over. With a witness, the two copies would take the account from each other for ever. |
+| Merge the two histories | Both may have changed the same rows, so only the customer can |
+
+The first version compared only with the owner's files. An independent check showed that a move or a repair omits archived history from those, so a restarted original's report
+was deleted unnoticed. The comparison now reads through the archive, and waits while that is down. Only a commit beyond the retention cannot be compared. A clone from before the registration's watermark is detected at its start, so a running original marks only the accounts that it has
+used since then, and those stop on doubt. A start cannot tell its disk from a month-old backup, which would stop every busy account, so it stops them only on proof, and `status` lists the rest.
+
+`ReplacementTest` kills the original or the clone at each directory write, and cuts their power at four moments. Random seeds with old images and duplicate processes check that
+no account stops without cause. The model check is unchanged: the stop is the existing `retire_replicas()` of a current owner.
+
 ## Records for density and durability
 
 These are designed, not built: a list with one member and roles that nothing assigns would be dead code. All fields are

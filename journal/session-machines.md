@@ -22,3 +22,14 @@ A kill writes the table before it looks for the session to signal, so one of the
 
 Ownership is still confirmed at several points. One check at the reply cannot replace them, because "not the owner"
 must precede every effect on the session.
+
+## Expression traits
+
+`Type` is a data type, as the catalog, the row and key codecs and the binlog use it. `ExpressionType` adds `ExpressionTraits`, which describe an expression and are never stored.
+Conversions take an `ExpressionType` as their source and a `Type` as their target.
+
+| Option | Verdict |
+|---|---|
+| The traits as a member of `Type` | The first version. Nothing kept them out of a column's definition. |
+| A second parameter beside the type | Every conversion, comparison and formatting function needs both. |
+| A derived type | Chosen. Both implicit copies that would drop traits are compile errors: into a `Type`, and back from a reference to one. That check found two conditional expressions that would have dropped them. |

@@ -70,6 +70,9 @@ The 30 s timer also released `AUTO_INCREMENT` reservations, and that part stays.
 - On real processes with 2,500 accounts, checkpoints each second and a budget for 900 open copies, `kill -9` struck all servers eight times
   with one copy and eight times with two. Of 1.2 million acknowledged commits none was lost or repeated, 19,000 were in flight, and `verify`
   passed on every fifth account. No real power was cut.
+- `bench/run power-loss` puts each server on an ext4 loop device, and shuts all of them down without a flush while 2,500 databases each have a commit in flight.
+  `O_DIRECT` was removed by a preloaded library, since a loop device keeps such writes. With two copies, five power losses lost none of 417,145 acknowledged commits;
+  with one copy, four lost none of 436,154. `verify` then passed on all 2,500 accounts. With the syncs disabled, the run fails. etcd and the archive kept their power.
 - One server with 25,000 new accounts and one copy was ready 2.2 to 2.4 s after `kill -9`, on a busy machine, with no account open.
   The store took 0.15 s of that. It then had 411 MiB resident.
 

@@ -135,3 +135,13 @@ bench/run heavy-account --repeats 1 --scale 0.1 --seconds 60 --moves 200 --cpus 
 - Three runs of the mix with 60 or 100 moves ended early, with a move refused for lack of disk space.
   The disk had 24 GiB free, of which a copy leaves 17, and in the one run that I watched the servers
   used 7 to 8. Their small writes saw no error, but their stalls were not reported.
+
+## Changes taken from earlier traces
+
+Traces on an unmerged branch found three waits of small writes, which are now avoided. Their gain was **not measured** on this code.
+
+| Wait | Change |
+|---|---|
+| 330 to 1,000 ms for a flush, beside an import of wide rows | Commits under 16 KiB wait only at three times `account_flush_size`. |
+| 40 to 60 ms while an event loop closed the files of a dump that had outlasted a move | A bulk thread releases the last reference to a flushed state. |
+| 5 ms at a time behind one read of a 60 MB row | A system call copies at most 256 KiB. |

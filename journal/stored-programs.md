@@ -72,7 +72,12 @@ in the checkpoint file, so each start or takeover opens the accounts that have e
 scripts with triggers, functions and calls, and a move and a takeover before each of an event's. `test_program_recovery.py` does the like on real processes.
 
 `test_online_schema_change.py` runs pt-online-schema-change under writes. The schemas of Sakila, and of Debian's Zabbix and Cacti packages,
-were loaded, dumped and loaded again between tenantdb and MariaDB once by hand, with equal contents; no test repeats that.
+were loaded into tenantdb, dumped and loaded into MariaDB by hand, with the same rows, definitions and programs as a direct load: 302 tables and
+about 130,000 rows. Sakila was repeated later with its 47,273 rows and a move: all came back equal, and only the headers of its triggers were formatted differently. No test repeats that.
+The differential seeds 910000 to 910224 ran 103,478 statements of the scenario `programs`, with one difference: MariaDB adds the error of `FETCH` or `CLOSE`
+to the earlier conditions. Two guesses at the rule each left one or two differences in 100,000 statements: that such errors are always added, and that a function
+which uses a table clears them. The rule is that they are added unless a statement or an expression has run since. With it, and a generator that no longer avoids
+the case, seeds 950000 to 950224 ran 103,725 statements with no difference.
 Also by hand: through a gateway of 0.1.0, triggers and functions ran on upgraded servers, and `CALL` got error 1235.
 
 ## What went wrong

@@ -15,7 +15,7 @@ left leads (L) without a reproducer.
 | D8 | A replaced owner's row counts and `PREPARE` replies | Fixed: `test_replaced_owner_gives_no_stale_reply` has both. The session confirms each statement; the simulator runs below that layer, and so still defers its locking reads |
 | D9 | A hung disk stalls writes for over 5 s | No bug: that is `disk_timeout`, which the documents now state beside the 2 s |
 | D10 | Locks held through a lost gateway | Fixed: `test_locks_of_a_lost_gateway_are_freed_within_five_seconds` now checks the bound for a killed and a paused gateway |
-| D11 | Error 1045 on an emptied etcd | Open: fixed (`test_server_without_copies_detects_an_emptied_etcd`), except that [a new disk looks like a new cluster](bugs/new_disk_on_emptied_etcd_starts_new_cluster.md), `test_empty_server_on_an_emptied_etcd_denies_no_valid_login[True]` |
+| D11 | Error 1045 on an emptied etcd | Fixed (`test_server_without_copies_detects_an_emptied_etcd`), also for [a new disk](bugs/new_disk_on_emptied_etcd_starts_new_cluster.md), `test_empty_server_on_an_emptied_etcd_denies_no_valid_login[True]` |
 | D12 | One member's disk is lost and the other restarts | No bug: two faults, after which the restarted copy cannot know that it has every commit |
 | D13 | A gateway's key writes to an empty etcd | Same as [bug](bugs/gateway_key_writes_etcd_records.md) |
 | D14 | The reach of gateway and server keys | No bug: the documented roles; revocation is promised only after restarts |
@@ -204,7 +204,10 @@ left leads (L) without a reproducer.
 | L | Derived emoji beside `utf8mb3` gives 1267 | Fixed: `definition_contexts.sql`, `derived_emoji.sql`. Unlike in MariaDB, the emoji does not equal a stored `?` |
 | L | `CREATE TABLE … FOREIGN KEY … SELECT` from its parent gives 1452 under `READ COMMITTED` | No bug: MariaDB gives 1452 too when a parent's `DELETE` commits meanwhile |
 | L | Crash in `PlanCache::remove_oldest_variant` | Fixed: `test_plan_cache.py` |
-| L | A backslash converted to `sjis` | Open: a build with MariaDB's code missed existing rows and duplicated a key, `sjis_backslash_has_other_code.sql` |
+| L | A backslash converted to `sjis` | [Fixed](bugs/sjis_backslash_has_other_code.md) |
+| L | Error 1833 for a self-referencing cascade | Fixed in `cascade_into_not_null.sql`: making both columns nullable in one statement is refused, as in MariaDB. `foreign_key_checks=0` changes neither server's answer. |
+| L | Dropping a clustered key that a foreign key needs | Fixed where MariaDB gives error 1025. Where the statement also provides another clustered key, MariaDB succeeds and then refuses valid children with error 1452; error 1553 stays. |
+| L | `rate = 0.1 AND rate IN (0.1, 5)` matches a `FLOAT(7,3)` only in MariaDB | Not reproduced: MariaDB 10.11.19 found no row in 16 forms, with decimal, double and string constants, with and without an index. Three are in `fixed_float_comparisons.sql`. A match would contradict `rate IN (0.1, 5)` alone, which is false there. |
 | L | An insert that references itself through a later index | Fixed: `self_references.sql` |
 | L | Temporary tables' definitions escape the session's bound | Fixed: `test_temporary_table_definitions_are_bounded` |
 | L | A `SET` of 150,000 assignments ignores its time limit | Fixed: `test_assignment_time_is_independent_of_the_variable_count` |
@@ -258,3 +261,6 @@ left leads (L) without a reproducer.
 | L | Quotients in views | Fixed: a view with `ORDER BY` or a subquery, or within an outer join, [rounded them](bugs/rare_conversions_differ_from_mariadb.md) |
 | L | `sql_quote_show_create=0` and `NO_TABLE_OPTIONS` are ignored | [Fixed](bugs/show_create_ignores_session_options.md) |
 | L | An old owner accepts new tables whose results have changed | Fixed for 0.3.0 by [format version 4](schema-semantics.md#migrating-stored-expressions). 0.2.0 no longer joins a rolling upgrade. |
+| L | Error 1213 in a move with one copy, through a gateway that is cut off from both servers | No bug: the new owner frees a silent gateway's locks after 1 s. A transaction whose rows another session has changed since gets the error and has no effect, and any other commits. `check_move_with_one_copy_and_isolated_gateway`; the original run was not kept. |
+| L | Throttled writers under `LOCK TABLES` stall for 4.4 s | [Fixed](bugs/throttle_delays_add_up_under_table_locks.md) |
+| L | A benchmark move stalled for 42 s under a steal of 5 CPUs | No bug of the move: windows without one [stalled for 49 s](cost-of-fixes.md) in that run. The 32 connections could not keep their schedule, and a stall includes that backlog. |

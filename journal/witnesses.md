@@ -13,6 +13,7 @@ For a full server, the new copies take from 20 minutes to hours.
 2. An owner that should have a standby acknowledges a commit on one disk only while the record has `commits_alone`.
    With a record that has no standby, no witness and no such flag, commits wait.
    The write that sets the flag, or names a witness, also stores the committed sequence. An owner that restarts without it is outdated.
+   A writer that does not serve yet stores its durable sequence. While a write that names a new witness is in flight, no commit completes through a member, for at most `standby_timeout`.
 3. A witness is *current* once, in this process, it has made durable all that a current owner had sequenced when a feed began.
    It never stores that, since its disk may be an old image.
 4. The predecessor becomes the owner by a compare-and-swap that marks it as incomplete and makes the former owner its standby.
@@ -21,6 +22,10 @@ For a full server, the new copies take from 20 minutes to hours.
    record that is older than its process, or than a log that it has deleted.
 6. A hand-over is sent only once every other standby holds the whole log, since the destination commits that log without asking.
    A takeover by another standby than the destination skips the hand-over's epoch.
+7. A restarted owner serves only once a standby or the witness has answered, unless its record has neither.
+8. A predecessor serves only after it has shown its record to the witness. So a witness that has been current since it started, and whose newest
+   record still names the owner, proves that the predecessor has not served. A rebuild of the directory relies on that. The exception is `account recover`
+   on the predecessor, which an operator may use only if the owner has stopped.
 
 ## Options
 
@@ -38,14 +43,51 @@ For a full server, the new copies take from 20 minutes to hours.
 | | Name the restored copy as the predecessor first | Rejected. A failed restore would have cost the real predecessor its right. One write names the finished copy and promotes it. |
 | Three copies | A quorum of two | Not built. It breaks invariant 1, on which every takeover relies. |
 
+## Rebuilding the directory without a member
+
+| Absent | Verdict |
+|---|---|
+| The predecessor, while the owner and the witness have kept running | Decided by invariant 8. This is the usual case: one dead server, and then the loss of etcd. |
+| The predecessor, after a restart of the witness | Undecided. The predecessor may have fenced the earlier process, fetched its log and committed alone, which leaves no trace on the other two disks. A durable fence would show that, but not an `account recover` on the predecessor while both were down. |
+| The witness | Undecided. Its server may have restored the account from the archive, taken over and committed alone. The owner's disk is the same in both runs. |
+
+An absent standby leaves its accounts undecided for the same reason. In each case the way out is to start that server and repeat the
+rebuild, or `account recover` on the owner, which `RebuildTest.OperatorDecidesWhileTheWitnessIsAbsentOrHasRestarted` covers.
+
 ## Checks
 
 | Check | Covers |
 |---|---|
-| `tests/model/member_model_test.cpp` | Invariants 1 to 5 and the first half of 6, in 1.5 and 1.2 million states. Each of ten rules, when removed, gives a violation. |
+| `tests/model/member_model_test.cpp` | Invariants 1 to 5, the first half of 6, and 7 with old images of the owner, in 2.1 and 1.6 million states. Each of fourteen rules, when removed, gives a violation. |
 | `WitnessFaultTest` | A power loss of the owner, the predecessor or the witness at each disk change, network send and directory write of joining, leaving, a move and a takeover |
 | Simulator seeds | P6 at each acknowledgement. About a third of the seeds with standbys and three or more servers have three copies. |
 | `tests/faults/test_second_failure.py` | The sequence above on real processes: with the standby's disk returning, with both disks gone and an archive, and with two of three disks gone |
+| `python3 -m faults --servers 4 --kinds …` | Recorded histories without a violation: 20,929 acknowledged writes and 108 moves through two `erase_disk_after_kill` and two `erase_disks_in_turn`, and 37,094 and 123 through eight `erase_two_disks` with three copies |
+
+| Later rule | In the model |
+|---|---|
+| The selection of a witness, and its back-off | Needs no rule: any search may find the witness or nobody. They decide only how often an owner commits alone. |
+| A restarted owner compares its log with the record's sequence, and waits for the witness | Added. Without either, an old image loses a commit. |
+| [Reports of replaced disks](server-identity.md#reports-of-replaced-disks) | Not modelled. They only stop an account, and permit no commit, read or takeover. |
+
+Old images of the owner showed three windows, each about one directory write long, in which a crash and an image lose acknowledged commits.
+
+| Window | Result |
+|---|---|
+| An owner commits through a member after it has sent the write that removes it | Closed unless the write takes over 250 ms: commits pause for it. The first version had no such bound, and an independent test stalled an account for all 15 s of a quota alarm of etcd. They already waited if the member had failed, so only the replacement of a slow standby or a full witness costs more, by one write. Feeding the new witness first would avoid that, but needs a member that no record names. |
+| A takeover stores the sequence that the standby knows to be committed, which lags | Closed: it stores the durable sequence. |
+| The owner returns and commits through the standby while the standby's takeover is in flight | [Open](bugs/image_after_delayed_takeover.md), and an assumption of the model |
+
+Two seeds once did not converge. Both were reproduced on their own commits, and in both the servers were right to wait.
+
+| Seed | Cause | Settled by |
+|---|---|---|
+| 5017 at `842ccf1f` | The witness restarted between a predecessor's takeover and its fetch, and the former owner's disk was gone | The simulated operator runs `account recover`, after which the seed passes. `WitnessTest.TakeoverThatARestartOfTheWitnessInterruptsWaitsForAnOperator` scripts it. |
+| 201213 at the parent of `29596209` | A retired copy ended at commit 117, and after a recovery the owner's log began at 382, since the archive held the rest. They could not be compared, so the copy was kept. The first guess, commits of a replaced process, was wrong. | The simulated operator discards such a copy also in seeds with an archive, after which the seed passes |
+
+A sweep of the second one's class, 3,090 seeds with one copy and a duplicate server, found [another bug](bugs/recovery_is_undone_by_a_crash.md).
+Fresh seeds ran on successive commits, and not all on the last one: 3,000 passed; of 4,000 more, one counted as overloaded and the others passed; a third sweep
+found [a gap in the archive](bugs/archive_takeover_leaves_gap_in_history.md) at its 2,836th seed. After that fix, 295 seeds with an archive and a replaced disk passed.
 
 ## Cost
 
@@ -59,13 +101,40 @@ three) show nothing, and the CPU times are only a rough guide. A measurement on 
 | Owner and witness | 228, 230, 264 | 90, 71, 80 |
 | Three copies | 279, 261, 274 | 101, 93, 98, and presumably as much on the other |
 
-A witness costs no more than the standby that it replaces. A third copy costs a second standby, and the owner about 15% more.
+A second series, with `--seconds 4` after the work on slow standbys, had a load of about 150:
+
+| CPU µs for each commit, three runs | Owner | One standby, or the witness | Median latency, ms |
+|---|---|---|---|
+| Two copies | 359, 360, 354 | 160, 169, 159 | 2.2, 2.2, 1.9 |
+| Owner and witness | 361, 346, 369 | 128, 105, 119 | 2.1, 2.5, 2.0 |
+| Three copies | 381, 365, 373 | 152, 167, 142 | 2.3, 2.8, 2.8 |
+
+A witness costs the owner as much as a standby, and its own server about a tenth less in the first series and a quarter in the second.
+A third copy costs a second standby, and the owner about 15% and 4% more.
+
+## Repairs
+
+Repairs polled for their six slots, so their order was random. Each owner now serves the most exposed account first, and among equals the smallest,
+which minimizes the sum of their times at risk. The queue for catch-up fibers has the same order, or 512 large accounts would hold back all others.
+An account keeps a slot that it has. The order is each owner's own, since no server knows the others' queues. Peers were already drawn for each account.
+
+`bench/run repair --scale 0.25 --cpus 2` lost the owner of 25 accounts of 20 MB among nine servers, at 2,000 commits a second, on that loaded machine and one disk.
+All copies were back after 13.9, 14.5 and 14.5 s, which includes the 10 s of `rebuild_delay`. Seven or eight servers sent 683 MB in 2.2 to 2.9 s, and no client saw an error.
+No full server was measured. If each of 16 senders fills a link of 1 Gbit/s, 1 TB takes about 9 minutes.
 
 ## Not built
 
-- **Serving on while etcd and the standby are down.** A third member cannot decide that safely unless it was named beforehand: the standby takes
-  over by a compare-and-swap alone, which an owner without etcd cannot exclude. A witness named in advance, and fenced by every takeover,
-  would allow it, at the price of a third server in each failover.
+- **Serving on while etcd and the standby are down.** The owner cannot tell this from being cut off from both, in which case the standby has taken over by a
+  compare-and-swap alone. So a third member must take part in every takeover, or its word proves nothing:
+
+  | Option | Why not |
+  |---|---|
+  | Other servers confirm that they reach neither | They may be on the owner's side of the partition. |
+  | An arbiter that the record names beforehand, and that grants either the takeover or the removal | Safe, but every failover then needs that server and a sync there. The loss of an owner with its arbiter, as of a rack, would stop accounts that survive it today. That is likelier than the loss of a standby with a majority of etcd. |
+  | A refused connection shows that the standby's process has ended | It may have taken over and committed before it ended, and a firewall can refuse too. |
+  | The second standby of three copies | Either standby takes over alone. Requiring both is the quorum of two, [which gives up the loss of any two machines](slow-standbys.md#a-quorum-of-two). |
+
+  Such accounts wait, and serve again as soon as etcd or the standby returns.
 - **Trimming the witness's log** to the archived position. The owner replaces a full witness instead.
 
 ## Wrong guesses

@@ -14,6 +14,7 @@ from harness.isolation import read_memory_status
 from harness.load import Group, list_account_names, make_group
 
 CONNECTION_COUNT = 32
+READER_COUNT = 900
 ACCOUNT_COUNT = 10
 ARCHIVE_BYTES = 300_000_000
 MOVE_COUNT = 4
@@ -32,7 +33,8 @@ def time_moves(system: TenantDb) -> list[float]:
 
 
 def measure_case(
-    options: Options, system: TenantDb, neighbours: Group, clients: list[tuple[str, Workload]]
+    options: Options, system: TenantDb, neighbours: Group, clients: list[tuple[str, Workload]],
+    *abusive_groups: Group,
 ) -> Figures:
     server = system.cluster.servers[0]
     metrics_before = server.read_metrics()
@@ -40,13 +42,14 @@ def measure_case(
         start_time = time.monotonic()
         with use_cpus(options.environment.cpu_plan.get_client_cpus()):
             outcomes = stack.enter_context(run_workloads(system.port, clients))
-        report = options.run_load(neighbours, seed=random.getrandbits(63))
+        report = options.run_load(neighbours, *abusive_groups, seed=random.getrandbits(63))
         move_durations = time_moves(system)
     metrics = {name: value - metrics_before[name] for name, value in server.read_metrics().items()}
     return {
         "p99_ms": report["groups"]["shop"]["latency_ms"]["p99"],
         "move_ms": statistics.mean(move_durations),
-        "statements_per_second": outcomes.count(True) / (time.monotonic() - start_time),
+        "statements_per_second": outcomes.count(True) / (time.monotonic() - start_time) + sum(
+            report["groups"][group["name"]]["operations_per_second"] for group in abusive_groups),
         "refusal_count": outcomes.count(False),
         "long_iteration_count": metrics["tenantdb_long_loop_iterations_total"],
     }
@@ -60,9 +63,11 @@ def measure_abusive_tenant(options: Options) -> Figures:
             system.port, rate=options.scale_count(STANDARD_RATE)
         )
         mixers = make_group("mixer", system.port, account_count=ACCOUNT_COUNT)
+        reader = make_group(
+            "abuser", system.port, archive_bytes=options.scale_count(ARCHIVE_BYTES),
+            workload="point_read", connection_count=options.scale_count(READER_COUNT))
         options.prepare_groups(
-            system, neighbours, mixers,
-            make_group("abuser", system.port, archive_bytes=options.scale_count(ARCHIVE_BYTES)),
+            system, neighbours, mixers, reader,
             make_group("mover", system.port,
                        archive_bytes=options.scale_count(options.mover_megabytes * 1_000_000)),
         )
@@ -84,8 +89,10 @@ def measure_abusive_tenant(options: Options) -> Figures:
         time_moves(system)
         alone = measure_case(options, system, neighbours, [])
         figures = {"alone.p99_ms": alone["p99_ms"], "alone.move_ms": alone["move_ms"]}
+        cases["short_statements"] = []
         for name, clients in cases.items():
-            case = measure_case(options, system, neighbours, clients)
+            groups = [] if clients else [reader]
+            case = measure_case(options, system, neighbours, clients, *groups)
             case["p99_ratio"] = case.pop("p99_ms") / alone["p99_ms"]
             case["move_ratio"] = case.pop("move_ms") / alone["move_ms"]
             figures |= {f"{name}.{figure}": value for figure, value in case.items()}

@@ -18,6 +18,25 @@ class AdminError(Exception):
     pass
 
 
+class AdminConnection(http.client.HTTPSConnection):
+    """Connects at the first request, and again after a failure."""
+
+    def call_operation(self, operation: str, **parameters: object) -> Any:
+        return json.loads(self.fetch_body(f"/v1/{operation}", json.dumps(parameters)))
+
+    def fetch_body(self, target: str, body: Optional[str] = None) -> str:
+        try:
+            self.request("GET" if body is None else "POST", target, body)
+            response = self.getresponse()
+            text = response.read().decode()
+        except (OSError, http.client.HTTPException) as error:
+            self.close()
+            raise AdminError(f"{target}: {type(error).__name__}") from error
+        if response.status != 200:
+            raise AdminError(f"{target}: {text.strip()}")
+        return text
+
+
 class AdminApi:
     def __init__(self, cluster_directory: Path) -> None:
         self.cluster_directory = cluster_directory
@@ -32,30 +51,22 @@ class AdminApi:
         result = run_tenantdb("--cluster", self.cluster_directory, *arguments, "--json")
         return json.loads(result.stdout)
 
+    def find_owner(self, account: str) -> str:
+        return str(self.run_command("account", "show", account, "--placement")["server"])
+
+    def open_connection(self, address: str, timeout: float = TIMEOUT_SECONDS) -> AdminConnection:
+        return AdminConnection(address, context=self._context, timeout=timeout)
+
     def call_operation(self, address: str, operation: str, **parameters: object) -> Any:
-        return json.loads(self._fetch_body(address, f"/v1/{operation}", json.dumps(parameters)))
+        with closing(self.open_connection(address)) as connection:
+            return connection.call_operation(operation, **parameters)
 
     def read_metrics(self, address: str) -> dict[str, float]:
         """Works for etcd members too. Returns nothing for a process that does not answer."""
         try:
-            lines = self._fetch_body(address, "/metrics", timeout=3).splitlines()
+            with closing(self.open_connection(address, timeout=3)) as connection:
+                lines = connection.fetch_body("/metrics").splitlines()
         except AdminError:
             return {}
         samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
         return {name: float(value) for name, value in samples}
-
-    def _fetch_body(
-        self, address: str, target: str, body: Optional[str] = None,
-        timeout: float = TIMEOUT_SECONDS,
-    ) -> str:
-        connection = http.client.HTTPSConnection(address, context=self._context, timeout=timeout)
-        try:
-            with closing(connection):
-                connection.request("GET" if body is None else "POST", target, body)
-                response = connection.getresponse()
-                text = response.read().decode()
-        except (OSError, http.client.HTTPException) as error:
-            raise AdminError(f"{target}: {type(error).__name__}") from error
-        if response.status != 200:
-            raise AdminError(f"{target}: {text.strip()}")
-        return text

@@ -6,7 +6,7 @@ import re
 import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Any, Callable
 
 import pymysql
@@ -41,6 +41,11 @@ def execute_script(connection: Any, script: str) -> None:
             pass
 
 
+def describe_error(error: Exception) -> str:
+    """Omits the values, so that equal errors can be counted."""
+    return re.sub(r"=\S+", "=*", str(error))
+
+
 def measure_milliseconds(function: Callable[[], Any]) -> float:
     start_time = time.monotonic()
     function()
@@ -66,7 +71,7 @@ class RepeatingThreads:
                 try:
                     function(*arguments)
                 except pymysql.Error as error:
-                    self.client_errors.append(re.sub(r"=\S+", "=*", str(error)))
+                    self.client_errors.append(describe_error(error))
                     time.sleep(WRITE_INTERVAL_SECONDS)
 
         self._futures.append(ThreadPoolExecutor(1).submit(repeat_function))
@@ -145,24 +150,21 @@ class Movers(RepeatingThreads):
         try:
             self.completed.append(move.result() | {"stall_ms": stall_ms, "end_time": time.time()})
         except AdminError as error:
-            self.failures.append(re.sub(r"=\S+", "=*", str(error)))
+            self.failures.append(describe_error(error))
             with suppress(CommandError):  # The next failure asks again.
-                placement = self._api.run_command("account", "show", name, "--placement")
-                self._owners[name] = placement["server"]
+                self._owners[name] = self._api.find_owner(name)
 
     def _move_account(self, name: str) -> Any:
         source = self._owners[name]
         destination = random.choice(list(self._destinations - {source}))
-        address = self._admin_addresses[source]
-        move = self._api.call_operation(
-            address, "move/start", account=name, destination=destination
-        )
-        while not move["has_ended"]:
-            # A move to a server that has just died would wait for a minute.
-            is_stuck = move["duration_ms"] > MOVE_TIMEOUT_MS
-            move = self._api.call_operation(
-                address, "move/cancel" if is_stuck else "move/wait", account=name
-            )
+        with closing(self._api.open_connection(self._admin_addresses[source])) as connection:
+            move = connection.call_operation("move/start", account=name, destination=destination)
+            while not move["has_ended"]:
+                # A move to a server that has just died would wait for a minute.
+                is_stuck = move["duration_ms"] > MOVE_TIMEOUT_MS
+                move = connection.call_operation(
+                    "move/cancel" if is_stuck else "move/wait", account=name
+                )
         if move["state"] != "completed":
             raise AdminError(f"{move['state']}: {move['detail']}")
         self._owners[name] = destination

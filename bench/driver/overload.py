@@ -9,6 +9,8 @@ from driver.systems import TenantDb
 from harness.load import make_group
 
 CAPACITY_SECONDS = 5
+# The best counts, since the dataset's compactions can slow the first ones.
+CAPACITY_SAMPLE_COUNT = 3
 CAPACITY_CLIENT_COUNT = 64
 CLIENT_COUNT = 3000  # Of each group.
 OVERLOAD_SECONDS = 20
@@ -36,9 +38,12 @@ def measure_overload(options: Options) -> Figures:
             for name in ["steady", "burst"]
         )
         options.prepare_groups(system, steady, burst)
-        capacity = options.run_load(
-            steady | {"connection_count": CAPACITY_CLIENT_COUNT}, duration=CAPACITY_SECONDS
-        )["groups"]["steady"]["operations_per_second"]
+        capacity = max(
+            options.run_load(
+                steady | {"connection_count": CAPACITY_CLIENT_COUNT}, duration=CAPACITY_SECONDS
+            )["groups"]["steady"]["operations_per_second"]
+            for _ in range(CAPACITY_SAMPLE_COUNT)
+        )
         reports = options.run_load(
             steady | {"rate": NORMAL_SHARE * capacity},
             burst | {"rate": (OVERLOAD_SHARE - NORMAL_SHARE) * capacity,
@@ -52,12 +57,16 @@ def measure_overload(options: Options) -> Figures:
             (index for index, latency in enumerate(timeline) if latency <= NORMAL_LATENCY_MS),
             len(timeline))
         goodput = sum(map(count_timely_pages, reports.values())) / OVERLOAD_SECONDS
+        error_count = sum(sum(report["errors"].values()) for report in reports.values())
+        page_count = sum(report["event_latency_ms"]["count"] for report in reports.values())
         return {
             "capacity_per_second": capacity,
+            "offered_percent": 100 * (page_count + error_count) / OVERLOAD_SECONDS / capacity,
+            "served_percent": 100 * page_count / OVERLOAD_SECONDS / capacity,
             "goodput_percent": 100 * goodput / capacity,
             "overload_p50_ms": reports["steady"]["event_latency_ms"]["p50"],
             "recovery_seconds": slow_count * TIMELINE_STEP_SECONDS,
-            "error_count": sum(sum(report["errors"].values()) for report in reports.values()),
+            "error_count": error_count,
             "role_change_count": sum_metric(system.cluster, "tenantdb_failovers_total")
             + sum_metric(system.cluster, "tenantdb_standby_removals_total"),
         }

@@ -10,6 +10,8 @@ from harness.load import make_group
 
 # Below the time after which an owner gives up a lost standby's copy.
 MAX_LOAD_SECONDS = 5
+# Below an account's default limit of 1,000 connections.
+CONNECTION_COUNT = 900
 
 
 def measure_tail_replay(options: Options) -> Figures:
@@ -17,7 +19,7 @@ def measure_tail_replay(options: Options) -> Figures:
     with closing(TenantDb(options.environment, copies=2)) as system:
         group = make_group(
             "shop", system.port, row_count=options.scale_count(100_000),
-            connection_count=options.connection_count or options.scale_count(1024),
+            connection_count=options.connection_count or options.scale_count(CONNECTION_COUNT),
         )
         options.prepare_groups(system, group)
         cluster = system.cluster

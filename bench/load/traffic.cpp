@@ -121,7 +121,9 @@ TrafficLog run_traffic(SystemRuntime& runtime, const Scenario& scenario) {
 
   std::mt19937_64 seeds(scenario.seed);
   Semaphore connect_slots(kConcurrentConnects);
-  Event all_connected;
+  // One for each client: thousands of threads that one event wakes contend for seconds for its
+  // lock.
+  std::deque<Event> start_events;
   std::atomic<TimePoint> end = kNoDeadline;
   TaskGroup clients(runtime);
   for (std::size_t index = 0; index < plans.size(); ++index) {
@@ -133,11 +135,12 @@ TrafficLog run_traffic(SystemRuntime& runtime, const Scenario& scenario) {
       // Connecting blocks, so a client that connects per page has its own thread.
       clients.spawn(
           "client",
-          [&, plan, client_index, seed = seeds(), &client_log = group_log.clients.emplace_back()] {
+          [&, plan, client_index, seed = seeds(), &started = start_events.emplace_back(),
+           &client_log = group_log.clients.emplace_back()] {
             Client client(runtime, group, group_log.ledger, *plan.choice, client_index, seed);
             client.connect_early();
             connect_slots.release();
-            all_connected.wait();
+            started.wait();
             const std::atomic<TimePoint> group_end = log.measured.start + group.stop_time;
             client_log = group.workload == Workload::kCron
                              ? client.run_waves(log.measured.start, scenario.duration)
@@ -150,7 +153,9 @@ TrafficLog run_traffic(SystemRuntime& runtime, const Scenario& scenario) {
     connect_slots.acquire();
   }
   log.measured.start = runtime.now() + scenario.warmup;
-  all_connected.set();
+  for (Event& started : start_events) {
+    started.set();
+  }
   run_events(runtime, scenario, log);
   end = log.measured.end;
   clients.join();

@@ -1,28 +1,31 @@
 # Bugs
 
 One file for each bug: its symptom, cause, fix, test and cost. The reproducers that the files name belong to the
-independent checks; those of open bugs are in `tests/known_bugs/`.
+independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [An image from during a delayed write of the directory serves without the last commits](image_after_delayed_takeover.md)
 - [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
 - [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
 - [With one copy, an identical clone of a server that is cut off from etcd with its peers is taken for its reboot](identical_clone_is_taken_for_a_reboot.md)
-- [A `SELECT` that needs no row can start the snapshot at another statement than in MariaDB](impossible_where_takes_snapshot.md)
 - [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
 - [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)
-- [An account that is created on a new disk and an emptied etcd makes valid logins fail](new_disk_on_emptied_etcd_starts_new_cluster.md)
 - [Some partial rollbacks keep locks that MariaDB releases](partial_rollback_keeps_locks.md)
-- [Preparing `SET STATEMENT`, `SET`, `DO` or `FLUSH` does not resolve its tables](preparation_skips_nested_queries.md)
 - [The replay of an undone row that references itself locks the released key](replay_locks_key_of_skipped_self_reference.md)
 - [An old copy of etcd's files is trusted until a server that has seen a later state reaches it](restored_etcd_frees_name_of_absent_account.md)
-- [A backslash converted to `sjis` has another code than in MariaDB](sjis_backslash_has_other_code.md)
 - [Hundreds of statements of just under 1 MiB exceed a small `limits.server_memory`](small_statements_exceed_server_memory.md)
 - [Unread `log show` commands on large rows exceed a small `limits.server_memory`](unread_log_shows_exceed_server_memory.md)
-- [Rows of an earlier release can violate checks and generated columns whose functions were corrected](upgrade_changes_results_of_stored_expressions.md)
 
 ## Fixed: lost data
 
+- [The archive's lag stayed low for a new account while an upload hung](new_account_hides_archive_lag.md)
+- [A takeover from the archive lost the history just before its snapshot](archive_takeover_leaves_gap_in_history.md)
+- [A rebuild of the directory dropped a witness that had more commits than the owner](rebuild_drops_longer_witness_log.md)
+- [A `SELECT` that needs no row could start the snapshot at another statement than in MariaDB](impossible_where_takes_snapshot.md)
+- [An owner from a recent disk image served without the commits of a silent witness](restarted_owner_ignores_silent_witness.md)
+- [An owner committed alone although it reached a server for a witness](returned_server_is_no_witness.md)
+- [`restore --all` did not notice that an account's newest object was lost](restore_ignores_lost_newest_objects.md)
 - [An undrop soon after the drop did not reach the archive](undrop_is_not_archived.md)
 - [`account drop` deleted all data at once](account_drop_is_final.md)
 - [A change of type rounded values silently](alter_text_to_integer_drops_fractions.md)
@@ -103,6 +106,10 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: wrong answers
 
+- [A swap whose gateway was silent for 350 ms succeeded after writes had overtaken it](silent_swap_succeeds_after_writes.md)
+- [Preparing `SET STATEMENT`, `SET`, `DO` or `FLUSH` did not resolve its tables](preparation_skips_nested_queries.md)
+- [A backslash converted to `sjis` had another code than in MariaDB](sjis_backslash_has_other_code.md)
+- [Rows of an earlier release kept the results of functions that were corrected](upgrade_changes_results_of_stored_expressions.md)
 - [`ADD COLUMN` stored zero dates under `NO_ZERO_DATE`](added_column_stores_forbidden_zero_date.md)
 - [`ADDTIME` added at most 838 hours](addtime_clamps_long_interval.md)
 - [`ALTER IGNORE TABLE` deleted referenced rows](alter_ignore_deletes_referenced_parents.md)
@@ -231,6 +238,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [Very long literals and date arithmetic on strings had other digits inside further expressions](nested_extreme_scales_differ.md)
 - [Consecutive `SET STATEMENT` clauses all applied](nested_set_statement_applies_outer_clause.md)
 - [An account that was created on an emptied etcd made valid logins fail](new_account_on_emptied_etcd_denies_logins.md)
+- [An account that is created on a new disk and an emptied etcd makes valid logins fail](new_disk_on_emptied_etcd_starts_new_cluster.md)
 - [`CREATE INDEX` or `RENAME TABLE` made older snapshots fail with error 1412](new_index_fails_older_snapshots.md)
 - [`NOT IN` between a `UUID` and text missed rows](not_in_with_malformed_uuid_finds_nothing.md)
 - [A column altered to `NOT NULL` got zeros instead of its old default](not_null_alteration_ignores_old_default.md)
@@ -388,6 +396,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: security
 
+- [The process list showed freed memory between the requests of a `CALL`](process_list_reads_freed_call_text.md)
 - [account sessions printed a password](account_sessions_prints_literals.md)
 - [A customer could take the login `root`](customer_can_create_root_login.md)
 - [A dual-stack listener ignored logins' IPv4 hosts](dual_stack_listener_ignores_ipv4_hosts.md)
@@ -403,6 +412,8 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: hangs
 
+- [A former owner kept its role after a takeover](former_owner_keeps_its_role.md)
+- [`account recover --lost-server` omitted the accounts that wait only for that server's witness](lost_server_recovery_omits_witness_accounts.md)
 - [Concurrent large commits hung the server when the WAL's device was full](concurrent_commits_hang_on_full_wal_device.md)
 - [After a crash during a compaction, other accounts' commits were refused](crash_during_compaction_keeps_disk_full.md)
 - [`CREATE TABLE … SELECT` ignored `innodb_lock_wait_timeout`](create_table_select_ignores_row_lock_timeout.md)
@@ -427,6 +438,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A long replay ended in error 1053 although the account had an owner](long_replay_closes_connection.md)
 - [After one slow step, a computation ignored its time limit](long_step_ends_time_limit_checks.md)
 - [All commits hung after a used WAL segment was deleted](missing_old_wal_segment_hangs_commits.md)
+- [A move's throttle delayed sessions that held table locks](throttle_delays_add_up_under_table_locks.md)
 - [A move to a disk with slow and varying syncs did not always end](move_to_disk_with_varying_syncs_never_ends.md)
 - [A move to a slow disk never ended, and throttled its account](move_to_slow_disk_throttles_account_for_ever.md)
 - [Many GET_LOCK calls stopped a server during a move](named_lock_calls_stop_server_during_move.md)
@@ -468,6 +480,8 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: other promises
 
+- [A session was ended as silent 1.7 s after a partition had healed](half_healed_connection_ends_session.md)
+- [A crash just after `account recover` required the command again](recovery_is_undone_by_a_crash.md)
 - [No process logged `remove-server`](remove_server_is_not_logged.md)
 - [A probe took an etcd timeout or a local connection reset for a refusal](probe_takes_local_failure_for_refusal.md)
 - [`account kill` during a cutover returns before its victim's locks are free](account_kill_returns_before_carried_locks_are_free.md)

@@ -1,6 +1,6 @@
 # With one copy, an identical clone of a server that is cut off from etcd with its peers is taken for its reboot
 
-- Status: open
+- Status: open, and detected afterwards
 - Kind: loss
 - Reproducer: The test.
 - Found by: The review of the remaining leads.
@@ -15,8 +15,12 @@
   and an identical clone boots. The new process and etcd see the same in both runs, for any length of time, and the
   original sees only an outage of etcd. Refusing the start would need an operator after such a power failure, and refusing the
   original's commits would stop all accounts with one copy in each outage of etcd.
-  [An independent check](../independent-checks-0.4.md#verdicts-on-the-open-losses) agrees, but notes that the original could report its commits once it reaches etcd, which is not built.
+  [An independent check](../independent-checks-0.4.md#verdicts-on-the-open-losses) agrees, but noted that detection is possible, and that an account which commits alone has no lease.
+  So the original now [reports its heads](../server-identity.md#reports-of-replaced-disks) when it reaches etcd, and each account that lacks one stops.
+  Until then, the first run remains indistinguishable, and if the original never reaches etcd, no other machine has any trace of its commits, apart from those that it has archived.
+  A second independent check agrees.
 - Test: In `tests/integration/test_replaced_servers.py`, `test_hung_original_acknowledges_nothing_once_an_identical_clone_serves`
-  passes, and `test_only_server_that_is_cut_off_from_etcd_stops_for_its_clone` is expected to fail. `ReplacementTest.IdenticalCloneNeverServesBesideItsOriginal`.
+  and `test_account_stops_when_the_original_reports_commits_that_its_clone_lacks`, which also follows the documented recovery. 
+  `test_only_server_that_is_cut_off_from_etcd_stops_for_its_clone` demands prevention, and is expected to fail. `ReplacementTest.IdenticalCloneNeverServesBesideItsOriginal` and `AccountStopsOnceTheOriginalReportsACommitThatItsCloneLacks`.
 - Cost: After a crash, a machine whose network interfaces have all been replaced needs `remove-server --force`. Any other
   starts 8.5 s later.

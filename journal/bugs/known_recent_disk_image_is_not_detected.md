@@ -15,6 +15,7 @@
     commits cannot hide the gap, and `account recover` voids it. The check follows authentication, so a gateway's key alone
     stops no account. For that reason gateways do not push it unasked, and other clients can be served first.
   - Any image, if a later commit has reached the archive, which takes up to 2 s. The new owner presents the archived head to the same check, just after it begins to serve.
+    `account recover --from-archive` then gets those commits back; see [the archive](../archive.md#recovering-with-the-archive).
 
   If the clients connected to the server itself and no later commit was archived, a block-level image from before a crash stays undetected. No fix keeps the
   other promises. Take two runs that are equal until time T, after which etcd is unreachable. In the first, power fails

@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: promise
 - Reproducer: `cluster/move_releases_disk_reserved_for_history.py`
-- Found by: the independent check "the brief's scale"
+- Found by: the independent check "full scale"
 - Symptom: Another account wrote during the copy. The move ended with a warning, and no backup was possible.
 - Cause: The reservation ended at the installation of the tables, and the fetch needed a new one.
 - Fix: A snapshot includes the whole history, so a copy has it before it is published. One reservation covers both.

@@ -1,11 +1,11 @@
-# Preparing `SET STATEMENT`, `SET`, `DO` or `FLUSH` does not resolve its tables
+# Preparing `SET STATEMENT`, `SET`, `DO` or `FLUSH` did not resolve its tables
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
 - Reproducer: the test
 - Found by: a comparison of preparations with MariaDB
-- Symptom: The preparation reports no columns and no missing table, and keeps earlier warnings. The execution resolves the tables and reports the columns. f901cce does the same.
-- Cause: `Dispatcher::prepare_statement` only parses these statements.
-- Fix: None was built; [the fix for table commands](preparation_omits_columns_and_keeps_warnings.md) leaves them out. Describing only the inner statement was rejected, because it would ignore the clause's `sql_mode` and wait for metadata locks without its timeouts.
-- Test: `tests/integration/test_protocol_conformance.py::test_preparation_resolves_nested_queries`, expected to fail
+- Symptom: The preparation reported no columns and no missing table, and kept earlier warnings. The execution resolved the tables and reported the columns. f901cce does the same.
+- Cause: `Dispatcher::prepare_statement` only parsed these statements.
+- Fix: It binds the expressions of `SET` and `DO`. It describes the inner statement of `SET STATEMENT` under the clause's literal values, so that its `sql_mode` and timeouts apply. Other values could have an effect, and are evaluated only on execution.
+- Test: In `tests/integration/test_protocol_conformance.py`: `test_preparation_resolves_nested_queries`, `test_preparation_reports_a_missing_nested_table` and `test_preparation_changes_no_variable`
 - Cost: None.

@@ -14,3 +14,4 @@
 In 3 of 100 random schedules, formerly 10, an id still recurred. In the two that were read, a table is restored under an earlier name, written and
 dropped, and then restored under a later name. A restored table with an unknown name now counts as a successor of each dropped table with
 its column names (`test_auto_increment_follows_a_dropped_table_through_a_restore_under_an_earlier_name`). The schedules were not run again.
+`DROP DATABASE` lists no tables, so the same happened after it. Its tables now get those successors when their counters are looked up.

@@ -22,12 +22,13 @@
   the owner has died and etcd restarts. In the second, etcd's files are copied, the owner removes the standby, commits and
   dies, and etcd starts from the copy. The standby sees the same in both runs, however long it waits. If it
   refused, an owner that is lost during an outage of etcd would never be replaced without an operator.
-  [An independent check](../independent-checks-0.4.md#verdicts-on-the-open-losses) agrees for two servers. With more, the standby could first ask its peers for their highest revision, which is not built.
+  [An independent check](../independent-checks-0.4.md#verdicts-on-the-open-losses) agrees for two servers. With more, the standby now
+  [asks the owner's ring successors first](../rollback-check.md), and so does a replaced owner before it removes its standby.
 - Test: In `tests/integration/test_directory_conflicts.py`,
   `test_name_stays_reserved_in_a_backup_that_no_running_server_contradicts` and
   `test_creation_waits_for_a_server_only_after_etcd_and_the_creator_restart` pass.
   So do `test_removed_standby_does_not_take_over_in_a_restored_snapshot` and `test_paused_server_creates_no_name_that_old_etcd_files_lack`.
-  `test_cut_off_standby_does_not_take_over_in_old_etcd_files` is expected to fail.
+  `test_cut_off_standby_does_not_take_over_in_old_etcd_files` is expected to fail; it has two servers. `test_directory_rollback.py` has three, and passes.
 - Cost: An owner that is lost while its standby is paused and etcd holds an election needs `account recover`. With a dead server still registered, a later election of etcd and then a restart of another server make that one
   refuse `account create` and `restore`, until `remove-server` or `directory rebuild`. The command tries no other
   server. Each process lists the servers once, at its first creation.

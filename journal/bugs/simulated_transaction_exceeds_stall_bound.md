@@ -11,5 +11,6 @@
   and in 5 of 200. Neither stalled in 30 runs at half the arrival rate. In a failing run of the first, no cutover that was inspected paused for even 1 ms. So the
   load causes the stall, and P3 holds. The runner repeats a scenario only five times without moves, which can miss a marginal overload.
 - Fix: None, and the check is unchanged. The waits were not traced lock by lock.
-- Test: None. Both seeds pass since later changes, which alter what a seed does.
+- Test: `simulator_stall_bound_1` and `simulator_stall_bound_2` require both seeds to pass with moves at half the arrival rate. A second check,
+  on later code, confirmed the verdict: of 20 variations of the first seed, 14 stalled with moves (up to 2.8 s), 18 without (3.0 s), and none at half the rate.
 - Cost: A large sweep can still report such a seed, which then needs the same comparison.

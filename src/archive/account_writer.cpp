@@ -2,6 +2,7 @@
 
 #include "archive/expiry.h"
 #include "archive/packs.h"
+#include "archive/placement.h"
 #include "archive/segments.h"
 #include "base/probe.h"
 #include "cluster/directory/records.h"
@@ -19,6 +20,7 @@ Result<AccountWriter::Outcome> AccountWriter::update_archive() const {
   TDB_ASSIGN(AccountListing listing, list_live_account());
   const Tip tip = find_tip(listing);
   TDB_ASSIGN(const Origin origin, choose_origin(tip));
+  TDB_TRY(update_placement(repository, origin, listing, placement));
   TDB_ASSIGN(Head end, account.find_head(account.get_progress().applied));
   const bool is_first_upload = tip.max_epoch == Epoch{} && !is_known_to_be_archived;
   if (is_first_upload) {
@@ -41,10 +43,11 @@ Result<AccountWriter::Outcome> AccountWriter::update_archive() const {
   // A snapshot also records a new timeline or name of an account that commits nothing more.
   if (is_snapshot_due(chain) || is_renamed ||
       (origin.timeline != tip.timeline && !is_first_upload)) {
-    TDB_ASSIGN(const Head snapshot_head, upload_snapshot(origin));
+    TDB_ASSIGN(const Head snapshot_head, upload_snapshot(origin, &end));
     if (chain.get_contiguous_start() == chain.end.sequence) {
       // The commits before it may be unreadable.
-      return Outcome{origin, snapshot_head, chain.gaps};
+      return Outcome{origin, end.sequence > snapshot_head.sequence ? end : snapshot_head,
+                     chain.gaps};
     }
   }
   TDB_ASSIGN(auto gaps, expire_history(origin, std::move(listing), std::move(chain)));
@@ -61,7 +64,7 @@ Result<std::optional<AccountWriter::Outcome>> AccountWriter::append_segments(
 
 Result<AccountWriter::Outcome> AccountWriter::erase_history(const Outcome& previous) const {
   const Origin& origin = previous.origin;
-  TDB_ASSIGN(const Head head, upload_snapshot(origin));
+  TDB_ASSIGN(const Head head, upload_snapshot(origin, /*segment_end=*/nullptr));
   TDB_TRY(repository.put_marker(make_floor_key(get_id(), origin.timeline, head.sequence)));
   TDB_ASSIGN(const AccountListing listing, repository.list_checked_account(get_id()));
   TDB_ASSIGN(Chain chain, find_chain(repository, listing, head, origin.timeline));
@@ -244,10 +247,15 @@ bool AccountWriter::is_snapshot_due(const Chain& chain) const {
           log_bytes > std::max(account.get_statistics().engine_bytes, options.segment_bytes));
 }
 
-Result<Head> AccountWriter::upload_snapshot(const Origin& origin) const {
+Result<Head> AccountWriter::upload_snapshot(const Origin& origin, Head* segment_end) const {
   TDB_ASSIGN(const auto files, account.create_snapshot(txn::SnapshotScope::kTablesOnly));
   files->unpin_history();
   const Head head = files->get_contents().head;
+  if (segment_end != nullptr) {
+    TDB_ASSIGN(const std::optional<Head> written,
+               copy_local_commits(origin, {segment_end->sequence, head.sequence}));
+    *segment_end = written.value_or(*segment_end);
+  }
   TDB_TRY(store.verify_snapshot(files->get_directory(), head));
   TDB_TRY(write_snapshot(repository, store.get_file_system(),
                          {origin, account_name, *files, options.segment_bytes}, check_cancelled));

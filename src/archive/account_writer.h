@@ -38,6 +38,7 @@ struct AccountWriter {
   const ArchiveOptions& options;
   txn::Account& account;
   std::string account_name;
+  std::string placement;               // From encode_placement().
   std::set<std::string> pack_servers;  // They may have packed commits that no segment has.
   bool is_known_to_be_archived = false;
   std::optional<Timeline> diverged_timeline;  // Its packs have a commit that the account lacks.
@@ -60,7 +61,9 @@ struct AccountWriter {
                                                   SequenceRange range) const;
   Result<std::string> read_archived_name(const Chain& chain) const;
   bool is_snapshot_due(const Chain& chain) const;
-  Result<Head> upload_snapshot(const Origin& origin) const;
+  // Unless `segment_end` is null, first writes the segments from there through the snapshot, and
+  // advances it. A restore from that snapshot then leaves no gap in the history.
+  Result<Head> upload_snapshot(const Origin& origin, Head* segment_end) const;
   // Returns the gaps that remain.
   Result<std::vector<SequenceRange>> expire_history(const Origin& origin, AccountListing listing,
                                                     Chain chain) const;

@@ -12,7 +12,10 @@
 namespace tenantdb::archive {
 namespace {
 
+// Of records. The batches that are being read when a pack reaches it are added too.
 constexpr std::size_t kMaxPackBytes = std::size_t{32} << 20;
+// On a saturated server, each of a reader's thread switches waits for a CPU.
+constexpr std::size_t kReadConcurrency = 8;
 
 }  // namespace
 
@@ -70,6 +73,7 @@ ArchiveStatus Archiver::get_status() const {
   GarbageCollector::Status collector = collector_.get_status();
   ArchiveStatus status{.uploaded_bytes = parts_.repository.get_uploaded_bytes(),
                        .erasures = std::move(collector.erasures)};
+  const TimePoint tracking_time = tracking_time_;
   const std::vector<cluster::CopyStatus> copies = parts_.node.list_copies();
   const std::lock_guard guard(mutex_);
   status.problem = !problem_.empty()            ? problem_
@@ -81,14 +85,17 @@ ArchiveStatus Archiver::get_status() const {
     if (account == nullptr) {
       continue;
     }
-    // An account that has arrived since the last cycle counts as behind.
-    ArchiveStatus::Account state{copy.record.name, options_.upload_interval};
+    // An account that has arrived since the last cycle counts as behind, also if that cycle hangs.
+    ArchiveStatus::Account state{
+        copy.record.name, std::max(options_.upload_interval, runtime_.now() - tracking_time)};
     if (const auto entry = ownerships_->find(copy.record.id);
         entry != ownerships_->end() && entry->second->name == copy.record.name) {
       const Ownership& ownership = *entry->second;
       const bool is_current =
           ownership.origin && account->get_progress().applied <= ownership.archived.sequence;
-      state.lag = is_current ? Duration() : runtime_.now() - ownership.archived_time;
+      const TimePoint archived_time =
+          std::max(ownership.archived_time, ownership.is_idle ? idle_time_ : TimePoint::min());
+      state.lag = is_current ? Duration() : runtime_.now() - archived_time;
       state.problem = ownership.problem;
     } else {
       is_refresh_due_ = true;
@@ -169,26 +176,31 @@ Result<bool> Archiver::upload_pack() {
     Origin origin;
     Sequence after;
     TimePoint archived_time;
+    std::uint64_t commit_count = 0;
+    std::optional<EncodedBatch> batch;
   };
   const TimePoint start_time = runtime_.now();
-  const auto ownerships = get_ownerships();
+  const auto ownerships = list_active_ownerships();
   std::vector<Source> sources;
   const absl::Cleanup end_uploads = [&] {
     for (const Source& source : sources) {
       collector_.end_upload(source.origin.account);
     }
   };
-  for (const auto& [id, ownership] : *ownerships) {
+  for (const std::shared_ptr<Ownership>& ownership : ownerships) {
     yield_if_due();
+    const AccountId id = ownership->key.account;
     const auto account = find_owned_copy(*ownership);
     const std::lock_guard guard(mutex_);
     if (account == nullptr || !ownership->origin) {
       continue;
     }
-    if (account->get_progress().applied > ownership->archived.sequence) {
+    if (const Sequence applied = account->get_progress().applied;
+        applied > ownership->archived.sequence) {
       collector_.begin_upload(id);
       sources.push_back({ownership.get(), *ownership->origin, ownership->archived.sequence,
-                         ownership->archived_time});
+                         ownership->archived_time,
+                         to_number(applied) - to_number(ownership->archived.sequence)});
       continue;
     }
     ownership->archived_time = start_time;
@@ -196,8 +208,16 @@ Result<bool> Archiver::upload_pack() {
         ownership->failure_count == 0) {
       ownership->update_time = start_time;
     }
+    if (!ownership->is_updating && ownership->update_time > refresh_time_) {
+      ownership->is_idle = true;
+      active_ownerships_.erase(id);
+    }
   }
-  std::ranges::stable_sort(sources, {}, &Source::archived_time);
+  // Of those that are equally far behind, the longest reads start first.
+  std::ranges::stable_sort(sources, [](const Source& left, const Source& right) {
+    return std::pair(left.archived_time, right.commit_count) <
+           std::pair(right.archived_time, left.commit_count);
+  });
 
   const auto read_commits = [this](const Source& source) -> Result<CommitBatch> {
     if (const auto account = find_owned_copy(*source.ownership)) {
@@ -206,23 +226,30 @@ Result<bool> Archiver::upload_pack() {
     }
     return CommitBatch();
   };
-  std::vector<CommitBatch> batches;
-  std::vector<Ownership*> packed;
-  std::size_t byte_count = 0;
-  bool has_more = false;
-  for (const Source& source : sources) {
-    Result<CommitBatch> batch = read_commits(source);
-    if (!batch.ok()) {
+  std::atomic<std::size_t> byte_count = 0;
+  std::atomic<bool> has_more = false;
+  const auto encode_source = [&](std::size_t index) {
+    if (byte_count >= kMaxPackBytes) {
+      has_more = true;
+      return;
+    }
+    Source& source = sources[index];
+    if (const Result<CommitBatch> batch = read_commits(source); !batch.ok()) {
       const std::lock_guard guard(mutex_);
       if (source.ownership->failure_count == 0) {
         source.ownership->update_time = start_time;  // The update bridges unreadable commits.
       }
-    } else if (!batches.empty() && byte_count + batch->records.size() > kMaxPackBytes) {
-      has_more = true;
-      break;
     } else if (!batch->records.empty() && find_owned_copy(*source.ownership)) {
       byte_count += batch->records.size();
-      batches.push_back(std::move(*batch));
+      source.batch = encode_batch(parts_.repository, *batch);
+    }
+  };
+  run_in_parallel(runtime_, sources.size(), kReadConcurrency, encode_source, Placement::kBulkLoop);
+  std::vector<EncodedBatch> batches;
+  std::vector<Ownership*> packed;
+  for (Source& source : sources) {
+    if (source.batch) {
+      batches.push_back(std::move(*source.batch));
       packed.push_back(source.ownership);
     }
   }
@@ -236,23 +263,23 @@ Result<bool> Archiver::upload_pack() {
   collector_.add_pack(std::move(key));
   for (std::size_t index = 0; index < batches.size(); ++index) {
     Ownership& ownership = *packed[index];
-    const Extent& extent = batches[index].extent;
+    const Extent& extent = batches[index].entry.extent;
     if (extent.origin.timeline != ownership.origin->timeline) {
       continue;
     }
     if (extent.through.sequence > ownership.archived.sequence) {
       ownership.archived = extent.through;
-      ownership.packed_bytes += batches[index].records.size();
+      ownership.packed_bytes += batches[index].record_bytes;
       ownership.packed_time = std::min(ownership.packed_time, start_time);
       ownership.update_time = std::min(ownership.update_time, start_time + options_.pack_age);
     }
-    if (batches[index].records.size() < options_.segment_bytes) {
+    if (batches[index].record_bytes < options_.segment_bytes) {
       ownership.archived_time = start_time;
     } else {
       has_more = true;
     }
   }
-  return has_more;
+  return has_more.load();
 }
 
 }  // namespace tenantdb::archive

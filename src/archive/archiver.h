@@ -4,6 +4,7 @@
 
 #include "archive/account_writer.h"
 #include "archive/garbage_collector.h"
+#include "archive/progress_watcher.h"
 #include "archive/server_state.h"
 #include "base/task_group.h"
 #include "cluster/node.h"
@@ -60,8 +61,10 @@ class Archiver final : private GarbageCollector::Host {
     Epoch epoch{};
     std::string name;
     std::string previous_owner;
-    // A position from before the rename may have the same name, but not the archive's last one.
-    bool is_renamed = false;
+    // Whether the name or the placement has changed during this ownership. A position from before
+    // may have the same ones, but not the archive's last ones.
+    bool is_metadata_changed = false;
+    std::string placement;  // From encode_placement().
     // `mutex_` guards the rest.
     bool has_read_states = false;  // No update starts before that.
     bool is_known_to_be_archived = false;
@@ -69,6 +72,7 @@ class Archiver final : private GarbageCollector::Host {
     std::optional<Origin> origin;               // Known after an adoption or the first update.
     Head archived;                              // In packs or segments.
     TimePoint archived_time;  // The archive has every commit that was applied by then.
+    bool is_idle = false;     // It is not in `active_ownerships_`; `idle_time_` replaces that time.
     // The size of the commits that only packs have, and when the first of them was packed.
     std::uint64_t packed_bytes = 0;
     TimePoint packed_time = kNoDeadline;
@@ -97,6 +101,10 @@ class Archiver final : private GarbageCollector::Host {
 
   // archiver_ownerships.cpp
   void track_ownerships();
+  // Makes the cycles visit `ownership` until it has nothing to upload and no update is near.
+  void activate_ownership(const std::shared_ptr<Ownership>& ownership) TDB_REQUIRES(mutex_);
+  // Also activates those that have committed.
+  std::vector<std::shared_ptr<Ownership>> list_active_ownerships();
   Result<void> adopt_positions();
   // Fails if the copy does not serve, as after the position has shown that it lacks commits.
   Result<void> adopt_position(Ownership& ownership, const ArchivedPosition& position);
@@ -120,9 +128,12 @@ class Archiver final : private GarbageCollector::Host {
   const std::string cluster_id_path_;
   GarbageCollector collector_;
   mutable std::atomic<bool> is_refresh_due_ = true;
+  // An account that `ownerships_` lacks has arrived since then.
+  std::atomic<TimePoint> tracking_time_ = runtime_.now();
   std::atomic<bool> is_state_changed_ = true;
   // Only the pack task uses these.
-  std::uint64_t copies_hash_ = 0;  // Of the stored copies and their roles.
+  std::uint64_t role_version_ = 0;
+  ProgressWatcher watcher_;
   std::uint64_t lost_member_count_ = 0;
   TimePoint refresh_time_;
   std::optional<TimePoint> state_time_;      // When the state was last published.
@@ -131,6 +142,8 @@ class Archiver final : private GarbageCollector::Host {
   mutable Mutex mutex_;
   std::shared_ptr<const Ownerships> ownerships_ TDB_GUARDED_BY(mutex_) =
       std::make_shared<Ownerships>();
+  Ownerships active_ownerships_ TDB_GUARDED_BY(mutex_);
+  TimePoint idle_time_ TDB_GUARDED_BY(mutex_);  // No idle account had committed by then.
   std::size_t update_task_count_ TDB_GUARDED_BY(mutex_) = 0;
   std::size_t check_count_ TDB_GUARDED_BY(mutex_) = 0;  // Queued or running.
   std::deque<std::pair<std::shared_ptr<Ownership>, UpdateKind>> update_queue_

@@ -1,7 +1,9 @@
 // How the Archiver learns which accounts it owns, and how far their previous owners had come.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "archive/archiver.h"
-#include "base/hash.h"
+#include "archive/placement.h"
 #include "base/probe.h"
 #include "cluster/epoch.h"
 #include "cluster/ownership.h"
@@ -15,25 +17,14 @@ constexpr int kStateIntervals = 15;
 // An account that is further ahead of its published position gets a listing, which is current.
 constexpr std::uint64_t kMaxRepeatedCommitCount = 100'000;
 
-// Costs much less than a listing of the node's copies, and changes with each of their roles.
-std::uint64_t hash_copies(const txn::Store& store) {
-  std::uint64_t hash = 0;
-  for (const std::shared_ptr<txn::Account>& account : store.list_copies()) {
-    yield_if_due();
-    const std::array fields{hash, to_number(account->get_key().copy),
-                            account->is_owner() ? to_number(account->get_first_owner_epoch()) : 0};
-    hash = compute_hash64({reinterpret_cast<const char*>(fields.data()), sizeof fields});
-  }
-  return hash;
-}
-
 }  // namespace
 
 void Archiver::track_ownerships() {
   const TimePoint now = runtime_.now();
-  const std::uint64_t hash = hash_copies(parts_.store);
+  const absl::Cleanup record_time = [this, now] { tracking_time_ = now; };
+  const std::uint64_t version = parts_.store.get_role_version();
   const bool is_requested = is_refresh_due_.exchange(false);
-  if (std::exchange(copies_hash_, hash) == hash && !is_requested && now < refresh_time_) {
+  if (std::exchange(role_version_, version) == version && !is_requested && now < refresh_time_) {
     return;
   }
   refresh_time_ = now + kRefreshIntervals * options_.upload_interval;
@@ -56,37 +47,71 @@ void Archiver::track_ownerships() {
     const auto entry = previous->find(key.account);
     std::shared_ptr<Ownership> ownership = entry == previous->end() ? nullptr : entry->second;
     const Epoch epoch = account->get_first_owner_epoch();
-    if (!ownership || ownership->name != copy.record.name || ownership->key != key ||
-        ownership->epoch != epoch) {
+    std::string placement = encode_placement(copy.record);
+    const bool is_metadata_changed =
+        ownership && (ownership->name != copy.record.name || ownership->placement != placement);
+    if (!ownership || is_metadata_changed || ownership->key != key || ownership->epoch != epoch) {
       const std::string& previous_owner =
           ownership ? ownership->previous_owner : previous_owners[key.account];
-      const bool is_renamed = ownership && ownership->name != copy.record.name;
-      if (is_renamed) {
-        state_time_.reset();  // Withdraws the position before the new name is archived.
+      if (is_metadata_changed) {
+        state_time_.reset();  // Withdraws the position before the change is archived.
       }
       ownership = std::make_shared<Ownership>(
           Ownership{key, epoch, copy.record.name, previous_owner.empty() ? server_ : previous_owner,
-                    is_renamed});
+                    is_metadata_changed, std::move(placement)});
       ownership->update_time = ownership->listing_time = now;
       ownership->check_number = runtime_.generate_random();
       ownership->check_time =
           now + Duration(runtime_.generate_random() % options_.get_check_interval().count());
-      ownership->archived_time = now - options_.upload_interval;
+      ownership->archived_time = std::min(now - options_.upload_interval, tracking_time_.load());
+      watcher_.watch_copy(account);
     }
     current->emplace_hint(current->end(), key.account, std::move(ownership));
   }
-  if (std::ranges::any_of(*previous,
-                          [&](const auto& entry) { return !current->contains(entry.first); })) {
-    collector_.request_tombstones();
+  for (const auto& [id, ownership] : *previous) {
+    if (!current->contains(id)) {
+      watcher_.unwatch_account(id);
+      collector_.request_tombstones();
+    }
   }
   const std::lock_guard guard(mutex_);
   ownerships_ = current;
+  active_ownerships_.clear();
+  for (const auto& [id, ownership] : *current) {
+    if (!ownership->is_idle || ownership->update_time <= refresh_time_) {
+      activate_ownership(ownership);
+    }
+  }
+}
+
+void Archiver::activate_ownership(const std::shared_ptr<Ownership>& ownership) {
+  if (std::exchange(ownership->is_idle, false)) {
+    ownership->archived_time = std::max(ownership->archived_time, idle_time_);
+  }
+  active_ownerships_[ownership->key.account] = ownership;
+}
+
+std::vector<std::shared_ptr<Archiver::Ownership>> Archiver::list_active_ownerships() {
+  const TimePoint now = runtime_.now();
+  const std::vector<AccountId> changed_ids = watcher_.take_changed_accounts();
+  const std::lock_guard guard(mutex_);
+  for (const AccountId id : changed_ids) {
+    if (const auto entry = ownerships_->find(id); entry != ownerships_->end()) {
+      activate_ownership(entry->second);
+    }
+  }
+  idle_time_ = now;
+  std::vector<std::shared_ptr<Ownership>> ownerships;
+  for (const auto& [id, ownership] : active_ownerships_) {
+    ownerships.push_back(ownership);
+  }
+  return ownerships;
 }
 
 Result<void> Archiver::adopt_positions() {
   std::map<std::string, ServerState> states;
-  const auto ownerships = get_ownerships();
-  for (const auto& [id, ownership] : *ownerships) {
+  for (const std::shared_ptr<Ownership>& ownership : list_active_ownerships()) {
+    const AccountId id = ownership->key.account;
     // Only this task sets the flag.
     if (ownership->has_read_states || find_owned_copy(*ownership) == nullptr) {
       continue;
@@ -129,7 +154,8 @@ Result<void> Archiver::adopt_position(Ownership& ownership, const ArchivedPositi
     ownership.diverged_timeline = position.origin.timeline;
   }
   if (!is_comparable || !head.ok() || *head != position.head || position.has_problem ||
-      position.name != ownership.name || ownership.is_renamed ||
+      position.name != ownership.name || position.placement != ownership.placement ||
+      ownership.is_metadata_changed ||
       to_number(end) - to_number(position.head.sequence) > kMaxRepeatedCommitCount) {
     return {};
   }
@@ -173,8 +199,9 @@ Result<void> Archiver::publish_state() {
                    ownership->archived,
                    ownership->packed_bytes,
                    now - std::min(now, ownership->packed_time),
-                   !ownership->problem.empty()};
-    } else if (!ownership->is_renamed) {
+                   !ownership->problem.empty(),
+                   ownership->placement};
+    } else if (!ownership->is_metadata_changed) {
       state.insert(earlier_state.extract(id));
     }
   }

@@ -32,7 +32,7 @@ void Archiver::start_updates() {
   };
   const TimePoint now = runtime_.now();
   const std::lock_guard guard(mutex_);
-  for (const auto& [id, ownership] : *ownerships_) {
+  for (const auto& [id, ownership] : active_ownerships_) {
     const bool is_full =
         ownership->packed_bytes >= options_.segment_bytes && ownership->failure_count == 0;
     if (!ownership->has_read_states || ownership->is_updating ||
@@ -61,6 +61,7 @@ bool Archiver::request_segments(TimePoint time) {
   for (const auto& [id, ownership] : *ownerships_) {
     if (ownership->packed_time <= time && find_owned_copy(*ownership) != nullptr) {
       ownership->update_time = std::min(ownership->update_time, time);
+      activate_ownership(ownership);
       has_segments = false;
     }
   }
@@ -78,6 +79,7 @@ Result<void> Archiver::erase_history(AccountId account, const CancellationCheck&
     const std::shared_ptr<Ownership> ownership =
         entry == ownerships_->end() ? nullptr : entry->second;
     if (ownership && ownership->has_read_states && !std::exchange(ownership->is_updating, true)) {
+      activate_ownership(ownership);
       lock.unlock();
       return update_account(*ownership, UpdateKind::kErase, check_cancelled);
     }
@@ -113,6 +115,7 @@ Result<void> Archiver::update_account(Ownership& ownership, UpdateKind kind,
                                options_,
                                *account,
                                state.name,
+                               state.placement,
                                {server_, state.previous_owner},
                                state.is_known_to_be_archived,
                                state.diverged_timeline,

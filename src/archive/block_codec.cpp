@@ -30,6 +30,13 @@ struct BlockHeader {
 };
 static_assert(sizeof(BlockHeader) == 64);
 
+// Creating one takes as long as compressing 4 kB, and a pack has a block for each account.
+ZSTD_CCtx* get_compression_context() {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  return context.get();
+}
+
 std::string derive_key(std::string_view secret, std::string_view purpose) {
   std::string key(kKeyBytes, '\0');
   const bool is_derived =
@@ -92,8 +99,9 @@ std::string BlockCodec::encode_block(std::string_view plain, std::string_view la
                      .label_hash = compute_hash64(label),
                      .key_id = key_id_};
   std::string block(sizeof header + ZSTD_compressBound(plain.size()), '\0');
-  const std::size_t size = ZSTD_compress(&block[sizeof header], block.size() - sizeof header,
-                                         plain.data(), plain.size(), kCompressionLevel);
+  const std::size_t size = ZSTD_compressCCtx(get_compression_context(), &block[sizeof header],
+                                             block.size() - sizeof header, plain.data(),
+                                             plain.size(), kCompressionLevel);
   TDB_CHECK(ZSTD_isError(size) == 0, "{}", ZSTD_getErrorName(size));
   block.resize(sizeof header + size);
   if (key_id_ != 0) {

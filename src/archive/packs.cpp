@@ -102,9 +102,10 @@ Result<PackCatalog> read_pack_catalog(Repository& repository, const std::string&
       [&](std::size_t index) { indexes[index] = read_pack_index(repository, objects[index].key); },
       Placement::kBulkLoop);
   PackCatalog catalog;
-  for (Result<std::vector<PackEntry>>& entries : indexes) {
+  for (std::size_t index = 0; index < objects.size(); ++index) {
+    Result<std::vector<PackEntry>>& entries = indexes[index];
     if (entries.has_error(ErrorCode::kCorruption)) {
-      catalog.damage.push_back(entries.error());
+      catalog.damage.emplace(objects[index].key, entries.error());
     } else if (!entries.has_error(ErrorCode::kNotFound)) {
       TDB_TRY(entries);
       for (PackEntry& entry : *entries) {
@@ -131,14 +132,21 @@ Result<void> add_packed_extents(Repository& repository, const std::set<std::stri
   return {};
 }
 
+EncodedBatch encode_batch(Repository& repository, const CommitBatch& batch) {
+  EncodedBatch encoded{{batch.account_name, batch.extent},
+                       repository.encode_block(batch.records, batch.extent.get_label()),
+                       batch.records.size()};
+  encoded.entry.extent.block.size = encoded.block.size();
+  return encoded;
+}
+
 Result<std::string> write_pack(Repository& repository, std::string_view server,
-                               const std::vector<CommitBatch>& batches) {
+                               const std::vector<EncodedBatch>& batches) {
   std::vector<PackEntry> entries;
   std::string blocks;
-  for (const auto& [account_name, extent, records] : batches) {
-    const std::string block = repository.encode_block(records, extent.get_label());
-    blocks += block;
-    entries.emplace_back(PackEntry{account_name, extent}).extent.block.size = block.size();
+  for (const EncodedBatch& batch : batches) {
+    entries.push_back(batch.entry);
+    blocks += batch.block;
   }
   return put_pack(repository, get_pack_prefix(server), repository.get_runtime().get_wall_time(),
                   entries, blocks);

@@ -15,9 +15,17 @@ struct PackEntry {
   Extent extent;
 };
 
+// One account's part of a pack.
+struct EncodedBatch {
+  PackEntry entry;
+  std::string block;
+  std::size_t record_bytes = 0;  // Before compression.
+};
+
+EncodedBatch encode_batch(Repository& repository, const CommitBatch& batch);
 // Returns the pack's key.
 Result<std::string> write_pack(Repository& repository, std::string_view server,
-                               const std::vector<CommitBatch>& batches);
+                               const std::vector<EncodedBatch>& batches);
 // nullopt if `key` is not a pack's.
 std::optional<WallTime> find_pack_time(const std::string& key);
 Result<std::vector<PackEntry>> read_pack_index(Repository& repository, const std::string& key);
@@ -30,7 +38,7 @@ Result<std::string> rewrite_pack(Repository& repository, const std::string& key,
 // The indexes of packs.
 struct PackCatalog {
   std::map<AccountId, std::vector<PackEntry>> accounts;
-  std::vector<Error> damage;  // One for each pack whose index is damaged.
+  std::map<std::string, Error> damage;  // By the key of each pack whose index is damaged.
 };
 
 // Reads the packs under `prefix` that were written since `start_time`.

@@ -3,18 +3,27 @@
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
+#include <limits>
+
 #include "archive/packs.h"
+#include "archive/placement.h"
+#include "archive/restore_evidence.h"
 #include "archive/segments.h"
+#include "archive/server_state.h"
 
 namespace tenantdb::archive {
 namespace {
 
 constexpr std::size_t kAppendBytes = std::size_t{1} << 20;
 
+std::string format_time_option(WallTime time) {
+  return absl::FormatTime("--to-time %Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(time),
+                          absl::UTCTimeZone());
+}
+
 // The newest history, and its last snapshot from before `time`.
-Result<ArchivedAccount> find_state(Repository& repository, const AccountListing& listing,
+Result<ArchivedAccount> find_state(Repository& repository, const AccountListing& listing, Tip tip,
                                    WallTime time) {
-  const Tip tip = find_tip(listing);
   ArchivedAccount account;
   TDB_ASSIGN(account.chain, find_chain(repository, listing, tip.head, tip.timeline));
   for (const Snapshot& snapshot : account.chain.snapshots) {
@@ -27,8 +36,47 @@ Result<ArchivedAccount> find_state(Repository& repository, const AccountListing&
   return account;
 }
 
+// A copy omits the history before its base, and packs are deleted once a snapshot covers them. So
+// this prefers a base at or before `segment_end`, or else the earliest that leads to the end.
+void choose_base_within(ArchivedAccount& account, Sequence segment_end) {
+  const Chain& chain = account.chain;
+  for (auto snapshot = chain.snapshots.rbegin(); snapshot != chain.snapshots.rend(); ++snapshot) {
+    if (account.get_base_head().sequence > segment_end &&
+        snapshot->head.sequence < account.get_base_head().sequence &&
+        snapshot->head.sequence >= chain.get_readable_start()) {
+      account.base = *snapshot;
+    }
+  }
+  if (account.get_base_head().sequence > segment_end &&
+      chain.get_contiguous_start() == Sequence{0}) {
+    account.base.reset();
+  }
+}
+
+// The snapshot of a later change of the name may be damaged or missing.
+Result<void> update_name(Repository& repository, const AccountListing& listing,
+                         const RestoreEvidence& evidence, WallTime time, WallTime known_time,
+                         std::string& name) {
+  for (const Snapshot& snapshot : listing.damaged_snapshots) {
+    if (snapshot.upload_time <= known_time || snapshot.upload_time > time) {
+      continue;
+    }
+    if (const auto manifest = read_manifest(repository, snapshot); !is_object_lost(manifest)) {
+      TDB_TRY(manifest);
+      name = manifest->account_name;
+      known_time = snapshot.upload_time;
+    }
+  }
+  if (evidence.position && evidence.position->origin.epoch >= find_tip(listing).max_epoch &&
+      evidence.position_time > known_time && evidence.position_time <= time) {
+    name = evidence.position->name;
+  }
+  return {};
+}
+
 Result<void> add_account(Repository& repository, AccountListing listing,
-                         const std::vector<PackEntry>& packed, WallTime time, RestorePlan& plan) {
+                         const std::vector<PackEntry>& packed, const RestoreEvidence& evidence,
+                         WallTime time, RestorePlan& plan) {
   if (listing.is_purged || listing.creation_time > time) {
     return {};
   }
@@ -37,7 +85,15 @@ Result<void> add_account(Repository& repository, AccountListing listing,
     listing.extents.push_back(entry.extent);
     names_by_pack[entry.extent.key] = entry.account_name;
   }
-  TDB_ASSIGN(ArchivedAccount account, find_state(repository, listing, time));
+  Tip tip = find_tip(listing);
+  if (const std::optional<ArchivedPosition>& position = evidence.position;
+      position && position->head.sequence > tip.head.sequence &&
+      (position->origin.timeline == tip.timeline || tip.head == Head{})) {
+    tip = {position->origin.timeline, position->head};  // The chain then ends with a gap.
+  }
+  TDB_ASSIGN(ArchivedAccount account, find_state(repository, listing, tip, time));
+  account.damaged_pack_key = evidence.damaged_pack_key;
+  account.last_intact_time = evidence.last_intact_time;
   const Extent* last = nullptr;
   for (const Chain::Link& link : account.chain.links) {
     if (link.extent.first_time <= time &&
@@ -58,8 +114,11 @@ Result<void> add_account(Repository& repository, AccountListing listing,
   } else {
     TDB_ASSIGN(name, read_account_name(repository, *last));
   }
+  TDB_TRY(update_name(repository, listing, evidence, time,
+                      account.base ? account.base->upload_time : last->last_time, name));
   account.name_time = std::max(listing.creation_time,
                                last != nullptr ? last->first_time : account.base->upload_time);
+  account.placement_key = find_placement_key(listing);
   // The drop of a name's earlier holder may be within the archive's lag.
   if (account.name_time >= plan.accounts[name].name_time) {
     plan.accounts[name] = std::move(account);
@@ -71,7 +130,8 @@ Result<void> add_account(Repository& repository, AccountListing listing,
 
 Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
   TDB_TRY(repository.read_object(kMarkerKey));
-  // Packs come first: one that is deleted meanwhile has its commits in segments.
+  TDB_ASSIGN(const auto states, read_published_states(repository));
+  // Packs come next: one that is deleted meanwhile has its commits in segments.
   TDB_ASSIGN(PackCatalog catalog, read_pack_catalog(repository));
   TDB_ASSIGN(auto objects, repository.list_objects(kAccountPrefix));
   std::map<AccountId, std::vector<ObjectInfo>> account_objects;
@@ -82,10 +142,17 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
       catalog.accounts.try_emplace(AccountId{id});
     }
   }
-  RestorePlan plan{.errors = std::move(catalog.damage)};
+  std::map<AccountId, RestoreEvidence> evidence = collect_evidence(states, catalog);
+  for (const auto& [id, account] : evidence) {
+    catalog.accounts.try_emplace(id);
+  }
+  RestorePlan plan;
+  for (const auto& [key, error] : catalog.damage) {
+    plan.errors.push_back(error);
+  }
   for (const auto& [id, packed] : catalog.accounts) {
-    const Result<void> result =
-        add_account(repository, parse_listing(id, account_objects[id]), packed, time, plan);
+    const Result<void> result = add_account(repository, parse_listing(id, account_objects[id]),
+                                            packed, evidence[id], time, plan);
     if (!result.ok()) {
       plan.errors.push_back(make_error(result.error().code, "account_id={:016x}: {}", to_number(id),
                                        result.error().message));
@@ -96,11 +163,24 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
 }
 
 Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId account,
-                                          const std::set<std::string>& servers) {
+                                          const std::set<std::string>& servers,
+                                          Sequence min_sequence) {
   TDB_ASSIGN(const auto objects, repository.list_objects(get_account_prefix(account)));
   AccountListing listing = parse_listing(account, objects);
+  const Sequence segment_end = find_tip({.extents = listing.extents}).head.sequence;
   TDB_TRY(add_packed_extents(repository, servers, account, listing));
-  TDB_ASSIGN(ArchivedAccount state, find_state(repository, listing, WallTime::max()));
+  // A snapshot can be ahead of all uploaded commits, and the caller has those in between.
+  Tip tip = find_tip(listing);
+  if (const Tip log_tip = find_tip({.extents = listing.extents});
+      log_tip.timeline == tip.timeline && log_tip.head.sequence >= min_sequence &&
+      log_tip.head != tip.head) {
+    TDB_ASSIGN(const Chain chain, find_chain(repository, listing, log_tip.head, log_tip.timeline));
+    tip = chain.is_restorable() && log_tip.head.sequence >= chain.floor && log_tip.head != Head{}
+              ? log_tip
+              : tip;
+  }
+  TDB_ASSIGN(ArchivedAccount state, find_state(repository, listing, tip, WallTime::max()));
+  choose_base_within(state, segment_end);
   if (!state.chain.is_restorable()) {
     return make_error(ErrorCode::kNotFound, "the archived history has a gap: account_id={:016x}",
                       to_number(account));
@@ -108,8 +188,29 @@ Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId acco
   return state;
 }
 
+Result<ArchivedAccount> find_last_state(Repository& repository, AccountId account,
+                                        std::set<std::string> servers) {
+  constexpr Sequence kMaxSequence{std::numeric_limits<std::uint64_t>::max()};
+  Result<ArchivedAccount> state = find_latest_state(repository, account, servers, kMaxSequence);
+  TDB_ASSIGN(const auto published_states, read_published_states(repository));
+  bool is_incomplete = state.has_error(ErrorCode::kNotFound);
+  for (const auto& [server, published] : published_states) {
+    servers.insert(server);
+    const auto position = published.accounts.find(account);
+    is_incomplete |= state.ok() && position != published.accounts.end() &&
+                     position->second.head.sequence > state->chain.end.sequence;
+  }
+  return is_incomplete ? find_latest_state(repository, account, servers, kMaxSequence) : state;
+}
+
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time) {
+  if (time > source.last_intact_time) {
+    return make_error(ErrorCode::kCorruption,
+                      "a damaged pack may hold its last commits: key={}; the earlier ones can be "
+                      "restored with {}",
+                      source.damaged_pack_key, format_time_option(source.last_intact_time));
+  }
   Head target = source.get_base_head();
   WallTime latest_time = source.base ? source.base->upload_time : WallTime();
   const auto reader = open_chain_reader(repository, source.chain, target.sequence);
@@ -120,10 +221,8 @@ Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& 
         return target;
       }
       return make_error(ErrorCode::kCorruption,
-                        "{}; the commits before them can be restored with --to-time {}",
-                        record.error().message,
-                        absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(latest_time),
-                                         absl::UTCTimeZone()));
+                        "{}; the commits before them can be restored with {}",
+                        record.error().message, format_time_option(latest_time));
     }
     TDB_TRY(record);
     if (!*record || (*record)->header.time > time) {

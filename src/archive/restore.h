@@ -13,6 +13,11 @@ struct ArchivedAccount {
   Chain chain;
   std::optional<Snapshot> base;  // Otherwise the history begins with the empty account.
   WallTime name_time;            // When it was last known to have its name.
+  std::string placement_key;     // For read_placement(). Only in a RestorePlan.
+
+  // It may have later commits; see RestoreEvidence.
+  std::string damaged_pack_key;
+  WallTime last_intact_time = WallTime::max();
 
   Head get_base_head() const { return base ? base->head : Head{}; }
 };
@@ -24,9 +29,15 @@ struct RestorePlan {
 
 // Finds the accounts that existed at `time`, which is WallTime::max() for the latest state.
 Result<RestorePlan> plan_restore(Repository& repository, WallTime time);
-// The latest state of one account, with the commits that `servers` have only packed so far.
+// The latest state of one account, with the commits that `servers` have only packed so far. It may
+// end as early as `min_sequence`, where a later state would leave a gap in the history.
 Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId account,
-                                          const std::set<std::string>& servers);
+                                          const std::set<std::string>& servers,
+                                          Sequence min_sequence);
+// The state after the last archived commit. Reads the packs of all servers only if those of
+// `servers` leave a gap, or end before a published position.
+Result<ArchivedAccount> find_last_state(Repository& repository, AccountId account,
+                                        std::set<std::string> servers);
 // Returns the commit before the first one after `time`. Reads and checks the log up to it.
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time);

@@ -30,6 +30,22 @@ Result<void> add_later_packs(Repository& repository, const std::string& server, 
   return {};
 }
 
+Result<PublishedState> read_state_object(Repository& repository, const std::string& key) {
+  TDB_ASSIGN(const auto message, repository.read_message<stored::ServerState>(key, {}, key));
+  PublishedState state{.time = decode_time(message.time())};
+  for (const stored::ServerState::Account& account : message.accounts()) {
+    const AccountId id{account.id()};
+    state.accounts[id] = {account.name(),
+                          {id, Timeline{account.timeline()}, Epoch{account.epoch()}},
+                          {Sequence{account.sequence()}, account.hash()},
+                          account.packed_bytes(),
+                          std::chrono::milliseconds(account.packed_age_ms()),
+                          account.has_problem(),
+                          account.placement()};
+  }
+  return state;
+}
+
 }  // namespace
 
 Result<void> write_server_state(Repository& repository, const std::string& server,
@@ -47,6 +63,7 @@ Result<void> write_server_state(Repository& repository, const std::string& serve
     account.set_packed_bytes(position.packed_bytes);
     account.set_packed_age_ms(position.packed_age / 1ms);
     account.set_has_problem(position.has_problem);
+    account.set_placement(position.placement);
   }
   const std::string key =
       get_state_prefix(server) + format_name("state", {repository.get_runtime().generate_random()});
@@ -57,27 +74,34 @@ Result<void> write_server_state(Repository& repository, const std::string& serve
 // Any of several states will do: an older one only makes the reader repeat some work.
 Result<ServerState> read_server_state(Repository& repository, const std::string& server) {
   TDB_ASSIGN(const auto objects, repository.list_objects(get_state_prefix(server)));
-  ServerState state;
   if (objects.empty()) {
-    return state;
+    return ServerState();
   }
-  const std::string& key = objects.front().key;
-  const auto message = repository.read_message<stored::ServerState>(key, {}, key);
-  if (is_object_lost(message)) {
-    return state;
+  Result<PublishedState> state = read_state_object(repository, objects.front().key);
+  if (is_object_lost(state)) {
+    return ServerState();
   }
-  TDB_TRY(message);
-  for (const stored::ServerState::Account& account : message->accounts()) {
-    const AccountId id{account.id()};
-    state[id] = {account.name(),
-                 {id, Timeline{account.timeline()}, Epoch{account.epoch()}},
-                 {Sequence{account.sequence()}, account.hash()},
-                 account.packed_bytes(),
-                 std::chrono::milliseconds(account.packed_age_ms()),
-                 account.has_problem()};
+  TDB_TRY(state);
+  TDB_TRY(add_later_packs(repository, server, state->time, state->accounts));
+  return std::move(state->accounts);
+}
+
+Result<std::map<std::string, PublishedState>> read_published_states(Repository& repository) {
+  TDB_ASSIGN(const auto objects, repository.list_objects(kStatePrefix));
+  std::map<std::string, PublishedState> states;
+  for (const ObjectInfo& object : objects) {
+    Result<PublishedState> state = read_state_object(repository, object.key);
+    if (is_object_lost(state)) {
+      continue;
+    }
+    TDB_TRY(state);
+    const std::size_t start = std::string_view(kStatePrefix).size();
+    PublishedState& newest = states[object.key.substr(start, object.key.rfind('/') - start)];
+    if (state->time >= newest.time) {
+      newest = std::move(*state);
+    }
   }
-  TDB_TRY(add_later_packs(repository, server, decode_time(message->time()), state));
-  return state;
+  return states;
 }
 
 Result<void> delete_server_state(Repository& repository, const std::string& server,

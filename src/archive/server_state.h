@@ -15,10 +15,18 @@ struct ArchivedPosition {
   std::uint64_t packed_bytes = 0;  // Of the commits that only packs have.
   Duration packed_age{};           // Of the oldest of them.
   bool has_problem = false;
+  std::string placement;  // From encode_placement().
 };
 
 using ServerState = std::map<AccountId, ArchivedPosition>;
 
+struct PublishedState {
+  ServerState accounts;
+  WallTime time;  // It reflects the server's packs from before then.
+};
+
+// By server, without what they have packed since. Damaged states are omitted.
+Result<std::map<std::string, PublishedState>> read_published_states(Repository& repository);
 // Also deletes the server's earlier states.
 Result<void> write_server_state(Repository& repository, const std::string& server,
                                 const ServerState& state);

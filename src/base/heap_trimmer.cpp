@@ -19,6 +19,8 @@ namespace {
 constexpr unsigned kAllArenas = 4096;
 // Free pages beyond this, and beyond the pages in use, are returned at once.
 constexpr std::size_t kMinReserveBytes = std::size_t{32} << 20;
+// The same for an idle process.
+constexpr std::size_t kIdleReserveBytes = std::size_t{4} << 20;
 
 // Zero for an arena that does not exist.
 template <typename T = std::size_t>
@@ -64,14 +66,15 @@ void HeapTrimmer::release_own_free_pages() {
   }
 }
 
-bool HeapTrimmer::trim_heap() {
+bool HeapTrimmer::trim_heap(bool is_idle) {
   if (mallctl == nullptr) {
     return false;
   }
   std::uint64_t epoch = 0;
   mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Refreshes the statistics.
   const std::size_t active_bytes = read_statistic("stats.active");
-  const std::size_t reserve_bytes = std::max(kMinReserveBytes, active_bytes);
+  const std::size_t reserve_bytes =
+      is_idle ? kIdleReserveBytes : std::max(kMinReserveBytes, active_bytes);
   std::size_t total_free_bytes = get_free_bytes(kAllArenas);
   const auto arena_count = read_statistic<unsigned>("arenas.narenas");
   ++call_count_;

@@ -27,8 +27,8 @@ class HeapTrimmer {
   static void release_own_free_pages();
 
   // Call it every few seconds. May compute for tens of milliseconds. Returns true each time
-  // that the memory in use has fallen by half.
-  bool trim_heap();
+  // that the memory in use has fallen by half. With `is_idle`, it keeps fewer free pages.
+  bool trim_heap(bool is_idle);
 
  private:
   std::map<unsigned, Samples> samples_;  // By arena index.

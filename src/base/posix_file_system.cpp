@@ -25,6 +25,10 @@
 namespace tenantdb {
 namespace {
 
+// A kernel without preemption can hold a CPU for the whole of a copy to or from the page cache. One
+// large write kept an event loop from its CPU for 17 ms.
+constexpr std::size_t kMaxCachedCallBytes = std::size_t{256} << 10;
+
 Error make_io_error(const char* operation, const std::string& path, int error_number = errno) {
   ErrorCode code = ErrorCode::kIoError;
   if (error_number == ENOENT) {
@@ -55,15 +59,18 @@ void count_read_bytes(std::size_t byte_count) {
 
 class PosixFile final : public File, public PageCacheReader {
  public:
-  PosixFile(Descriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  PosixFile(Descriptor descriptor, std::string path, std::size_t max_call_bytes)
+      : descriptor_(std::move(descriptor)),
+        path_(std::move(path)),
+        max_call_bytes_(max_call_bytes) {}
 
   Result<std::size_t> read_at(std::uint64_t offset, std::span<char> buffer) override {
-    yield_thread_if_due();
     std::size_t total = 0;
     while (total < buffer.size()) {
+      yield_thread_if_due();
+      const std::size_t call_bytes = std::min(max_call_bytes_, buffer.size() - total);
       const ssize_t count = TEMP_FAILURE_RETRY(
-          pread(descriptor_.get(), buffer.data() + total, buffer.size() - total, offset + total));
+          pread(descriptor_.get(), buffer.data() + total, call_bytes, offset + total));
       TDB_TRY(check_return_value(count, "read", path_));
       if (count == 0) {
         break;
@@ -83,11 +90,12 @@ class PosixFile final : public File, public PageCacheReader {
   }
 
   Result<void> write_at(std::uint64_t offset, std::string_view data) override {
-    yield_thread_if_due();
     count_request_writes(data.size());
     while (!data.empty()) {
+      yield_thread_if_due();
+      const std::size_t call_bytes = std::min(max_call_bytes_, data.size());
       const ssize_t count =
-          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), data.size(), offset));
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), call_bytes, offset));
       TDB_TRY(check_return_value(count, "write", path_));
       data.remove_prefix(count);
       offset += count;
@@ -146,6 +154,7 @@ class PosixFile final : public File, public PageCacheReader {
  private:
   const Descriptor descriptor_;
   const std::string path_;
+  const std::size_t max_call_bytes_;
 };
 
 int get_open_flags(OpenOptions options) {
@@ -175,7 +184,8 @@ class PosixFileSystem final : public FileSystem {
     if (!options.reads_ahead) {
       posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
     }
-    return std::make_unique<PosixFile>(std::move(descriptor), path);
+    return std::make_unique<PosixFile>(std::move(descriptor), path,
+                                       options.direct ? SIZE_MAX : kMaxCachedCallBytes);
   }
 
   Result<FileStatus> get_status(const std::string& path) override {

@@ -9,6 +9,9 @@ namespace {
 
 // About 3 microseconds, which is less than suspending and waking a task on another thread costs.
 constexpr int kSpinCount = 128;
+// A real-time thread yields to no holder of a lower priority, so it must sleep after these yields.
+constexpr int kYieldCount = 64;
+constexpr Duration kContendedSleepTime = 20us;
 
 void pause_cpu() {
 #if defined(__x86_64__)
@@ -24,8 +27,10 @@ void SpinLock::lock_contended() {
   for (int attempt = 0; locked_.load(std::memory_order_relaxed) || !try_lock(); ++attempt) {
     if (attempt < kSpinCount) {
       pause_cpu();
-    } else {
+    } else if (attempt < kSpinCount + kYieldCount) {
       std::this_thread::yield();  // The holder has been preempted.
+    } else {
+      std::this_thread::sleep_for(kContendedSleepTime);
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <cstdlib>
+#include <ctime>
 #include <random>
 #include <thread>
 
@@ -20,6 +21,8 @@ namespace tenantdb {
 namespace {
 
 constexpr Duration kMemoryTrimInterval = 5s;
+// A process that uses less CPU time in that interval is idle.
+constexpr std::clock_t kMaxIdleCpuTime = CLOCKS_PER_SEC / 4;
 constexpr std::size_t kLoopsPerBulkLoop = 2;
 
 }  // namespace
@@ -46,9 +49,11 @@ SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops, Duration b
   memory_trimmer_ = std::thread([this] {
     set_up_thread("memory trimmer", ThreadKind::kBulk);
     HeapTrimmer heap;
+    std::clock_t cpu_time = std::clock();
     while (!is_stopping_.wait_until(std::chrono::steady_clock::now() + kMemoryTrimInterval)) {
       Fiber::unmap_unused_stacks();
-      if (heap.trim_heap()) {
+      const std::clock_t previous_cpu_time = std::exchange(cpu_time, std::clock());
+      if (heap.trim_heap(/*is_idle=*/cpu_time - previous_cpu_time < kMaxIdleCpuTime)) {
         for (const std::unique_ptr<EventLoop>& loop : loops_) {
           loop->spawn_fiber(HeapTrimmer::flush_thread_cache);
         }
@@ -110,7 +115,12 @@ EventLoop& SystemRuntime::select_loop(Placement placement) {
     return *EventLoop::get_current();
   }
   const auto& loops = placement == Placement::kBulkLoop ? bulk_loops_ : loops_;
-  const std::size_t first_index = next_loop_index_.fetch_add(1, std::memory_order_relaxed);
+  // Ties go to the same loop, so that consecutive connections find its caches warm, and those of
+  // the owner's corresponding loop. It is random, or all gateways would prefer the same one.
+  static const std::size_t preferred_index = generate_random();
+  const std::size_t first_index = placement == Placement::kBulkLoop
+                                      ? next_loop_index_.fetch_add(1, std::memory_order_relaxed)
+                                      : preferred_index;
   EventLoop* best = nullptr;
   for (std::size_t step = 0; step < loops.size(); ++step) {
     EventLoop* loop = loops[(first_index + step) % loops.size()].get();

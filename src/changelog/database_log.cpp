@@ -122,6 +122,15 @@ void DatabaseLog::remove_first_segment() {
   segments_.erase(segments_.begin());
 }
 
+void DatabaseLog::cut_first_segment(const RecordHeader& first, std::uint64_t size) {
+  Segment& segment = segments_.front();
+  segment.offset = segment.get_end() - size;
+  segment.size = size;
+  segment.first_position = first.position;
+  segment.first_sequence = first.sequence;
+  segment.first_time = first.time;
+}
+
 void DatabaseLog::encode(std::string& output) const {
   append_varint(output, to_number(last_index_.sequence));
   append_varint(output, last_index_.part);

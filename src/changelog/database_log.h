@@ -82,6 +82,9 @@ class DatabaseLog {
   const std::vector<Block>& freeze_blocks();
   void mark_synced(LogOffset end);
   void remove_first_segment();
+  // Keeps the last `size` bytes of the first segment, which begin with the commit of `first`.
+  // Requires: nothing has been appended since decode().
+  void cut_first_segment(const RecordHeader& first, std::uint64_t size);
 
   // Everything except the records. Decoding assumes that all of them have been synced.
   void encode(std::string& output) const;

@@ -42,6 +42,22 @@ struct SegmentSource {
   const std::string& path;
 };
 
+// The same for the first `size` bytes of a file that may be absent from the page cache.
+struct BackgroundSegmentSource : SegmentSource {
+  Result<void> read_bytes(DatabaseId /*database*/, LogOffset offset, std::size_t max_bytes,
+                          std::string& output) const {
+    const std::size_t old_size = output.size();
+    output.resize(old_size + std::min<std::uint64_t>(max_bytes, size - offset));
+    TDB_ASSIGN(const std::size_t byte_count,
+               file_system.read_in_background(file, offset, std::span(output).subspan(old_size)));
+    output.resize(old_size + byte_count);
+    return {};
+  }
+
+  File& file;
+  std::uint64_t size;
+};
+
 // Steps through one database's log, published or not.
 template <typename Source>
 class Cursor {
@@ -383,14 +399,9 @@ Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Se
   return {};
 }
 
-Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::string& directory,
-                                        const std::string& name) {
+Result<RecordHeader> read_first_header(FileSystem& file_system, const std::string& directory,
+                                       const std::string& name) {
   const std::string path = directory + "/" + name;
-  if (name.ends_with(kFragmentFileSuffix)) {
-    TDB_ASSIGN(const FileStatus status, file_system.get_status(path));
-    TDB_TRY(verify_fragment_file(file_system, path, status.size));
-    return LogPosition{0};
-  }
   const SegmentSource source{file_system, path};
   std::string first_bytes;
   TDB_TRY(source.read_bytes({}, 0, kRecordHeaderBytes, first_bytes));
@@ -400,6 +411,39 @@ Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::stri
                       "a change log segment starts with another record: path={} position={}", path,
                       to_number(first.position));
   }
+  return first;
+}
+
+Result<CommitStart> find_last_commit(FileSystem& file_system, const std::string& directory,
+                                     const SegmentFile& segment, Sequence through) {
+  CommitStart start;
+  TDB_ASSIGN(start.header, read_first_header(file_system, directory, segment.name));
+  const std::string path = directory + "/" + segment.name;
+  TDB_ASSIGN(const auto file, file_system.open_file(path, {.reads_ahead = false}));
+  const BackgroundSegmentSource source{{file_system, path}, *file, segment.size};
+  Cursor cursor(source, start.header.database, 0, kMaxReadBytes);
+  for (std::uint64_t offset = 0;; offset += cursor.get_record()->header.size) {
+    TDB_TRY(cursor.read_next());
+    const std::optional<Record>& record = cursor.get_record();
+    if (!record.has_value() || record->header.sequence > through) {
+      return start;
+    }
+    if (record->header.sequence != start.header.sequence) {
+      start = {offset, record->header};
+    }
+  }
+}
+
+Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::string& directory,
+                                        const std::string& name) {
+  const std::string path = directory + "/" + name;
+  if (name.ends_with(kFragmentFileSuffix)) {
+    TDB_ASSIGN(const FileStatus status, file_system.get_status(path));
+    TDB_TRY(verify_fragment_file(file_system, path, status.size));
+    return LogPosition{0};
+  }
+  TDB_ASSIGN(const RecordHeader first, read_first_header(file_system, directory, name));
+  const SegmentSource source{file_system, path};
   Cursor cursor(source, first.database, 0, kMaxReadBytes);
   for (LogPosition last = first.position;; last = cursor.get_record()->header.position) {
     TDB_TRY(cursor.read_next());

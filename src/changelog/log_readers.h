@@ -32,6 +32,18 @@ Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Se
 Result<Record> attach_payload(const LogSet& logs, const Record& record,
                               std::shared_ptr<const std::string>& buffer);
 
+struct CommitStart {
+  std::uint64_t file_offset = 0;
+  RecordHeader header;  // Of the commit's first record in that file.
+};
+
+// Returns the header of the first record in the segment file `name`, whose hash is not checked.
+// Blocks.
+Result<RecordHeader> read_first_header(FileSystem& file_system, const std::string& directory,
+                                       const std::string& name);
+// Finds the last commit up to `through` in `segment`, or else its first one. Blocks.
+Result<CommitStart> find_last_commit(FileSystem& file_system, const std::string& directory,
+                                     const SegmentFile& segment, Sequence through);
 // Checks a segment file by itself, and returns the position of its last record; for a fragment
 // file, that is 0. Blocks.
 Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::string& directory,

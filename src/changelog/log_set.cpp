@@ -16,6 +16,15 @@ constexpr std::size_t kMaxOpenFiles = 32;
 // version 2 reader accepts. The log's last sequence says for which removal the time is valid.
 constexpr DatabaseId kRemovedTimeLog{0xffff'fffe};
 
+bool is_partly_archived(DatabaseId database, const DatabaseLog& log, SequenceRange archived) {
+  if (database == kFragmentStubLog || log.get_segments().empty()) {
+    return false;
+  }
+  const Segment& segment = log.get_segments().front();
+  return segment.first_sequence > archived.after && segment.first_sequence < archived.through &&
+         segment.last_sequence > archived.through;
+}
+
 }  // namespace
 
 std::string get_segment_name(DatabaseId database, LogPosition first_position) {
@@ -179,26 +188,66 @@ Sequence LogSet::get_start_sequence() const {
   return start;
 }
 
-Result<std::vector<SegmentFile>> LogSet::list_archived_files(std::string_view manifest,
-                                                             SequenceRange range) const {
-  TDB_ASSIGN(const auto logs, open(runtime_, file_system_, directory_, limits_, manifest));
-  std::vector<SegmentFile> files = logs->list_files();
-  logs->publish(range.through);
-  logs->apply_retention({.archived = range, .pinned_after = range.through});
-  absl::flat_hash_set<std::string> remaining_names;
-  for (SegmentFile& file : logs->list_files()) {
-    remaining_names.insert(std::move(file.name));
-  }
-  std::erase_if(files,
-                [&](const SegmentFile& file) { return remaining_names.contains(file.name); });
-  return files;
+Result<std::unique_ptr<LogSet>> LogSet::open_manifest(std::string_view manifest) const {
+  return open(runtime_, file_system_, directory_, limits_, manifest);
 }
 
 std::vector<SegmentFile> LogSet::list_archived_files(SequenceRange range) const {
   std::unique_lock lock(mutex_);
   const std::string manifest = encode_manifest();
   lock.unlock();
-  return list_archived_files(manifest, range).value();
+  return open_manifest(manifest).value()->remove_archived_files(range);
+}
+
+std::vector<SegmentFile> LogSet::list_partly_archived_files(SequenceRange archived) const {
+  std::vector<SegmentFile> files;
+  const std::lock_guard guard(mutex_);
+  for (const auto& [database, log] : logs_) {
+    if (is_partly_archived(database, log, archived)) {
+      const Segment& segment = log.get_segments().front();
+      files.push_back({get_segment_name(database, segment.first_position), segment.size});
+    }
+  }
+  return files;
+}
+
+std::vector<SegmentFile> LogSet::list_absent_files(std::vector<SegmentFile> files) const {
+  absl::flat_hash_set<std::string> listed_names;
+  for (SegmentFile& file : list_files()) {
+    listed_names.insert(std::move(file.name));
+  }
+  std::erase_if(files, [&](const SegmentFile& file) { return listed_names.contains(file.name); });
+  return files;
+}
+
+std::vector<SegmentFile> LogSet::remove_archived_files(SequenceRange range) {
+  std::vector<SegmentFile> files = list_files();
+  publish(std::max(get_published_sequence(), range.through));
+  apply_retention({.archived = range, .pinned_after = range.through});
+  return list_absent_files(std::move(files));
+}
+
+bool LogSet::cut_segment(SequenceRange archived, const RecordHeader& first, std::uint64_t size) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = logs_.find(first.database);
+  if (entry == logs_.end() || !is_partly_archived(first.database, entry->second, archived)) {
+    return false;
+  }
+  DatabaseLog& log = entry->second;
+  if (const Segment& segment = log.get_segments().front();
+      first.sequence <= segment.first_sequence || first.sequence > archived.through ||
+      size >= segment.size) {
+    return false;
+  }
+  log.cut_first_segment(first, size);
+  fragments_.release_commits(first.database, first.sequence);
+  // The commit of `first` counts as removed, since the time of the one before it is unknown.
+  if (first.sequence > removed_sequence_) {
+    removed_sequence_ = first.sequence;
+    removed_time_ = first.time;
+  }
+  may_have_unlisted_files_ = true;
+  return true;
 }
 
 WallTime LogSet::get_removed_time() const {

@@ -104,11 +104,14 @@ class LogSet {
   std::uint64_t get_segment_count() const { return segment_count_; }
   // A close upper bound of the size of the commits after `sequence`.
   std::uint64_t get_bytes_after(Sequence sequence) const;
-  // The files that RetentionPolicy::archived = `range` would remove from the logs of `manifest`.
-  Result<std::vector<SegmentFile>> list_archived_files(std::string_view manifest,
-                                                       SequenceRange range) const;
-  // The same for the current logs.
+  // Opens the same directory at `manifest`, to find out what a removal would leave.
+  Result<std::unique_ptr<LogSet>> open_manifest(std::string_view manifest) const;
+  // The files that RetentionPolicy::archived = `range` would remove.
   std::vector<SegmentFile> list_archived_files(SequenceRange range) const;
+  // The first segments of the databases that begin within `archived` and end after it.
+  std::vector<SegmentFile> list_partly_archived_files(SequenceRange archived) const;
+  // Returns those of `files` that list_files() lacks.
+  std::vector<SegmentFile> list_absent_files(std::vector<SegmentFile> files) const;
   LogExtent get_extent(DatabaseId database) const;
   std::vector<SegmentFile> list_files() const;
   // Every commit after this one is retained in full.
@@ -124,6 +127,13 @@ class LogSet {
   RemovedHistory apply_retention(const RetentionPolicy& policy);
   // The same for the fragments of abandoned transactions. Returns whether there were any.
   bool release_abandoned_fragments();
+  // Publishes and removes the commits of `range` as RetentionPolicy::archived does, and returns the
+  // files that are no longer listed.
+  std::vector<SegmentFile> remove_archived_files(SequenceRange range);
+  // Replaces one of list_partly_archived_files() by the file of its last `size` bytes, which begin
+  // with the commit of `first`. Returns false unless that commit is within `archived`, and within
+  // the segment after its first one. Requires: nothing has been appended since open().
+  bool cut_segment(SequenceRange archived, const RecordHeader& first, std::uint64_t size);
   LogFlush begin_flush();
   // Suspends. After an error, the next flush writes the same records again.
   Result<void> write_flush(LogFlush flush);

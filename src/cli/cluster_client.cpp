@@ -1,6 +1,11 @@
 #include "cli/cluster_client.h"
 
+#include <unistd.h>
+
+#include <filesystem>
+
 #include "base/task_group.h"
+#include "cli/credentials.h"
 #include "cluster/directory/placement.h"
 #include "cluster/etcd/directory.h"
 #include "cluster/peer_protocol.h"
@@ -12,14 +17,9 @@ constexpr Duration kDirectoryTimeout = 5s;
 constexpr Duration kOwnerTimeout = 10s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr std::size_t kMaxParallelCalls = 256;
+constexpr std::size_t kMaxRepeatedCalls = 16;
 
 }  // namespace
-
-bool is_transient(const Error& error) {
-  return error.code == ErrorCode::kNotOwner || error.code == ErrorCode::kUnavailable ||
-         error.code == ErrorCode::kTimeout || error.code == ErrorCode::kCancelled ||
-         error.code == ErrorCode::kOutcomeUnknown;
-}
 
 Result<std::unique_ptr<ClusterClient>> ClusterClient::open(SystemRuntime& runtime,
                                                            const std::string& cluster_directory) {
@@ -29,12 +29,26 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::open(SystemRuntime& runtim
   TDB_TRY(settings.load_file(fmt::format("{}/{}", cluster_directory, kClusterFileName)));
   TDB_ASSIGN(auto access, server::ClusterAccess::open(runtime, options, /*keep_warm=*/false));
   // These roles can use neither etcd nor the admin API, and etcd would not say why.
-  if (const net::PeerRole role = access->get_role();
-      role == net::PeerRole::kMonitor || role == net::PeerRole::kEtcd) {
+  if (const net::PeerRole role = access->get_role(); role == net::PeerRole::kMonitor ||
+                                                     role == net::PeerRole::kPanel ||
+                                                     role == net::PeerRole::kEtcd) {
     TDB_TRY(net::require_role(role, net::PeerRole::kOperator,
                               "tls.certificate=" + options.tls.certificate));
   }
-  return std::make_unique<ClusterClient>(runtime, std::move(access));
+  return std::make_unique<ClusterClient>(
+      runtime, std::move(access), std::filesystem::absolute(options.tls.authority).parent_path());
+}
+
+Result<void> ClusterClient::consume_setup_token() const {
+  FileSystem& file_system = get_posix_file_system();
+  const std::string path = get_setup_token_path(certificate_directory_);
+  // A token that cannot be deleted would initialize every emptied directory.
+  if (!file_system.get_status(path).ok() || access(certificate_directory_.c_str(), W_OK) != 0) {
+    return {};
+  }
+  TDB_TRY(get_registry().initialize_directory(make_deadline()));
+  std::ignore = remove_tree(file_system, path);  // A concurrent command may have deleted it.
+  return file_system.sync_directory(certificate_directory_);
 }
 
 TimePoint ClusterClient::make_deadline() const {
@@ -75,24 +89,16 @@ Result<std::vector<cluster::ServerRecord>> ClusterClient::list_servers() const {
   return get_registry().list_servers(make_deadline());
 }
 
-Result<std::string> ClusterClient::choose_server(const std::string& requested_server) const {
+Result<std::string> ClusterClient::choose_server(const std::string& requested_server,
+                                                 const cluster::Labels& required_labels) const {
   if (!requested_server.empty()) {
     return requested_server;
   }
   TDB_ASSIGN(auto servers, list_servers());
-  cluster::remove_unconfirmed_disks(servers, runtime_.get_wall_time());
-  // A registration outlives its server by some seconds, so each draw is checked.
-  while (const auto name = cluster::choose_server(servers, runtime_.get_wall_time(),
-                                                  runtime_.generate_random())) {
-    TDB_ASSIGN(AdminClient client, make_client(*name));
-    if (client.is_ready()) {
-      return *name;
-    }
-    std::erase_if(servers, [&](const auto& server) { return server.identity.name == *name; });
-  }
-  return make_error(ErrorCode::kUnavailable,
-                    "no server accepts accounts: each is down, draining or short of disk space, or "
-                    "has a new disk that `tenantdb drain SERVER --cancel` must confirm");
+  return cluster::choose_first_owner(
+      std::move(servers), required_labels, runtime_, [this](const cluster::ServerRecord& server) {
+        return make_client(server.identity.name, server.identity.admin_address).is_ready();
+      });
 }
 
 AdminClient ClusterClient::make_client(const std::string& server_name,
@@ -109,6 +115,19 @@ Result<json::object> ClusterClient::call_server(const std::string& server_name,
                                                 const AdminRequest& request) const {
   TDB_ASSIGN(AdminClient client, make_client(server_name));
   return client.call(request);
+}
+
+Result<json::object> ClusterClient::call_any_server(const AdminRequest& request) const {
+  TDB_ASSIGN(auto servers, list_servers());
+  std::ranges::sort(servers, std::greater(), &cluster::ServerRecord::update_time);
+  Result<json::object> response = Error{ErrorCode::kUnavailable, "the cluster has no server"};
+  for (const cluster::ServerRecord& server : servers) {
+    response = make_client(server.identity.name, server.identity.admin_address).call(request);
+    if (response || !is_transient(response.error())) {
+      break;
+    }
+  }
+  return response;
 }
 
 Result<OwnerResponse> ClusterClient::call_owner(const std::string& account_name,
@@ -143,6 +162,21 @@ std::vector<Result<json::object>> ClusterClient::call_servers(
     const cluster::ServerIdentity& identity = servers[index].identity;
     results[index] = make_client(identity.name, identity.admin_address).call(request);
   });
+  return results;
+}
+
+// With a large fleet, the command's own TLS handshakes and parsing can use up a call's timeout. A
+// server therefore counts as silent only after a call that few others have competed with.
+std::vector<Result<json::object>> ClusterClient::query_servers(
+    const std::vector<cluster::ServerRecord>& servers, const AdminRequest& request) const {
+  auto results = call_servers(servers, request);
+  if (servers.size() > kMaxRepeatedCalls) {
+    run_in_parallel(runtime_, servers.size(), kMaxRepeatedCalls, [&](std::size_t index) {
+      if (!results[index]) {
+        results[index] = std::move(call_servers({servers[index]}, request).front());
+      }
+    });
+  }
   return results;
 }
 

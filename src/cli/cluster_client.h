@@ -13,9 +13,6 @@ namespace tenantdb::cli {
 // The file in a --cluster directory that names the etcd endpoints and the operator's credentials.
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 
-// Whether a request that failed with `error` may succeed after a restart, a move or a failover.
-bool is_transient(const Error& error);
-
 struct OwnerResponse {
   cluster::AccountRecord record;  // As read just before the request.
   json::object body;
@@ -26,8 +23,15 @@ class ClusterClient {
  public:
   static Result<std::unique_ptr<ClusterClient>> open(SystemRuntime& runtime,
                                                      const std::string& cluster_directory);
-  ClusterClient(Runtime& runtime, std::unique_ptr<server::ClusterAccess> access)
-      : runtime_(runtime), access_(std::move(access)) {}
+  ClusterClient(Runtime& runtime, std::unique_ptr<server::ClusterAccess> access,
+                std::string certificate_directory)
+      : runtime_(runtime),
+        access_(std::move(access)),
+        certificate_directory_(std::move(certificate_directory)) {}
+
+  // Initializes the directory if the setup token exists, and deletes the token. That happens once
+  // in a cluster's life, so a directory that is emptied later is not taken for a new one.
+  Result<void> consume_setup_token() const;
 
   Runtime& get_runtime() const { return runtime_; }
   server::ClusterAccess& get_access() const { return *access_; }
@@ -40,7 +44,8 @@ class ClusterClient {
   Result<cluster::ServerRecord> get_server(const std::string& name) const;
   Result<std::vector<cluster::ServerRecord>> list_servers() const;
   // Returns `requested_server`, or if that is empty one with free disk space and low load.
-  Result<std::string> choose_server(const std::string& requested_server) const;
+  Result<std::string> choose_server(const std::string& requested_server,
+                                    const cluster::Labels& required_labels = {}) const;
 
   AdminClient make_client(const std::string& server_name, const std::string& admin_address) const;
   Result<AdminClient> make_client(const std::string& server_name) const;
@@ -51,13 +56,19 @@ class ClusterClient {
   // With `id`, the request goes to that account under whichever name it has by then.
   Result<OwnerResponse> call_owner(const std::string& account_name, AdminRequest request,
                                    std::optional<AccountId> id = {}) const;
+  // Tries the servers until one answers, starting with the one that has reported last.
+  Result<json::object> call_any_server(const AdminRequest& request) const;
   // Calls all `servers` in parallel, and returns their results in order.
   std::vector<Result<json::object>> call_servers(const std::vector<cluster::ServerRecord>& servers,
                                                  const AdminRequest& request) const;
+  // The same for a request that changes nothing, which it repeats after a failure.
+  std::vector<Result<json::object>> query_servers(const std::vector<cluster::ServerRecord>& servers,
+                                                  const AdminRequest& request) const;
 
  private:
   Runtime& runtime_;
   const std::unique_ptr<server::ClusterAccess> access_;
+  const std::string certificate_directory_;
 };
 
 }  // namespace tenantdb::cli

@@ -15,6 +15,8 @@ Result<ClusterClient*> Context::open_cluster() {
                       "no cluster is named: pass --cluster DIR or set TENANTDB_CLUSTER");
   }
   TDB_ASSIGN(cluster_, ClusterClient::open(get_runtime(), cluster_directory));
+  // The command itself reports an unusable directory, or rebuilds it.
+  std::ignore = cluster_->consume_setup_token();
   return cluster_.get();
 }
 

@@ -53,12 +53,19 @@ std::string get_revocation_list_path(const std::string& directory) {
   return get_certificate_path(directory, "revoked");
 }
 
+std::string get_setup_token_path(const std::string& directory) {
+  return directory + "/new_cluster";
+}
+
 Result<void> write_authority(const std::string& directory, std::chrono::days validity) {
   TDB_TRY(check_absent(directory, kAuthorityName));
   TDB_ASSIGN(const auto authority, net::create_authority(validity));
   TDB_ASSIGN(const std::string list, net::extend_revocation_list(authority, "", ""));
   TDB_TRY(create_directories(get_posix_file_system(), directory));
   TDB_TRY(replace_file(get_posix_file_system(), get_revocation_list_path(directory), list));
+  TDB_TRY(replace_file(get_posix_file_system(), get_setup_token_path(directory),
+                       "The first command that reaches the cluster initializes its directory, and "
+                       "deletes this file. Do not copy it.\n"));
   return store_credentials(directory, kAuthorityName, authority);
 }
 

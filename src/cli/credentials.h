@@ -26,4 +26,7 @@ std::string get_merged_list_path(const std::string& directory);
 // net::merge_revocation_lists().
 Result<void> write_merged_list(const std::string& directory);
 
+// The file beside a new authority which shows that no command has reached its cluster yet.
+std::string get_setup_token_path(const std::string& directory);
+
 }  // namespace tenantdb::cli

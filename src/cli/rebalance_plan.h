@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "cluster/directory/labels.h"
+
 namespace tenantdb::cli {
 
 struct OwnedAccount {
@@ -11,6 +13,8 @@ struct OwnedAccount {
   std::string standby;  // Empty without one.
   std::uint64_t disk_bytes = 0;
   std::uint64_t commits_per_second = 0;
+  double cpu_count = 0;  // CPU seconds per second, on its owner.
+  cluster::Labels required_labels;
 };
 
 struct ServerInventory {
@@ -18,6 +22,7 @@ struct ServerInventory {
   std::uint64_t available_disk_bytes = 0;
   std::vector<OwnedAccount> accounts;
   std::vector<std::string> peers;  // The servers on which it places standbys.
+  cluster::Labels labels;
 };
 
 struct PlannedMove {
@@ -28,8 +33,9 @@ struct PlannedMove {
 
 // Plans at most `max_move_count` moves, each from a heavy server to the lightest one, until every
 // server's weight is within a tenth of the mean or no move helps. An account's weight is the sum of
-// its shares of all accounts, of all disk bytes and of all commits. No account moves twice, and no
-// server receives more than half of its available disk space.
+// its shares of all accounts, of all disk bytes, of all commits and of all CPU time. No account
+// moves twice or to a server without its labels, and no server receives more than half of its
+// available disk space.
 std::vector<PlannedMove> plan_rebalance(std::vector<ServerInventory> servers,
                                         std::size_t max_move_count);
 

@@ -43,12 +43,15 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_account_commands(root);
   add_move_commands(root);
   add_import_command(root);
+  add_cordon_commands(root);
+  add_export_command(root);
   add_drain_commands(root);
   add_rebalance_command(root);
   add_log_commands(root);
   add_archive_commands(root);
   add_backup_commands(root);
   add_verify_command(root);
+  add_audit_commands(root);
   add_directory_commands(root);
   add_certificate_commands(root);
   root.add_subcommand("completion", "Print the bash completion script")

@@ -30,7 +30,15 @@ void Actor::record_use() {
   use_time_ = now;
   if (!was_in_use) {
     scheduler_.promote_actor(*this);
+    if (wakes_at_use_.exchange(false)) {
+      wake();
+    }
   }
+}
+
+bool Actor::defer_until_use() const {
+  wakes_at_use_ = true;  // Before the test, so that a concurrent record_use() is not missed.
+  return get_urgency(scheduler_.now()) == Urgency::kIdle;
 }
 
 Urgency Actor::get_urgency(TimePoint now) const {

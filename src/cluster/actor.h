@@ -32,6 +32,8 @@ class Actor : public std::enable_shared_from_this<Actor> {
   // under an account's spin lock.
   void record_use();
   Urgency get_urgency(TimePoint now) const;
+  // Returns whether the urgency is kIdle. If so, the next record_use() makes step() run.
+  bool defer_until_use() const;
   // Since when it has been kInUse; kNoDeadline if it is not.
   TimePoint get_demand_time() const;
 
@@ -48,6 +50,7 @@ class Actor : public std::enable_shared_from_this<Actor> {
   ActorScheduler& scheduler_;
   std::atomic<TimePoint> use_time_ = TimePoint::min();
   std::atomic<TimePoint> demand_time_ = kNoDeadline;
+  mutable std::atomic<bool> wakes_at_use_ = false;
   ActorScheduler::Entry entry_;
 };
 

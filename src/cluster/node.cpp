@@ -13,9 +13,11 @@
 #include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/replica_service.h"
 #include "cluster/replication/witness_service.h"
+#include "cluster/roles/archive_recovery.h"
 #include "cluster/roles/archive_takeover.h"
 #include "cluster/roles/controller_table.h"
 #include "cluster/roles/drop_expiry.h"
+#include "cluster/roles/head_review.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -50,7 +52,14 @@ class Node::Implementation final : public Membership::Host {
   Result<std::shared_ptr<AccountController>> get_controller(AccountId id) const;
   Result<void> rename_account(AccountController& controller, const Command& command,
                               TimePoint deadline);
+  // Makes `record` the durable label of the owner's copy, if that is here.
+  Result<void> save_label(const AccountRecord& record);
   void wake_controllers();
+  // Whether enough servers have the labels that `record` requires.
+  Result<void> check_rule(const AccountRecord& record, TimePoint deadline);
+  // Whether `server` may receive a copy of the account, or its ownership.
+  Result<void> check_destination(const AccountController& controller, const std::string& server,
+                                 TimePoint deadline);
 
   // Repeats `attempt` after directory errors, until `deadline` or stop().
   template <typename Attempt>
@@ -77,6 +86,7 @@ class Node::Implementation final : public Membership::Host {
   Registration& registration;
   ServerLease lease;
   PauseMonitor pauses;
+  RollbackCheck rollback_check;
   PeerSelector peers;
   RouteTable routes;
   RoutePublisher route_publisher;
@@ -95,12 +105,17 @@ class Node::Implementation final : public Membership::Host {
   WitnessService witness_service;
   ArchiveTakeover archive_takeover;
   ReplicaService replica_service;
+  mutable SpinLock load_lock;
+  ServerLoad latest_load TDB_GUARDED_BY(load_lock);
 
  private:
   void assign_copies(std::vector<CopyInventory::Assignment> assignments,
                      const ServerRecord& server) override;
   bool has_role(const std::string& name, AccountId id) const override;
   std::vector<AccountRecord> list_confirmed_records() const override;
+  std::optional<AccountRecord> find_current_witness_record(txn::CopyKey key) const override {
+    return witness_service.find_current_record(key);
+  }
   void drop_copies(AccountId id) override;
   void set_copies_aside(AccountId id) override;
   Result<std::optional<AccountRecord>> ask_for_record(const std::string& server,
@@ -117,6 +132,9 @@ class Node::Implementation final : public Membership::Host {
   void run_membership();
   void run_peer_classification();
   void stop_roles();
+  void stop_replaced_process();
+
+  Event exit_requested_;
 };
 
 Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
@@ -133,6 +151,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       lease(runtime, directory, writer, rpc, identity.name, !identity.lock_id.empty()),
       pauses(runtime, directory,
              std::bind_front(&Registration::require_server_check, &registration)),
+      rollback_check(runtime, directory, membership, rpc, identity.name, this->options),
       peers(runtime, directory, identity, options),
       routes(runtime, directory, rpc, identity.name,
              [this](const AccountRecord& record) { route_publisher.publish_owner(record); }),
@@ -158,13 +177,23 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
                              .on_isolation = [this] { route_publisher.report_isolation(); }}),
       links(replication, detector),
       witness_servers(replication, peers, links),
-      context{replication, registration,    lease, pauses,
-              detector,    links,           peers, witness_servers,
-              routes,      route_publisher, moves, membership.get_local_records()},
+      context{replication,
+              registration,
+              lease,
+              pauses,
+              rollback_check,
+              detector,
+              links,
+              peers,
+              witness_servers,
+              routes,
+              route_publisher,
+              moves,
+              membership.get_local_records()},
       controllers(context),
       history_fetcher(replication),
       copy_check_service(replication),
-      witness_service(replication),
+      witness_service(replication, membership.get_local_records()),
       archive_takeover(context, controllers),
       replica_service(replication, registration, detector,
                       std::bind_front(&Implementation::handle_attach, this)) {
@@ -210,9 +239,17 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
       Placement::kControlLoop);
   tasks.spawn(
       "peer classification", [this] { run_peer_classification(); }, Placement::kRoleLoop);
+  rollback_check.start(tasks, context.stopped, [this] {
+    return detector.list_peers_since(runtime.now() - options.get_suspicion_timeout());
+  });
   tasks.spawn("disk monitor", [this] {
-    while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
-      disks.take_sample();
+    TimePoint sample_time = runtime.now() + kTickInterval;
+    while (!context.stopped.wait_until(runtime.now() + DiskMonitor::kSyncSampleInterval)) {
+      disks.sample_sync_time();
+      if (runtime.now() >= sample_time) {
+        disks.take_sample();
+        sample_time = runtime.now() + kTickInterval;
+      }
     }
   });
   tasks.spawn(
@@ -231,6 +268,14 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
         while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
           witness_service.review_witnesses(
               std::bind_front(&ArchiveTakeover::review_witness, &archive_takeover));
+        }
+      },
+      Placement::kBulkLoop);
+  tasks.spawn(
+      "head review",
+      [this] {
+        while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
+          std::ignore = review_head_reports(membership.get_head_reports(), context, controllers);
         }
       },
       Placement::kBulkLoop);
@@ -257,13 +302,17 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
 void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> assignments,
                                          const ServerRecord& server) {
   replication.is_draining = server.draining;
+  replication.cordon_end_time = server.cordon_end_time;
   // One conflict fails a whole transaction of confirmations. In this order, servers that start
   // together begin with disjoint records, and those shared with one peer are adjacent.
-  std::ranges::stable_sort(assignments, {}, [&](const CopyInventory::Assignment& assignment) {
-    const AccountRecord& record = assignment.record;
-    return std::pair(record.owner.server != identity.name, get_copy_servers(record));
-  });
-  for (auto& [record, copies, may_be_outdated] : assignments) {
+  std::vector<std::tuple<bool, std::vector<std::string>, std::size_t>> order;
+  for (const CopyInventory::Assignment& assignment : assignments) {
+    order.emplace_back(assignment.record.owner.server != identity.name,
+                       get_copy_servers(assignment.record), order.size());
+  }
+  std::ranges::sort(order);
+  for (const auto& [is_replica, servers, index] : order) {
+    auto& [record, copies, may_be_outdated] = assignments[index];
     const CopyHealth health =
         server.disk.is_rolled_back || may_be_outdated ? CopyHealth::kOutdated : CopyHealth::kIntact;
     if (!context.stopped.is_set()) {
@@ -338,7 +387,7 @@ void Node::Implementation::run_membership() {
     if (writer.is_replaced()) {
       TDB_PROBE("cluster.process_replaced");
       log_error("stopping, since the server was removed or replaced: server={}", identity.name);
-      stop_roles();
+      stop_replaced_process();
       return handle_replacement();
     }
     // A replaced peer that cannot reach the directory does not stop by itself.
@@ -382,7 +431,26 @@ void Node::Implementation::stop_roles() {
   links.stop();
 }
 
+void Node::Implementation::stop_replaced_process() {
+  const auto previous_controllers = controllers.list_controllers();
+  stop_roles();
+  const TimePoint watermark_time = registration.get_write_time();
+  std::set<AccountId> recent_ids;
+  for (const auto& controller : previous_controllers) {
+    const State state = controller->wait_for_state([](const State&) { return false; }, kNoDeadline);
+    if (controller->get_urgency(watermark_time) != Urgency::kIdle) {
+      recent_ids.insert(state.status.record.id);
+    }
+  }
+  const auto is_recent = [&](AccountId id) { return recent_ids.contains(id); };
+  // If the process is stopped first, its next start reports the heads.
+  while (!membership.get_head_reports().report_replaced_process(is_recent).ok() &&
+         !exit_requested_.wait_until(runtime.now() + kTickInterval)) {
+  }
+}
+
 void Node::Implementation::stop() {
+  exit_requested_.set();
   stop_roles();
   route_publisher.stop();
   routes.stop();
@@ -404,6 +472,10 @@ void Node::Implementation::run_housekeeping() {
   while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
     const TimePoint previous_time = std::exchange(sample_time, runtime.now());
     const ServerLoad load = context.load.take_sample(sample_time - previous_time);
+    {
+      const std::lock_guard guard(load_lock);
+      latest_load = load;
+    }
     if (context.has_finished_controller.exchange(false)) {
       std::ignore = controllers.list_controllers();  // It forgets them.
     }
@@ -470,6 +542,11 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
       .epoch = Epoch{1},
       .owner = {
           .server = identity.name, .copy_id = key.copy, .incarnation = writer.get_incarnation()}};
+  draft.copy_count = seed.placement.copy_count.value_or(0);
+  draft.required_labels = seed.placement.required_labels.value_or(Labels());
+  TDB_TRY(check_labels(identity.name, identity.labels, draft.required_labels));
+  // A restore must not wait for the servers of further copies.
+  TDB_TRY(seed.fill ? Result<void>() : check_rule(draft, deadline));
   if (seed.drop_time) {
     // The negative revision orders it by its time, before every drop in this cluster.
     draft.drop = {Revision{seed.drop_time->time_since_epoch().count() - INT64_MAX}, *seed.drop_time,
@@ -504,6 +581,30 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
   return state.status.record;
 }
 
+Result<void> Node::Implementation::check_rule(const AccountRecord& record, TimePoint deadline) {
+  if (record.required_labels.empty()) {
+    return {};
+  }
+  TDB_ASSIGN(const auto servers,
+             retry_until(deadline, [&] { return registry.list_servers(writer.make_deadline()); }));
+  return check_placement_rule(servers, record.required_labels,
+                              get_copy_count(record, options.copy_count));
+}
+
+Result<void> Node::Implementation::check_destination(const AccountController& controller,
+                                                     const std::string& server,
+                                                     TimePoint deadline) {
+  TDB_ASSIGN(const ServerRecord record, retry_until(deadline, [&] {
+               return registry.get_server(server, writer.make_deadline());
+             }));
+  if (record.draining || is_cordoned(record, runtime.get_wall_time())) {
+    return make_error(ErrorCode::kFailedPrecondition, "the destination is {}: server={}",
+                      record.draining ? "draining" : "cordoned", server);
+  }
+  return check_labels(server, record.identity.labels,
+                      controller.get_state().status.record.required_labels);
+}
+
 Result<void> Node::Implementation::fill_account(const std::shared_ptr<txn::Account>& account,
                                                 const AccountInitializer& initialize,
                                                 const AccountSeed& seed) {
@@ -524,15 +625,18 @@ Result<std::shared_ptr<AccountController>> Node::Implementation::get_controller(
   return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}", to_number(id));
 }
 
+Result<void> Node::Implementation::save_label(const AccountRecord& record) {
+  membership.get_local_records().observe_record(record);
+  const auto copy = replication.store.find_copy({record.id, record.owner.copy_id});
+  return copy ? membership.get_local_records().save_label(*copy) : Result<void>();
+}
+
 Result<void> Node::Implementation::rename_account(AccountController& controller,
                                                   const Command& command, TimePoint deadline) {
   TDB_TRY(retry_until(deadline, [&] { return controller.run_command(command); }));
   // With the previous label, a rebuild of the directory would revert the command.
   const AccountRecord record = controller.get_state().status.record;
-  membership.get_local_records().observe_record(record);
-  const auto copy = replication.store.find_copy({record.id, record.owner.copy_id});
-  const Result<void> result =
-      copy ? membership.get_local_records().save_label(*copy) : Result<void>();
+  const Result<void> result = save_label(record);
   // A drop must succeed on a full disk, and reverting it deletes nothing.
   return record.drop ? Result<void>() : result;
 }
@@ -594,9 +698,8 @@ Result<AccountRecord> Node::create_account(const std::string& name,
   return implementation_->create_account(name, initialize, deadline, seed);
 }
 
-Result<void> Node::drop_account(AccountId id, TimePoint deadline) {
+Result<void> Node::require_upgraded_servers(TimePoint deadline) {
   Implementation& node = *implementation_;
-  TDB_ASSIGN(const auto controller, node.get_controller(id));
   TDB_ASSIGN(const auto servers, node.retry_until(deadline, [&] {
     return node.registry.list_servers(node.writer.make_deadline());
   }));
@@ -608,6 +711,13 @@ Result<void> Node::drop_account(AccountId id, TimePoint deadline) {
                         server.identity.name);
     }
   }
+  return {};
+}
+
+Result<void> Node::drop_account(AccountId id, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const auto controller, node.get_controller(id));
+  TDB_TRY(require_upgraded_servers(deadline));
   const AccountRecord record = controller->get_state().status.record;
   const DropState drop{
       record.revision, node.runtime.get_wall_time(),
@@ -695,13 +805,7 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
         "the server does not serve the account, or is moving it: account={} server={}",
         account_name, destination);
   }
-  TDB_ASSIGN(const ServerRecord server, node.retry_until(deadline, [&] {
-    return node.registry.get_server(destination, node.writer.make_deadline());
-  }));
-  if (server.draining) {
-    return make_error(ErrorCode::kFailedPrecondition, "the destination is draining: server={}",
-                      destination);
-  }
+  TDB_TRY(node.check_destination(*controller, destination, deadline));
   std::ignore =
       node.routes.get_addresses().refresh_address(destination, node.writer.make_deadline());
   TDB_TRY(node.retry_until(deadline, [&] {
@@ -738,25 +842,42 @@ Result<void> Node::move_standby(const std::string& account_name, const std::stri
   Implementation& node = *implementation_;
   TDB_ASSIGN(const auto controller,
              node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
-  return node.retry_until(deadline, [&]() -> Result<void> {
-    TDB_TRY(node.registry.get_server(destination, node.writer.make_deadline()));
+  TDB_TRY(node.check_destination(*controller, destination, deadline));
+  return node.retry_until(deadline, [&] {
     return controller->run_command({Command::Kind::kMoveStandby, destination});
   });
 }
 
-Result<void> Node::set_copy_count(const std::string& account_name, int copy_count,
-                                  TimePoint deadline) {
+Result<void> Node::set_placement(const std::string& account_name, const PlacementChange& change,
+                                 TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_ASSIGN(const auto controller,
              node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
+  AccountRecord record = controller->get_state().status.record;
+  record.copy_count = change.copy_count.value_or(record.copy_count);
+  record.required_labels = change.required_labels.value_or(record.required_labels);
+  TDB_TRY(node.check_rule(record, deadline));
   return node.retry_until(deadline, [&] {
-    return controller->run_command(
-        {.kind = Command::Kind::kSetCopyCount, .copy_count = copy_count});
+    return controller->run_command({.kind = Command::Kind::kSetPlacement, .placement = change});
   });
 }
 
 Result<std::vector<ServerRecord>> Node::list_peers() {
   return implementation_->peers.list_peers();
+}
+
+Result<std::string> Node::resolve_peer_address(const std::string& server, TimePoint deadline) {
+  return implementation_->routes.get_addresses().resolve_address(server, deadline);
+}
+
+ServerLoad Node::get_load() const {
+  const std::lock_guard guard(implementation_->load_lock);
+  return implementation_->latest_load;
+}
+
+bool Node::accepts_accounts() const {
+  return implementation_->replication.check_admission().ok() &&
+         !implementation_->disks.is_degraded();
 }
 
 std::optional<std::string> Node::find_peer_address(const std::string& server) const {
@@ -767,15 +888,49 @@ Result<void> Node::set_draining(bool draining, TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_TRY(node.retry_until(deadline, [&] { return node.registration.set_draining(draining); }));
   node.replication.is_draining = draining;
+  node.replication.admission_time = TimePoint::min();
   node.wake_controllers();
   return {};
+}
+
+Result<void> Node::set_cordon_end_time(WallTime time, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_TRY(node.retry_until(deadline, [&] { return node.registration.set_cordon_end_time(time); }));
+  node.replication.cordon_end_time = time;
+  node.replication.admission_time = TimePoint::min();
+  node.wake_controllers();
+  return {};
+}
+
+void Node::set_certificate_expiry(WallTime time) {
+  implementation_->disks.set_certificate_expiry(time);
+}
+
+void Node::pause_admission(Duration duration) {
+  implementation_->replication.admission_time = implementation_->runtime.now() + duration;
 }
 
 Result<void> Node::hand_over_accounts(TimePoint deadline) {
   return implementation_->hand_over_accounts(deadline);
 }
 
-Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint deadline) {
+Result<CopyId> Node::restore_recovery_copy(const std::string& name,
+                                           const std::function<Result<void>()>& check_cancelled) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const AccountRecord record,
+             node.registry.get_account(name, node.writer.make_deadline()));
+  const auto controller = node.controllers.find_controller(record.id);
+  if (record.is_undecided || !controller) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the account is undecided, or has no copy on this server: account={} server={}", name,
+        node.identity.name);
+  }
+  return cluster::restore_recovery_copy(node.context, *controller, check_cancelled);
+}
+
+Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint deadline,
+                                            CopyId restored_copy) {
   Implementation& node = *implementation_;
   // The adoption of an undecided account's copy involves no RoleMachine, and ends the witness.
   if (const Result<AccountRecord> record =
@@ -784,27 +939,29 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
     const std::optional<CopyId> id = find_copy_id(*record, node.identity.name);
     const auto copy = id ? node.replication.store.find_copy({record->id, *id}) : nullptr;
     if (copy && !copy->is_owner() && !copy->is_awaiting_snapshot()) {
-      if (const Result<void> result =
-              fetch_witness_log(node.replication, *record, *copy, WitnessFetch::kExtend);
-          !result.ok()) {
-        log_warning("recovering without the witness's log: account={}: {}", name,
-                    result.error().message);
-      }
+      extend_recovery_copy(node.replication, *record, *copy);
     }
   }
   const Result<void> adoption =
-      node.retry_until(deadline, [&] { return node.membership.adopt_copy(name); });
+      restored_copy != CopyId{}
+          ? Error{ErrorCode::kNotFound, "the restored copy is not set aside"}
+          : node.retry_until(deadline, [&] { return node.membership.adopt_copy(name); });
   if (!adoption.has_error(ErrorCode::kNotFound)) {
     TDB_TRY(adoption);
   }
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotFound));
   if (!adoption.ok()) {
-    TDB_TRY(node.retry_until(deadline,
-                             [&] { return controller->run_command({Command::Kind::kRecover}); }));
+    TDB_TRY(node.retry_until(deadline, [&] {
+      return controller->run_command({.kind = Command::Kind::kRecover, .copy_id = restored_copy});
+    }));
   }
-  return controller
-      ->wait_for_state([](const State& state) { return state.status.serving; }, deadline)
-      .status.record;
+  const AccountRecord record =
+      controller->wait_for_state([](const State& state) { return state.status.serving; }, deadline)
+          .status.record;
+  // The previous label may mark the copy as outdated, which a crash would otherwise bring back.
+  // After a failure, the periodic save repeats the write.
+  std::ignore = node.save_label(record);
+  return record;
 }
 
 std::vector<CopyStatus> Node::list_copies() const {
@@ -813,6 +970,10 @@ std::vector<CopyStatus> Node::list_copies() const {
     CopyStatus& copy = copies.emplace_back(controller->get_state().status);
     const std::optional<CopyId> id = find_copy_id(copy.record, implementation_->identity.name);
     copy.lacks_history = id && implementation_->history_fetcher.is_fetching({copy.record.id, *id});
+    copy.lacks_labels = !has_labels(implementation_->identity.labels, copy.record.required_labels);
+    if (copy.record.needs_recovery) {
+      copy.detail += implementation_->membership.get_head_reports().describe_reports(copy.record);
+    }
     if (copy.lacks_history && copy.detail.empty()) {
       copy.detail = "fetching its change logs";
     }

@@ -34,6 +34,7 @@ struct AccountSeed {
   std::function<Result<void>(txn::Account&)> fill;
   // If set, the account begins a grace period under its name, which has the form NAME~ID.
   std::optional<WallTime> drop_time;
+  PlacementChange placement;
 };
 
 // One server's part in the cluster: it gives each copy in the Store the role that the directory
@@ -74,6 +75,8 @@ class Node {
   Result<AccountRecord> create_account(const std::string& name,
                                        const AccountInitializer& initialize, TimePoint deadline,
                                        const AccountSeed& seed = {});
+  // Fails with kFailedPrecondition while a server of an earlier release is registered.
+  Result<void> require_upgraded_servers(TimePoint deadline);
   // Frees the account's name and logins, and starts its grace period. Idempotent.
   Result<void> drop_account(AccountId id, TimePoint deadline);
   // Ends the grace period, and claims the account name and the login `name`. Idempotent. Fails with
@@ -107,24 +110,45 @@ class Node {
   // Starts a copy to `destination`, which replaces the standby once it has caught up.
   Result<void> move_standby(const std::string& account_name, const std::string& destination,
                             TimePoint deadline);
-  // Records AccountRecord::copy_count. The owner then adds or retires standbys by itself.
-  Result<void> set_copy_count(const std::string& account_name, int copy_count, TimePoint deadline);
+  // Records the change, unless check_placement_rule() fails. The owner then adds, replaces or
+  // retires standbys, and moves the account, by itself.
+  Result<void> set_placement(const std::string& account_name, const PlacementChange& change,
+                             TimePoint deadline);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
+  // Reads the directory unless the address is cached.
+  Result<std::string> resolve_peer_address(const std::string& server, TimePoint deadline);
+  // As of the last second, without the disk fields.
+  ServerLoad get_load() const;
+  // False while it is draining, cordoned, stopping or degraded.
+  bool accepts_accounts() const;
   // The cached address of `server`. Never suspends.
   std::optional<std::string> find_peer_address(const std::string& server) const;
 
   // A draining server receives no copies, moves its accounts away and has its standbys replaced, by
   // itself and across restarts. It is drained when list_copies() is empty.
   Result<void> set_draining(bool draining, TimePoint deadline);
+  // See ServerRecord::cordon_end_time. It lasts across restarts, and a time in the past ends it.
+  Result<void> set_cordon_end_time(WallTime time, TimePoint deadline);
+  // Refuses copies and accounts for `duration`, or until one of the two calls above. Servers that
+  // do that before they are drained or cordoned together hand nothing to each other.
+  void pause_admission(Duration duration);
+  // Replaces ClusterOptions::certificate_expiry.
+  void set_certificate_expiry(WallTime time);
   // Before a planned stop: hands each account that has a standby over to it, and refuses
   // further accounts. Fails with kTimeout if some remain.
   Result<void> hand_over_accounts(TimePoint deadline);
 
   // Makes this server's copy the only one and its server the owner, whatever its role. For an
   // account whose other copy is gone for good: commits that this copy lacks are lost. It also
-  // accepts a copy that is set aside.
-  Result<AccountRecord> recover_account(const std::string& name, TimePoint deadline);
+  // accepts a copy that is set aside. `restored_copy` replaces this server's copy, unless it is
+  // empty.
+  Result<AccountRecord> recover_account(const std::string& name, TimePoint deadline,
+                                        CopyId restored_copy = {});
+  // Returns the `restored_copy` for recover_account(), which is empty unless the archive has a
+  // commit that this server's copy lacks. Refuses an account that is undecided or set aside.
+  Result<CopyId> restore_recovery_copy(const std::string& name,
+                                       const std::function<Result<void>()>& check_cancelled);
 
   // In account name order.
   std::vector<CopyStatus> list_copies() const;

@@ -6,6 +6,7 @@
 #include "cluster/directory/local_records.h"
 #include "cluster/directory/pause_monitor.h"
 #include "cluster/directory/registration.h"
+#include "cluster/directory/rollback_check.h"
 #include "cluster/directory/server_lease.h"
 #include "cluster/move/move_table.h"
 #include "cluster/peer_selector.h"
@@ -24,6 +25,7 @@ struct NodeContext {
   const Registration& registration;
   const ServerLease& lease;
   PauseMonitor& pauses;
+  RollbackCheck& rollback_check;
   FailureDetector& detector;
   OutgoingLinks& links;
   PeerSelector& peers;

@@ -166,6 +166,11 @@ AccountRecord publish_candidate(AccountRecord record, const std::string& server,
   return raise_epoch(std::move(record));
 }
 
+bool can_rejoin(const AccountRecord& record, int default_copy_count) {
+  return get_copy_count(record, default_copy_count) > 1 && !record.standbys.empty() &&
+         !record.move && !record.witness && record.is_stored;
+}
+
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate) {
   record = retire_candidate(std::move(record), candidate.server);
   record.candidates.push_back(std::move(candidate));
@@ -211,6 +216,11 @@ AccountRecord hand_over(AccountRecord record) {
   std::swap(record.owner, record.standbys.front());
   record.move.reset();
   return raise_epoch(std::move(record));
+}
+
+AccountRecord require_recovery(AccountRecord record) {
+  record.needs_recovery = true;
+  return retire_replicas(skip_handover_epoch(std::move(record)));
 }
 
 AccountRecord force_owner(AccountRecord record, CopyLocation owner) {

@@ -60,7 +60,10 @@ AccountRecord retire_standby(AccountRecord record, const std::string& server);
 AccountRecord publish_candidate(AccountRecord record, const std::string& server,
                                 std::size_t standby_limit = 1,
                                 const std::string& replaced_server = "");
-// By the owner. Replaces any candidate on the same server.
+// Whether a former member that still holds its copy may add that as a candidate. The write then
+// voids no hand-over, and creates no predecessor of a witness.
+bool can_rejoin(const AccountRecord& record, int default_copy_count);
+// By the owner, or as above. Replaces any candidate on the same server.
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate);
 AccountRecord retire_candidate(AccountRecord record, const std::string& server);
 // By the owner: retires the standbys, the witness and the candidates, which ends any move.
@@ -77,5 +80,7 @@ AccountRecord hand_over(AccountRecord record);
 
 // By an operator's command.
 AccountRecord force_owner(AccountRecord record, CopyLocation owner);
+// Stops the account until force_owner(). No replica remains that could take over meanwhile.
+AccountRecord require_recovery(AccountRecord record);
 
 }  // namespace tenantdb::cluster

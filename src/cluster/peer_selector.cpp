@@ -7,11 +7,8 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Enough successors that the peers are in other zones unless one zone holds nearly all servers.
-constexpr std::size_t kSuccessorsPerPeer = 6;
 // Moves bring standbys on arbitrary servers, which are kept up to this many links per peer.
 constexpr std::size_t kMaxLinksPerPeer = 4;
-constexpr Duration kCacheDuration = 1s;
 constexpr Duration kAvoidanceDuration = 30s;
 
 }  // namespace
@@ -21,11 +18,17 @@ PeerSelector::PeerSelector(Runtime& runtime, Directory& directory, ServerIdentit
     : runtime_(runtime), registry_(directory), identity_(std::move(identity)), options_(options) {}
 
 Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& excluded_servers,
-                                              bool requires_other_zone,
-                                              bool requires_member_lists) {
+                                              bool requires_other_zone, bool requires_member_lists,
+                                              const Labels& required_labels) {
   const std::lock_guard guard(mutex_);
-  TDB_TRY(refresh_successors());
-  if (std::ranges::all_of(successors_, &ServerRecord::draining)) {
+  TDB_TRY(refresh_successors(required_labels));
+  const std::vector<ServerRecord> successors = list_successors(required_labels);
+  if (std::ranges::all_of(successors, &ServerRecord::draining)) {
+    if (!required_labels.empty()) {
+      return make_error(ErrorCode::kResourceExhausted,
+                        "no other server with the labels is available: required_labels=[{}]",
+                        format_labels(required_labels));
+    }
     return make_error(ErrorCode::kNotFound, "no other server is available: server={}",
                       identity_.name);
   }
@@ -34,11 +37,12 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
                 [&](const auto& entry) { return entry.second + kAvoidanceDuration <= now; });
   const WallTime wall_time = runtime_.get_wall_time();
   for (const Duration avoidance_duration : {kAvoidanceDuration, options_.placement_interval}) {
-    std::vector<ServerRecord> servers = successors_;
+    std::vector<ServerRecord> servers = successors;
     std::erase_if(servers, [&](const ServerRecord& server) TDB_REQUIRES(mutex_) {
       const auto failure = failure_times_.find(server.identity.name);
       return (failure != failure_times_.end() && now < failure->second + avoidance_duration) ||
              std::ranges::count(excluded_servers, server.identity.name) != 0 ||
+             cluster::is_cordoned(server, wall_time) ||
              (requires_member_lists && !server.supports_member_lists) ||
              (requires_other_zone && server.identity.zone == identity_.zone);
     });
@@ -51,10 +55,27 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
       return std::move(*peer);
     }
   }
-  return make_error(
-      ErrorCode::kResourceExhausted,
-      "the other servers are unreachable, full or draining, or have unconfirmed disks: server={}",
-      identity_.name);
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the other servers are unreachable, full, cordoned or draining, or have "
+                    "unconfirmed disks: server={}",
+                    identity_.name);
+}
+
+Result<bool> PeerSelector::is_cordoned(const std::string& server) {
+  const std::lock_guard guard(mutex_);
+  if (runtime_.now() >= cordon_expiry_time_) {
+    cordon_end_times_.clear();
+    cordon_expiry_time_ = runtime_.now() + kCacheDuration;
+  }
+  if (!cordon_end_times_.contains(server)) {
+    const Result<ServerRecord> record = registry_.get_server(
+        server, runtime_.now() + registry_.get_timeout(options_.directory_timeout));
+    if (!record.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(record);
+    }
+    cordon_end_times_[server] = record.ok() ? record->cordon_end_time : WallTime();
+  }
+  return runtime_.get_wall_time() < cordon_end_times_[server];
 }
 
 void PeerSelector::avoid_server(const std::string& server) {
@@ -62,33 +83,45 @@ void PeerSelector::avoid_server(const std::string& server) {
   failure_times_[server] = runtime_.now();
 }
 
-Result<std::vector<ServerRecord>> PeerSelector::list_peers() {
+Result<std::vector<ServerRecord>> PeerSelector::list_peers(const Labels& required_labels) {
   const std::lock_guard guard(mutex_);
-  TDB_TRY(refresh_successors());
-  return select_peers(identity_.zone, successors_, options_.peer_count, runtime_.get_wall_time());
+  TDB_TRY(refresh_successors(required_labels));
+  return select_peers(identity_.zone, list_successors(required_labels), options_.peer_count,
+                      runtime_.get_wall_time());
 }
 
-Result<std::vector<ServerRecord>> PeerSelector::list_witness_peers(
-    const std::vector<std::string>& excluded_servers) {
+std::vector<ServerRecord> PeerSelector::list_witness_peers(
+    const std::vector<std::string>& excluded_servers, const Labels& required_labels) {
   const std::lock_guard guard(mutex_);
-  const Result<void> refreshed = refresh_successors();
+  std::ignore =
+      refresh_successors(required_labels);  // Commits are waiting, so an earlier list will do.
   std::vector<ServerRecord> servers;
-  std::ranges::copy_if(successors_, std::back_inserter(servers), [&](const ServerRecord& server) {
-    return server.supports_member_lists &&
-           std::ranges::count(excluded_servers, server.identity.name) == 0;
-  });
-  servers = select_peers(identity_.zone, servers, options_.peer_count, runtime_.get_wall_time());
-  // Commits are waiting, so an earlier list will do. A failed read is not cached for them.
-  if (servers.empty() && !refreshed.ok()) {
-    expiry_time_ = std::min(expiry_time_, runtime_.now() + options_.retry_interval);
-    return refreshed.error();
-  }
+  std::ranges::copy_if(list_successors(required_labels), std::back_inserter(servers),
+                       [&](const ServerRecord& server) {
+                         return server.supports_member_lists &&
+                                !cluster::is_cordoned(server, runtime_.get_wall_time()) &&
+                                std::ranges::count(excluded_servers, server.identity.name) == 0;
+                       });
+  return select_peers(identity_.zone, servers, options_.peer_count, runtime_.get_wall_time());
+}
+
+Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(
+    bool is_urgent, const Labels& required_labels) {
+  const std::lock_guard guard(mutex_);
+  TDB_TRY(
+      refresh_successors(required_labels, is_urgent ? options_.retry_interval : kCacheDuration));
+  std::vector<ServerRecord> servers;
+  std::ranges::copy_if(list_successors(required_labels), std::back_inserter(servers),
+                       [now = runtime_.get_wall_time()](const ServerRecord& server) {
+                         return server.supports_member_lists && accepts_copies(server, now);
+                       });
   return servers;
 }
 
 Result<StandbyPlacement> PeerSelector::review_standby(const std::string& server,
-                                                      std::size_t link_count) {
-  TDB_ASSIGN(const std::vector<ServerRecord> peers, list_peers());
+                                                      std::size_t link_count,
+                                                      const Labels& required_labels) {
+  TDB_ASSIGN(const std::vector<ServerRecord> peers, list_peers(required_labels));
   const auto is_server = [&](const ServerRecord& peer) { return peer.identity.name == server; };
   const bool is_peer = std::ranges::any_of(peers, is_server);
   if (!peers.empty() && !is_peer && link_count > kMaxLinksPerPeer * options_.peer_count) {
@@ -107,19 +140,35 @@ Result<StandbyPlacement> PeerSelector::review_standby(const std::string& server,
                                                 : StandbyPlacement::kFinal;
 }
 
-Result<void> PeerSelector::refresh_successors() {
-  if (runtime_.now() < expiry_time_) {
-    return read_result_;
+std::vector<ServerRecord> PeerSelector::list_successors(const Labels& required_labels) {
+  std::vector<ServerRecord> servers;
+  for (const ServerRecord& server : (required_labels.empty() ? successors_ : whole_ring_).servers) {
+    if (servers.size() < options_.get_successor_count() &&
+        has_labels(server.identity.labels, required_labels)) {
+      servers.push_back(server);
+    }
   }
-  auto successors = registry_.list_ring_successors(
-      identity_.name, kSuccessorsPerPeer * options_.peer_count,
+  return servers;
+}
+
+Result<void> PeerSelector::refresh_successors(const Labels& required_labels, Duration max_age) {
+  Listing& listing = required_labels.empty() ? successors_ : whole_ring_;
+  const std::size_t usual_count = options_.get_successor_count();
+  // A longer listing is kept for longer, so that it adds no more load than the usual one.
+  const std::int64_t age_factor =
+      static_cast<std::int64_t>(std::max<std::size_t>(1, listing.servers.size() / usual_count));
+  if (runtime_.now() < listing.read_time + max_age * age_factor) {
+    return listing.result;
+  }
+  auto servers = registry_.list_ring_successors(
+      identity_.name, required_labels.empty() ? usual_count : SIZE_MAX,
       runtime_.now() + registry_.get_timeout(options_.directory_timeout));
-  expiry_time_ = runtime_.now() + kCacheDuration;
-  if (!successors.ok()) {
-    return read_result_ = successors.error();
+  listing.read_time = runtime_.now();
+  if (!servers.ok()) {
+    return listing.result = servers.error();
   }
-  successors_ = std::move(*successors);
-  return read_result_ = {};
+  listing.servers = std::move(*servers);
+  return listing.result = {};
 }
 
 }  // namespace tenantdb::cluster

@@ -2,11 +2,11 @@
 
 namespace tenantdb::cluster {
 
-void TaskPool::submit(TaskFunction function) {
+void TaskPool::submit(TaskFunction function, RankedSlots::Rank rank) {
   {
     const std::lock_guard guard(lock_);
     if (fiber_count_ == max_fiber_count_) {
-      queue_.push_back(std::move(function));
+      queue_.emplace(rank, std::move(function));
       return;
     }
     ++fiber_count_;
@@ -30,8 +30,7 @@ void TaskPool::run_worker(TaskFunction function) {
       --fiber_count_;
       return;
     }
-    function = std::move(queue_.front());
-    queue_.pop_front();
+    function = std::move(queue_.extract(queue_.begin()).mapped());
   }
 }
 

@@ -2,75 +2,126 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+
 namespace tenantdb::cluster {
 namespace {
 
-constexpr Duration kMinExclusion = 1s;
-constexpr Duration kMaxExclusion = 16s;
+constexpr Duration kMinBackoff = 1s;
+constexpr Duration kMaxBackoff = 16s;
 constexpr Duration kPollInterval = 2ms;
 
 }  // namespace
 
-Result<std::optional<std::string>> WitnessSelector::choose_server() {
-  // A slow disk is better than none.
-  for (const bool excludes_degraded : {true, false}) {
-    std::vector<std::string> excluded_servers = list_excluded_servers();
-    if (excludes_degraded) {
-      std::ranges::copy(context_.list_unfit_peers(), std::back_inserter(excluded_servers));
+Result<std::optional<std::string>> WitnessSelector::choose_server(
+    const action::ChooseWitness& request, const Labels& required_labels) {
+  const bool is_urgent = !request.commits_alone;
+  const std::vector<std::string> excluded_servers = list_excluded_servers(request);
+  std::vector<std::string> avoided_servers = context_.list_unfit_peers();
+  std::ranges::copy(list_servers_in_backoff(), std::back_inserter(avoided_servers));
+  std::ranges::copy(excluded_servers, std::back_inserter(avoided_servers));
+  if (auto server = choose_reachable_server(
+          peers_.list_witness_peers(avoided_servers, required_labels), is_urgent)) {
+    return server;
+  }
+  // Any second disk is better than none: a slow one, one in this zone, or one that failed earlier.
+  TDB_ASSIGN(std::vector<ServerRecord> servers,
+             peers_.list_all_witness_servers(is_urgent, required_labels));
+  std::erase_if(servers, [&](const ServerRecord& server) {
+    return std::ranges::count(excluded_servers, server.identity.name) != 0;
+  });
+  std::optional<std::string> server = choose_reachable_server(servers, is_urgent);
+  if (server) {
+    TDB_PROBE("cluster.witness_of_last_resort");
+  }
+  return server;
+}
+
+// These only keep an account from stalling on the same servers again and again.
+std::vector<std::string> WitnessSelector::list_excluded_servers(
+    const action::ChooseWitness& request) {
+  std::vector<std::string> servers = list_servers_in_backoff();
+  if (!request.commits_alone) {
+    servers = request.tried_servers;
+    const std::lock_guard guard(mutex_);
+    std::erase_if(servers, [&](const std::string& server)
+                               TDB_REQUIRES(mutex_) { return !backoffs_.contains(server); });
+  }
+  servers.push_back(request.failed_server);
+  return servers;
+}
+
+std::optional<std::string> WitnessSelector::choose_reachable_server(
+    const std::vector<ServerRecord>& servers, bool is_urgent) {
+  Runtime& runtime = context_.runtime;
+  const TimePoint start_time = runtime.now();
+  std::vector<std::shared_ptr<OutgoingLink>> links;
+  std::vector<bool> is_awaited;
+  for (const ServerRecord& server : servers) {
+    links.push_back(links_.open_link(server.identity.name));
+    is_awaited.push_back(!was_recently_silent(server.identity.name, is_urgent));
+  }
+  // A link to a silent server fails by itself, after twice `standby_timeout`.
+  for (;; runtime.sleep_for(kPollInterval)) {
+    std::vector<ServerRecord> reachable_servers;
+    bool must_wait = false;
+    for (std::size_t index = 0; index < links.size(); ++index) {
+      if (links[index]->peer_incarnation != Incarnation{} && !links[index]->has_failed()) {
+        reachable_servers.push_back(servers[index]);
+      }
+      // The failure of an earlier attempt does not show that the server is still down.
+      const bool is_outdated = is_urgent && links[index]->open_time < start_time;
+      if (is_outdated && links[index]->has_failed()) {
+        links[index] = links_.open_link(servers[index].identity.name);
+      }
+      must_wait |= is_awaited[index] && (is_outdated || !links[index]->has_failed());
     }
-    TDB_ASSIGN(const std::vector<ServerRecord> peers, peers_.list_witness_peers(excluded_servers));
-    if (std::optional<std::string> server =
-            cluster::choose_server(find_reachable_servers(peers), context_.runtime.get_wall_time(),
-                                   context_.runtime.generate_random())) {
-      return server;
+    if (!reachable_servers.empty()) {
+      return cluster::choose_server(reachable_servers, runtime.get_wall_time(),
+                                    runtime.generate_random());
     }
-    for (const ServerRecord& peer : peers) {
-      record_failure(peer.identity.name);
+    if (!must_wait || runtime.now() >= start_time + context_.options.get_feed_timeout()) {
+      break;
+    }
+  }
+  // Thousands of accounts may follow, which share this wait.
+  const TimePoint now = runtime.now();
+  const TimePoint end_time = now + std::min(now - start_time, context_.options.standby_timeout);
+  const std::lock_guard guard(mutex_);
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (is_awaited[index]) {
+      TimePoint& time = silence_end_times_[{servers[index].identity.name, is_urgent}];
+      time = std::max(time, end_time);
     }
   }
   return std::nullopt;
 }
 
-std::vector<ServerRecord> WitnessSelector::find_reachable_servers(
-    const std::vector<ServerRecord>& servers) {
-  std::vector<std::shared_ptr<OutgoingLink>> links;
-  for (const ServerRecord& server : servers) {
-    links.push_back(links_.open_link(server.identity.name));
-  }
-  // A link to a silent server fails by itself, after `standby_timeout`.
-  const TimePoint deadline = context_.runtime.now() + context_.options.get_feed_timeout();
-  for (;; context_.runtime.sleep_for(kPollInterval)) {
-    std::vector<ServerRecord> reachable_servers;
-    for (std::size_t index = 0; index < links.size(); ++index) {
-      if (links[index]->peer_incarnation != Incarnation{} && !links[index]->has_failed()) {
-        reachable_servers.push_back(servers[index]);
-      }
-    }
-    if (!reachable_servers.empty() || context_.runtime.now() >= deadline ||
-        std::ranges::all_of(links, &OutgoingLink::has_failed)) {
-      return reachable_servers;
-    }
-  }
+bool WitnessSelector::was_recently_silent(const std::string& server, bool is_urgent) {
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(mutex_);
+  std::erase_if(silence_end_times_, [&](const auto& entry) { return entry.second <= now; });
+  return silence_end_times_.contains({server, is_urgent});
 }
 
 void WitnessSelector::record_failure(const std::string& server) {
   const TimePoint now = context_.runtime.now();
   const std::lock_guard guard(mutex_);
   // All accounts that had a member there report the same failure.
-  if (Exclusion& exclusion = exclusions_[server]; now >= exclusion.end_time) {
-    exclusion.duration = std::clamp(2 * exclusion.duration, kMinExclusion, kMaxExclusion);
-    exclusion.end_time = now + exclusion.duration;
+  if (Backoff& backoff = backoffs_[server]; now >= backoff.end_time) {
+    backoff.duration = std::clamp(2 * backoff.duration, kMinBackoff, kMaxBackoff);
+    backoff.end_time = now + backoff.duration;
   }
 }
 
-std::vector<std::string> WitnessSelector::list_excluded_servers() {
+std::vector<std::string> WitnessSelector::list_servers_in_backoff() {
   const TimePoint now = context_.runtime.now();
   const std::lock_guard guard(mutex_);
-  std::erase_if(exclusions_,
-                [&](const auto& entry) { return entry.second.end_time + kMaxExclusion < now; });
+  std::erase_if(backoffs_,
+                [&](const auto& entry) { return entry.second.end_time + kMaxBackoff < now; });
   std::vector<std::string> servers;
-  for (const auto& [server, exclusion] : exclusions_) {
-    if (now < exclusion.end_time) {
+  for (const auto& [server, backoff] : backoffs_) {
+    if (now < backoff.end_time) {
       servers.push_back(server);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "cluster/peer_selector.h"
 #include "cluster/replication/outgoing_links.h"
+#include "cluster/roles/role_io.h"
 
 namespace tenantdb::cluster {
 
@@ -18,25 +19,33 @@ class WitnessSelector {
       : context_(context), peers_(peers), links_(links) {}
 
   // nullopt if no eligible server answers. Fails only with a directory error.
-  Result<std::optional<std::string>> choose_server();
-  // Excludes `server` for a time that doubles while it keeps failing. Never suspends.
+  Result<std::optional<std::string>> choose_server(const action::ChooseWitness& request,
+                                                   const Labels& required_labels);
+  // For a server that answers, but has failed as a member. Other servers are preferred for a time
+  // that doubles while it keeps failing. Never suspends.
   void record_failure(const std::string& server);
 
  private:
-  struct Exclusion {
+  struct Backoff {
     TimePoint end_time = TimePoint::min();
     Duration duration{};
   };
 
-  std::vector<std::string> list_excluded_servers();
-  // Waits until some of `servers` answer, and returns those. Empty if none does.
-  std::vector<ServerRecord> find_reachable_servers(const std::vector<ServerRecord>& servers);
+  std::vector<std::string> list_excluded_servers(const action::ChooseWitness& request);
+  std::vector<std::string> list_servers_in_backoff();
+  // Waits until some of `servers` answer, and draws one of those. `is_urgent` if commits wait.
+  std::optional<std::string> choose_reachable_server(const std::vector<ServerRecord>& servers,
+                                                     bool is_urgent);
+  bool was_recently_silent(const std::string& server, bool is_urgent);
 
   ReplicationContext& context_;
   PeerSelector& peers_;
   OutgoingLinks& links_;
   ThreadMutex mutex_;
-  std::map<std::string, Exclusion> exclusions_ TDB_GUARDED_BY(mutex_);
+  std::map<std::string, Backoff> backoffs_ TDB_GUARDED_BY(mutex_);
+  // Until these times, a search uses the server if it answers, but does not wait for that. The
+  // second part of the key is `is_urgent`, since the other searches may rest on earlier attempts.
+  std::map<std::pair<std::string, bool>, TimePoint> silence_end_times_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

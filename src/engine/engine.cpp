@@ -129,6 +129,12 @@ class LayeredEngine final : public Engine {
     return {generation_, staged_sequence_.load(std::memory_order_acquire), pending_};
   }
   ReadRecorder& get_read_recorder() override { return *read_recorder_; }
+  std::vector<std::string> list_cached_keys(std::size_t max_bytes) override {
+    std::unique_lock lock(generation_lock_);
+    const RowCache::Owner owner = generation_->layers.cache_owner;
+    lock.unlock();
+    return resources_.row_cache.list_keys(owner.id, max_bytes);
+  }
 
   Sequence get_staged_sequence() const override { return staged_sequence_; }
   Sequence get_published_sequence() const override { return published_sequence_; }

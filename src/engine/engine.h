@@ -86,6 +86,8 @@ class Engine {
   virtual Snapshot get_snapshot() const = 0;
   virtual Snapshot get_latest() const = 0;
   virtual ReadRecorder& get_read_recorder() = 0;
+  // As RowCache::list_keys(), for this engine. Suspends.
+  virtual std::vector<std::string> list_cached_keys(std::size_t max_bytes) = 0;
   virtual Sequence get_staged_sequence() const = 0;
   virtual Sequence get_published_sequence() const = 0;
   virtual Sequence get_flushed_sequence() const = 0;

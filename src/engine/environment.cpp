@@ -46,7 +46,8 @@ SharedResources::SharedResources(Runtime& runtime, FileSystem& file_system,
       options(options),
       hash_seed(runtime.generate_random()),
       flush_permits(options.max_concurrent_flushes),
-      compaction_limiter(options.max_concurrent_compactions) {}
+      compaction_limiter(options.max_concurrent_compactions),
+      release_tasks(runtime) {}
 
 Environment::Environment(Runtime& runtime, FileSystem& file_system,
                          const EnvironmentOptions& options)

@@ -31,10 +31,11 @@ struct Generation {
 
   Generation(SharedResources& resources, Layers layers)
       : resources(resources), layers(std::move(layers)) {}
+  ~Generation();
 
   // Apart from the shared_ptr's reference count, which every snapshot changes.
   alignas(64) SharedResources& resources;
-  const Layers layers;
+  Layers layers;  // Only the destructor changes it.
   // Only readers of the current generation may fill the row cache.
   mutable std::atomic<bool> is_current = true;
 };

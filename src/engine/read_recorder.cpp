@@ -1,5 +1,7 @@
 #include "engine/read_recorder.h"
 
+#include <algorithm>
+
 #include "base/coding.h"
 #include "base/resources/allocation_sampler.h"
 
@@ -10,6 +12,15 @@ namespace {
 constexpr std::size_t kMaxRecordedBytes = std::size_t{64} << 10;
 
 }  // namespace
+
+std::string encode_point_reads(std::vector<std::string> keys) {
+  std::ranges::sort(keys);
+  std::string encoded;
+  for (std::string& key : keys) {
+    append_length_prefixed(encoded, key += static_cast<char>(ReadKind::kPoint));
+  }
+  return encoded;
+}
 
 std::string ReadRecorder::stop_recording() {
   std::unique_lock lock(lock_);

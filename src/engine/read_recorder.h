@@ -4,12 +4,16 @@
 
 #include <atomic>
 #include <string>
+#include <vector>
 
 #include "base/sync.h"
 
 namespace tenantdb::engine {
 
 enum class ReadKind : char { kPoint, kForwardScan, kReverseScan };
+
+// Returns point reads of `keys` in the format of ReadRecorder::stop_recording().
+std::string encode_point_reads(std::vector<std::string> keys);
 
 // Collects a bounded sample of the keys at which an engine's reads start. Thread-safe.
 class ReadRecorder {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/sync.h"
+#include "base/task_group.h"
 #include "engine/environment.h"
 #include "engine/range_cache.h"
 #include "engine/row_cache.h"
@@ -53,6 +54,7 @@ struct SharedResources {
   std::atomic<std::uint64_t> flush_count = 0;
   std::atomic<std::uint64_t> compaction_count = 0;
   std::atomic<std::uint64_t> disk_read_count = 0;
+  TaskGroup release_tasks;  // Last, since they use the other members.
 };
 
 }  // namespace tenantdb::engine

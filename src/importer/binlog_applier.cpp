@@ -1,5 +1,7 @@
 #include "importer/binlog_applier.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "importer/binlog/row_statements.h"
@@ -10,11 +12,24 @@ namespace tenantdb::importer {
 namespace {
 
 constexpr std::size_t kBatchBytes = 256 << 10;
+// A larger batch ends with a large row, which may just fit in max_allowed_packet.
+constexpr std::size_t kMaxCompoundBatchBytes = 2 * kBatchBytes;
+
+std::string format_foreign_key_setting(bool checks_foreign_keys) {
+  return fmt::format("SET foreign_key_checks = {:d}", checks_foreign_keys);
+}
 
 // The empty ENUM value and a generated column's expression can warn although the row is exact.
 bool may_warn(const Table& table) {
   return std::ranges::any_of(table.columns, [](const Column& column) {
     return column.is_generated || column.format == ValueFormat::kOrdinal;
+  });
+}
+
+// The destination computes such a value again, and the result can depend on the writer's session.
+bool has_stored_expression(const Table& table) {
+  return std::ranges::any_of(table.columns, [](const Column& column) {
+    return column.is_generated && !column.is_virtual;
   });
 }
 
@@ -55,6 +70,8 @@ Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
       if (sent_bytes_ > 0) {
         TDB_TRY(commit_batch({stream_->get_position().file, start_offset}));
       }
+    } else if (std::holds_alternative<FormatEvent>(event) && replays_events_) {
+      replayed_events_.add_format_event(stream_->get_event_bytes());
     } else if (const auto* statement = std::get_if<StatementEvent>(&event)) {
       TDB_TRY(apply_statement(*statement));
     } else if (const auto* map = std::get_if<TableMapEvent>(&event)) {
@@ -100,6 +117,7 @@ Result<void> BinlogApplier::apply_statement(const StatementEvent& statement) {
 
 void BinlogApplier::map_table(const TableMapEvent& map) {
   decoders_.erase(map.table_id);
+  table_map_bytes_ = stream_->get_event_bytes();
   const auto entry = schema_.tables.find({std::string(map.database), std::string(map.table)});
   if (entry != schema_.tables.end()) {
     decoders_.emplace(map.table_id, RowDecoder(entry->second, map));
@@ -127,8 +145,14 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
   if (copy == nullptr || stream_->get_position() <= copy->schema_position) {
     return {};
   }
+  if (replays_events_) {
+    if (needs_event(table, {})) {
+      replayed_events_.add_rows_event(table, table_map_bytes_, stream_->get_event_bytes(), rows);
+    }
+    return replayed_events_.get_byte_count() >= kBatchBytes ? send_events() : Result<void>();
+  }
   if (std::exchange(checks_foreign_keys_, rows.checks_foreign_keys) != rows.checks_foreign_keys) {
-    begin_statement({}) += fmt::format("SET foreign_key_checks = {:d}", checks_foreign_keys_);
+    begin_statement({}) += format_foreign_key_setting(checks_foreign_keys_);
   }
   const bool has_before = rows.operation != RowOperation::kInsert;
   const bool has_after = rows.operation != RowOperation::kDelete;
@@ -158,9 +182,30 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
     } else {
       continue;
     }
+    if (adds_row && has_stored_expression(table)) {
+      append_generated_check(begin_statement({&table, 1}), table, after);
+    }
     written_tables_.insert(&table);
+    TDB_TRY(batch_.size() >= kBatchBytes ? send_batch() : Result<void>());
   }
-  return batch_.size() >= kBatchBytes ? send_batch() : Result<void>();
+  return {};
+}
+
+// MariaDB silently ignores the statements that follow a BINLOG statement with rows.
+Result<void> BinlogApplier::send_events() {
+  const EventBatch events = std::exchange(replayed_events_, {});
+  if (events.get_byte_count() == 0) {
+    return {};
+  }
+  Result<void> result =
+      destination_.execute(fmt::format("{}BINLOG '{}'", sent_bytes_ == 0 ? "BEGIN;" : "",
+                                       absl::Base64Escape(events.concatenate_events())));
+  if (result.has_error(ErrorCode::kFailedPrecondition)) {
+    TDB_TRY(reject_tables(events.list_tables(), result.error().message));
+  }
+  context_.progress.add_work(events.get_byte_count());
+  sent_bytes_ += events.get_byte_count();
+  return result;
 }
 
 void BinlogApplier::add_insert(const Table& table, const RowImage& row) {
@@ -175,18 +220,64 @@ void BinlogApplier::add_insert(const Table& table, const RowImage& row) {
 }
 
 std::string& BinlogApplier::begin_statement(const ExpectedOutcome& expected) {
-  if (batch_.empty() && sent_bytes_ == 0) {
-    batch_ = "BEGIN";
+  if (batch_.empty()) {
+    // A batch may run twice, and a rollback does not restore the variable.
+    batch_ = format_foreign_key_setting(checks_foreign_keys_);
     expected_outcomes_.emplace_back();
   }
+  expected_outcomes_.back().end_offset = batch_.size();
   expected_outcomes_.push_back(expected);
-  return batch_ += batch_.empty() ? "" : ";";
+  return batch_ += ';';
 }
 
 Result<void> BinlogApplier::send_batch() {
   if (batch_.empty()) {
     return {};
   }
+  expected_outcomes_.back().end_offset = batch_.size();
+  TDB_TRY(destination_.execute(sent_bytes_ == 0 ? "BEGIN; SAVEPOINT batch" : "SAVEPOINT batch"));
+  TDB_ASSIGN(const bool is_applied, try_compound_statement());
+  TDB_TRY(is_applied ? Result<void>() : send_separate_statements());
+  context_.progress.add_work(batch_.size());
+  sent_bytes_ += batch_.size();
+  batch_.clear();
+  expected_outcomes_.clear();
+  return {};
+}
+
+// The owner asks its standby for a confirmation before each separate statement, but only once for
+// the steps of a compound one. That declares no variable, which would hide a column of its name.
+Result<bool> BinlogApplier::try_compound_statement() {
+  if (batch_.size() > kMaxCompoundBatchBytes) {
+    return false;
+  }
+  std::string text = "BEGIN NOT ATOMIC ";
+  std::set<const Table*> tables;
+  std::size_t offset = 0;
+  for (const ExpectedOutcome& expected : expected_outcomes_) {
+    text.append(batch_, offset, expected.end_offset - offset) += ';';
+    offset = expected.end_offset + 1;
+    if (expected.table != nullptr) {
+      tables.insert(expected.table);
+      text +=
+          fmt::format("IF ROW_COUNT()<>{}{} THEN SIGNAL SQLSTATE '45000';END IF;",
+                      expected.row_count, may_warn(*expected.table) ? "" : " OR @@warning_count");
+    }
+  }
+  const Result<void> result = destination_.execute(text += "END");
+  if (!result.has_error(ErrorCode::kFailedPrecondition)) {
+    TDB_TRY(result);
+    return true;
+  }
+  const Result<void> restored = destination_.execute("ROLLBACK TO batch");
+  if (restored.has_error(ErrorCode::kFailedPrecondition)) {  // The error has ended the transaction.
+    TDB_TRY(reject_tables(std::move(tables), result.error().message));
+  }
+  TDB_TRY(restored);
+  return false;
+}
+
+Result<void> BinlogApplier::send_separate_statements() {
   Result<void> result = destination_.execute(batch_);
   const std::vector<WriteOutcome>& outcomes = destination_.get_outcomes();
   for (std::size_t index = 0; index < outcomes.size(); ++index) {
@@ -205,18 +296,14 @@ Result<void> BinlogApplier::send_batch() {
       return reject_tables({table}, result.error().message);
     }
   }
-  context_.progress.add_work(batch_.size());
-  sent_bytes_ += batch_.size();
-  batch_.clear();
-  expected_outcomes_.clear();
   return result;
 }
 
 Result<void> BinlogApplier::commit_batch(const BinlogPosition& position) {
   if (std::exchange(checks_foreign_keys_, false)) {
-    begin_statement({}) += "SET foreign_key_checks = 0";
+    begin_statement({}) += format_foreign_key_setting(false);
   }
-  TDB_TRY(send_batch());
+  TDB_TRY(replays_events_ ? send_events() : send_batch());
   sent_bytes_ = 0;
   return context_.state.commit_position(destination_, position);
 }
@@ -235,10 +322,17 @@ Result<void> BinlogApplier::reject_tables(std::set<const Table*> tables, std::st
 
 Result<void> BinlogApplier::roll_back() {
   stream_.reset();
+  replayed_events_ = {};
   batch_.clear();
   expected_outcomes_.clear();
   sent_bytes_ = 0;
   checks_foreign_keys_ = false;
+  // MariaDB's other engines keep the changes, which are then applied twice.
+  for (const auto& [name, table] : schema_.tables) {
+    if (CopiedTable* copy = context_.state.find_table(name)) {
+      copy->is_compared &= !replays_events_ || table.is_innodb;
+    }
+  }
   return destination_.execute("ROLLBACK; SET foreign_key_checks = 0");
 }
 

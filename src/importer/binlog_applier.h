@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "importer/binlog/event_batch.h"
 #include "importer/binlog/row_decoder.h"
 #include "importer/binlog/stream.h"
 #include "importer/context.h"
@@ -15,6 +16,9 @@ namespace tenantdb::importer {
 // Applies the source's binlog to the copied tables. Whatever it cannot repeat exactly, such as DDL,
 // a write in statement format or a row that is missing, removes the affected tables from the state,
 // so that they are copied again.
+//
+// tenantdb gets the rows as SQL. MariaDB gets the events themselves, in BINLOG statements, because
+// only those bypass its triggers.
 class BinlogApplier {
  public:
   // `schema_position` precedes the reading of `schema`.
@@ -26,6 +30,8 @@ class BinlogApplier {
 
   // Applies and commits all events up to `target`, which must lie between two transactions.
   Result<void> advance_to(const BinlogPosition& target);
+  // The next call opens a new stream.
+  void close_stream() { stream_.reset(); }
   // Whether an applied event may have changed any definition since `schema_position`.
   bool is_schema_outdated() const { return is_schema_outdated_; }
 
@@ -34,18 +40,24 @@ class BinlogApplier {
     const Table* table = nullptr;  // Null for a statement that writes no rows.
     std::uint64_t row_count = 0;
     bool is_insert = false;
+    std::size_t end_offset = 0;  // Of the statement in `batch_`.
   };
 
   Result<void> apply_events(const BinlogPosition& target);
   Result<void> apply_statement(const StatementEvent& statement);
   void map_table(const TableMapEvent& map);
   Result<void> apply_rows(const RowsEvent& rows);
+  Result<void> send_events();
   // Whether the range of `row` was read before the current event.
   bool needs_event(const Table& table, const RowImage& row) const;
   void add_insert(const Table& table, const RowImage& row);
   // Returns the batch, to which the caller appends the statement.
   std::string& begin_statement(const ExpectedOutcome& expected);
   Result<void> send_batch();
+  // Returns false, with the batch rolled back, unless each statement has its expected outcome.
+  Result<bool> try_compound_statement();
+  // Slower, but it finds the table whose statement has an unexpected outcome.
+  Result<void> send_separate_statements();
   Result<void> commit_batch(const BinlogPosition& position);
   // Returns the error that makes advance_to() start again without `tables`, unless that is empty.
   Result<void> reject_tables(std::set<const Table*> tables, std::string_view reason);
@@ -55,6 +67,7 @@ class BinlogApplier {
   Connection& destination_;
   const Schema& schema_;
   const BinlogPosition schema_position_;
+  const bool replays_events_ = !destination_.is_tenantdb();
   bool is_schema_outdated_ = false;
   std::optional<BinlogStream> stream_;
   std::set<const Table*> rejected_tables_;
@@ -64,10 +77,12 @@ class BinlogApplier {
   // These describe the current group of events.
   std::map<std::uint64_t, RowDecoder> decoders_;
   std::set<const Table*> written_tables_;
+  std::string table_map_bytes_;  // tenantdb sends one before each rows event.
 
   // These describe the destination's open transaction.
   std::string batch_;
   std::vector<ExpectedOutcome> expected_outcomes_;
+  EventBatch replayed_events_;  // They replace the batch.
   std::size_t sent_bytes_ = 0;
   bool checks_foreign_keys_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <boost/describe/enum.hpp>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -22,6 +23,8 @@ enum class TlsMode : std::uint8_t {
   kRequired,        // Unverified.
   kVerifyIdentity,  // The certificate must name the host, and come from a trusted authority.
 };
+
+BOOST_DESCRIBE_ENUM(TlsMode, kDisabled, kPreferred, kRequired, kVerifyIdentity)
 
 struct Endpoint {
   std::string_view label;  // Starts each error message: "source" or "destination".
@@ -71,6 +74,9 @@ class Connection {
 
   // One for each statement of the last text that succeeded without a result set.
   const std::vector<WriteOutcome>& get_outcomes() const { return outcomes_; }
+  bool is_tenantdb() const;
+  // Makes the running call and all later ones fail. Another thread may call it.
+  void interrupt();
   st_mysql* get_handle() const { return handle_.get(); }
   Error get_last_error() const;
 

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "importer/binlog_applier.h"
 #include "importer/destination/import_record.h"
+#include "importer/options.h"
+#include "importer/round.h"
 #include "importer/source/account.h"
 #include "importer/source/fence.h"
 
@@ -13,11 +14,11 @@ class Switchover {
  public:
   struct Dependencies {
     ImportContext& context;
-    BinlogApplier& applier;
+    Round& round;
     ImportTarget& target;
     // It holds the named locks that exclude other imports, so only it may lock and unlock logins.
     Connection& control;
-    const AccountScope& scope;
+    const ImportOptions& options;
     const SourceAccount& account;
   };
 
@@ -26,14 +27,11 @@ class Switchover {
   // Returns false, with the source serving, if the copy has become outdated. After true, the
   // destination serves and `lock` is sealing the source.
   Result<bool> run(TableLock& lock);
-  // Applies the binlog until little remains. Returns whether the copy is still complete.
-  Result<bool> catch_up();
 
  private:
-  bool is_copy_complete() const;
   Result<bool> switch_under_lock(TableLock& lock);
-  Result<void> copy_counters(TableLock* lock);
   void fill_record(const BinlogPosition& position);
+  Result<void> record_rollback_start();
   Result<void> fence_logins(TableLock& lock);
 
   const Dependencies parts_;

@@ -54,6 +54,9 @@ enum class RequestKind : std::uint8_t {
   kCancel,  // Its arrival cancels the running request. It has no reply.
   // Follows Completion::kSuspended. text: the start of the CALL, for the process list.
   kContinueCall,
+  // text: the arguments of COM_BINLOG_DUMP. data: the last reply's cursor; see BinlogSender.
+  kReadBinlog,
+  kFilePart,  // data: the next bytes of the next request's Request::file_parts. It has no reply.
 };
 
 inline bool opens_session(RequestKind kind) {
@@ -67,6 +70,9 @@ inline bool runs_statement(RequestKind kind) {
 
 struct Request {
   std::string_view get_statement_text() const {
+    if (kind == RequestKind::kReadBinlog) {
+      return "Binlog Dump";
+    }
     return kind == RequestKind::kExecute ? statement->text : text;
   }
 
@@ -76,6 +82,7 @@ struct Request {
   bool allows_multiple_statements = false;  // For kContinueCall: statements follow the CALL.
   bool has_binary_rows = false;             // For kContinueCall.
   bool has_file = false;                    // For the first statement, a LOAD DATA LOCAL.
+  sql::FileParts* file_parts = nullptr;     // Replaces `data` for a file above max_allowed_packet.
   std::uint32_t statement_id = 0;           // For kPrepare's reply.
   // kExecute reads it and kPrepare fills it.
   sql::PreparedStatement* statement = nullptr;

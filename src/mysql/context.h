@@ -13,7 +13,9 @@
 #include "mysql/gateway/loop_balancer.h"
 #include "mysql/login_queue.h"
 #include "mysql/owner/session_registry.h"
+#include "mysql/owner/table_migrator.h"
 #include "mysql/server.h"
+#include "net/host_name_cache.h"
 
 namespace tenantdb::mysql {
 
@@ -47,6 +49,9 @@ class Counters {
 
 // What the connections and sessions of one Server share.
 struct Context : Server::Dependencies {
+  static constexpr std::size_t kBinlogReaderBytes = 4 << 20;
+  static constexpr std::size_t kMaxBinlogReaderCount = 16;  // Of one account.
+
   const ServerOptions options;
   const sql::SqlOptions sql_options;
   const TimePoint start_time = runtime.now();
@@ -57,17 +62,23 @@ struct Context : Server::Dependencies {
   HandoverTracker handovers{runtime, rpc, registry};
   LoginQueue login_queue{runtime, options.max_login_backlog};
   SetResultCache set_results;
+  net::HostNameCache host_names{runtime};
   LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
   ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes};
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<std::size_t> forwarded_session_count = 0;
   BufferBudget journal_budget{64 << 20};  // See ReplayJournal.
+  BufferBudget binlog_budget{kMaxBinlogReaderCount * kBinlogReaderBytes};
   BufferBudget cursor_memory_budget{64 << 20};
   BufferBudget cursor_disk_budget{std::size_t{4} << 30};
   std::atomic<std::uint64_t> last_backend_number = 0;  // See SessionHeader.
   std::atomic<std::size_t> extra_fiber_count = 0;      // See LoopAffinity.
   std::atomic<bool> is_stopping = false;
+  TableMigrator table_migrator{runtime, node, sql_options};
+  std::atomic<bool> is_transferring = false;  // Set after `connection_sender`.
+  ConnectionSender connection_sender;
+  std::atomic<std::size_t> running_transfer_count = 0;
 };
 
 }  // namespace tenantdb::mysql

@@ -24,6 +24,8 @@ struct SlowQuery {
   // With its literals replaced by "?", so that it holds no password or customer data.
   std::string_view statement;
   Duration duration;
+  std::string_view client_host;
+  std::uint64_t connection_id = 0;
 };
 
 struct ServerOptions {
@@ -33,6 +35,10 @@ struct ServerOptions {
   std::shared_ptr<net::TlsContext> tls_context;
   // Refuses logins without TLS, except on Unix sockets.
   bool require_tls = false;
+  // The senders whose PROXY headers are accepted; see net::check_network().
+  std::vector<std::string> proxy_protocol_networks;
+  // That in which clients' login names are looked up; see sql/access/login_namespace.h.
+  std::string login_namespace;
 
   // For the whole process; see ResourceGovernor.
   std::uint64_t max_process_bytes = UINT64_MAX;
@@ -40,7 +46,7 @@ struct ServerOptions {
   std::size_t max_connections = 20000;
   // Per connection.
   std::size_t max_prepared_statements = 16382;
-  // Holds the results of large cursors, in unnamed files.
+  // Holds the results of large cursors and the large files of LOAD DATA, in unnamed files.
   std::string cursor_directory = "/var/tmp";
 
   Duration handshake_timeout = 10s;
@@ -58,6 +64,9 @@ struct ServerOptions {
   Duration max_login_backlog = 400ms;
   // A gateway gives up on a request to a former owner once a ping stays unanswered for this long.
   Duration owner_ping_timeout = 250ms;
+  // A session loses the row and table locks that others wait for once its gateway has not answered
+  // for this long. Above TCP's minimum retransmission timeout of 200 ms.
+  Duration gateway_timeout = 350ms;
   // How long stop() waits for running statements and open transactions.
   Duration drain_timeout = 5s;
 

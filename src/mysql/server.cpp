@@ -11,6 +11,7 @@
 #include "mysql/owner/event_scheduler.h"
 #include "mysql/owner/forwarded_session.h"
 #include "mysql/owner/handover_report.h"
+#include "mysql/owner/operator_session.h"
 #include "mysql/protocol/replies.h"
 #include "net/stream_server.h"
 #include "txn/account.h"
@@ -98,6 +99,36 @@ class Server::Implementation {
     context_.handovers.join();
   }
 
+  void transfer_connections(ConnectionSender sender) {
+    context_.connection_sender = std::move(sender);
+    context_.is_transferring = true;
+    for (net::StreamServer& listener : listeners_) {
+      listener.stop_accepting();
+      listener.interrupt_reads();
+    }
+  }
+
+  bool has_connections() {
+    return std::ranges::any_of(listeners_, &net::StreamServer::has_streams);
+  }
+
+  Result<void> adopt_connection(std::unique_ptr<net::Stream> socket,
+                                std::shared_ptr<cluster::AccountRoute> account,
+                                std::string_view state) {
+    Result<void> result;
+    Event has_result;
+    listeners_.front().add_stream(std::move(socket), [&](net::Stream& stream) {
+      ++context_.connection_count;
+      serve_adopted_client(context_, stream, std::move(account), state, [&](Result<void> outcome) {
+        result = std::move(outcome);
+        has_result.set();
+      });
+      --context_.connection_count;
+    });
+    has_result.wait();
+    return result;
+  }
+
   ServerStatistics get_statistics() const {
     ServerStatistics statistics{.open_connection_count = context_.connection_count,
                                 .open_session_count = context_.registry.count_sessions()};
@@ -107,6 +138,7 @@ class Server::Implementation {
     return statistics;
   }
 
+  Context& get_context() { return context_; }
   ResourceGovernor& get_governor() { return context_.governor; }
   SessionRegistry& get_session_registry() { return context_.registry; }
 
@@ -167,6 +199,26 @@ Result<std::vector<std::string>> Server::start() {
 
 void Server::stop() {
   implementation_->stop();
+}
+
+void Server::transfer_connections(ConnectionSender sender) {
+  implementation_->transfer_connections(std::move(sender));
+}
+
+bool Server::has_connections() {
+  return implementation_->has_connections();
+}
+
+Result<void> Server::adopt_connection(std::unique_ptr<net::Stream> socket,
+                                      std::shared_ptr<cluster::AccountRoute> account,
+                                      std::string_view state) {
+  return implementation_->adopt_connection(std::move(socket), std::move(account), state);
+}
+
+Result<void> Server::run_operator_statements(AccountId account_id, const std::string& login_name,
+                                             std::span<const std::string> statements) {
+  return mysql::run_operator_statements(implementation_->get_context(), account_id, login_name,
+                                        statements);
 }
 
 ResourceGovernor& Server::get_governor() const {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,7 +18,12 @@ namespace tenantdb {
 class ResourceGovernor;
 }
 
+namespace tenantdb::archive {
+class Repository;
+}
+
 namespace tenantdb::cluster {
+class AccountRoute;
 class Node;
 class Router;
 }  // namespace tenantdb::cluster
@@ -29,6 +36,11 @@ namespace tenantdb::mysql {
 
 class SessionRegistry;
 
+// Passes a client's socket and encoded state to another process, and waits until that has resumed
+// the session. Returns false only if this process may go on using the socket.
+using ConnectionSender =
+    std::function<bool(int descriptor, AccountId account, std::string_view state)>;
+
 // The MySQL endpoint of one process. It accepts any account's login, runs the session here if the
 // router names this server as the owner, and otherwise forwards it. It also runs the sessions that
 // other processes forward. A process without storage is never an owner, and so is a pure gateway.
@@ -40,8 +52,10 @@ class Server {
     net::Network& client_network;  // Plain sockets.
     net::RpcNode& rpc;
     cluster::Router& router;
-    cluster::Node* node = nullptr;  // Null in a process without storage.
-    txn::Store* store = nullptr;    // Likewise.
+    cluster::Node* node = nullptr;           // Null in a process without storage.
+    txn::Store* store = nullptr;             // Likewise.
+    archive::Repository* archive = nullptr;  // Null without an archive.
+    std::string server_name;
   };
 
   // Registers the RPC handlers. Of `sql_options`, max_connections limits each account's sessions,
@@ -56,6 +70,21 @@ class Server {
   // any remain after `drain_timeout`, it closes them and cancels their statements. Call it before
   // stopping the router and the RPC node; forwarded sessions are served until then.
   void stop();
+
+  // Stops accepting. From then on, each connection goes to `sender` once it is between two commands
+  // and has no TLS, cursor or long data. Call it once, before stop().
+  void transfer_connections(ConnectionSender sender);
+  bool has_connections();
+  // Serves a connection that another process has passed to its ConnectionSender. Returns once the
+  // session has resumed, or has tried to. After an error, `socket` has not been used.
+  Result<void> adopt_connection(std::unique_ptr<net::Stream> socket,
+                                std::shared_ptr<cluster::AccountRoute> account,
+                                std::string_view state);
+
+  // Runs UTF-8 `statements` in order as `login_name`, without a password, on an account that this
+  // server owns. After kNotOwner, any of them may have taken effect.
+  Result<void> run_operator_statements(AccountId account_id, const std::string& login_name,
+                                       std::span<const std::string> statements);
 
   ServerStatistics get_statistics() const;
   ResourceGovernor& get_governor() const;

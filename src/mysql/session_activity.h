@@ -23,6 +23,12 @@ class SessionActivity {
     start_time_ = start_time;
   }
 
+  // Keeps showing the statement after the text that set_statement() got has been freed.
+  void copy_statement() {
+    const std::lock_guard guard(lock_);
+    statement_ = statement_copy_.assign(statement_);
+  }
+
   void set_statement_number(std::uint64_t statement_number) {
     const std::lock_guard guard(lock_);
     statement_number_ = statement_number;
@@ -52,6 +58,7 @@ class SessionActivity {
   mutable SpinLock lock_;
   std::string database_ TDB_GUARDED_BY(lock_);
   std::string_view statement_ TDB_GUARDED_BY(lock_);
+  std::string statement_copy_ TDB_GUARDED_BY(lock_);
   std::uint64_t statement_number_ TDB_GUARDED_BY(lock_) = 0;
   TimePoint start_time_ TDB_GUARDED_BY(lock_);
 };

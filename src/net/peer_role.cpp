@@ -8,8 +8,8 @@
 namespace tenantdb::net {
 namespace {
 
-constexpr std::array<std::string_view, 6> kRoleNames = {"none",     "server",  "gateway",
-                                                        "operator", "monitor", "etcd"};
+constexpr std::array<std::string_view, 8> kRoleNames = {"none",    "server", "gateway", "operator",
+                                                        "monitor", "etcd",   "viewer",  "panel"};
 
 }  // namespace
 

@@ -95,7 +95,9 @@ void PolledSocket::interrupt_read() {
 
 void PolledSocket::shut_down() {
   is_shut_down_ = true;
-  shutdown(descriptor_.get(), SHUT_RDWR);
+  if (!is_shared_) {
+    shutdown(descriptor_.get(), SHUT_RDWR);
+  }
   readiness_->handle_events(EPOLLHUP);
 }
 

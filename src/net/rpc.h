@@ -59,6 +59,12 @@ class RpcStream {
   virtual bool is_closed() const = 0;
   // Whether its connection has failed for another reason than the peer's silence.
   virtual bool is_connection_reset() const { return false; }
+  // Asks the other end of the connection for a heartbeat. Call it repeatedly: the result is how
+  // long these requests have gone unanswered. It is 0 if that end predates them. Callable from any
+  // task.
+  virtual Duration probe_peer() { return {}; }
+  // Ends only this stream as if its connection had timed out. Callable from any task.
+  virtual void time_out() {}
   // The event loop that serves its connection, once that is open. A user that runs there too saves
   // two wake-ups for each round trip.
   virtual std::optional<std::size_t> get_loop_index() const { return std::nullopt; }
@@ -76,7 +82,7 @@ class RpcNode {
   using CallHandler = std::function<Result<std::string>(std::string_view request)>;
 
   // `network` provides the authentication: pass the result of make_tls_network(). Only
-  // servers are dialed, and only servers and gateways are accepted.
+  // servers are dialed, and only servers, gateways and viewers are accepted.
   RpcNode(Runtime& runtime, Network& network);
   ~RpcNode();
 

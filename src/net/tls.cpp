@@ -32,13 +32,17 @@ std::string take_tls_error() {
   return text.data();
 }
 
-PeerRole read_role(const X509* certificate) {
+std::string read_subject_entry(const X509* certificate, int identifier) {
   std::array<char, 256> name{};
   if (certificate != nullptr) {
-    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), identifier, name.data(),
                               name.size());
   }
-  const Result<PeerRole> role = parse_role(name.data());
+  return name.data();
+}
+
+PeerRole read_role(const X509* certificate) {
+  const Result<PeerRole> role = parse_role(read_subject_entry(certificate, NID_commonName));
   return role ? *role : PeerRole::kNone;
 }
 
@@ -177,6 +181,12 @@ class TlsStream final : public Stream {
     TDB_TRY(complete_handshake(deadline));
     const std::lock_guard guard(session_mutex_);
     return read_role(SSL_get0_peer_certificate(session_.get()));
+  }
+
+  std::string get_peer_name() override {
+    const std::lock_guard guard(session_mutex_);
+    return read_subject_entry(SSL_get0_peer_certificate(session_.get()),
+                              NID_organizationalUnitName);
   }
 
   Result<void> complete_handshake(TimePoint deadline) {
@@ -387,7 +397,7 @@ Result<void> TlsContext::check_own_certificate() const {
     const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(
         X509_STORE_CTX_new(), X509_STORE_CTX_free);
     STACK_OF(X509)* chain = nullptr;
-    SSL_CTX_get0_chain_certs(context_, &chain);
+    SSL_CTX_get0_chain_certs(get_handle(), &chain);
     TDB_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context_), certificate,
                                   chain) == 1,
               "{}", take_tls_error());
@@ -416,7 +426,11 @@ void TlsContext::offer_protocol(std::string_view name) {
 }
 
 TlsContext::~TlsContext() {
-  SSL_CTX_free(context_);
+  SSL_CTX_free(own_context_);
+}
+
+void TlsContext::replace_credentials(std::shared_ptr<TlsContext> other) {
+  context_ = replacements_.emplace_back(std::move(other))->get_handle();
 }
 
 std::unique_ptr<Stream> accept_tls(const TlsContext& context, Stream& transport,

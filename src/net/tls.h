@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/runtime.h"
 #include "net/network.h"
@@ -23,10 +25,12 @@ struct TlsFiles {
 class TlsContext {
  public:
   static Result<std::shared_ptr<TlsContext>> load(const TlsFiles& files);
-  explicit TlsContext(ssl_ctx_st* context) : context_(context) {}
+  explicit TlsContext(ssl_ctx_st* context) : own_context_(context) {}
   TlsContext(const TlsContext&) = delete;
   ~TlsContext();
 
+  // Later connections use the credentials of `other`. One task at a time may call it.
+  void replace_credentials(std::shared_ptr<TlsContext> other);
   // Makes outgoing connections offer the application protocol `name` (ALPN).
   void offer_protocol(std::string_view name);
 
@@ -39,7 +43,10 @@ class TlsContext {
   ssl_ctx_st* get_handle() const { return context_; }
 
  private:
-  ssl_ctx_st* context_;
+  ssl_ctx_st* const own_context_;
+  std::atomic<ssl_ctx_st*> context_ = own_context_;
+  // All stay, since a connection may be about to use the handle of any.
+  std::vector<std::shared_ptr<TlsContext>> replacements_;
 };
 
 // Returns the server side of a TLS session over `transport`, which must outlive it. The handshake

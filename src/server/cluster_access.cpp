@@ -54,6 +54,7 @@ Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtim
   tls_context->offer_protocol(net::kHttp2Protocol);
   auto access = std::make_unique<ClusterAccess>();
   access->role_ = tls_context->get_own_role();
+  access->tls_context_ = tls_context;
   // etcd would answer a command with only a TLS alert.
   if (!keep_warm && access->role_ == net::PeerRole::kGateway) {
     TDB_TRY(net::require_role(access->role_, net::PeerRole::kOperator, "tls.certificate"));
@@ -61,7 +62,13 @@ Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtim
   access->plain_network_ = net::make_socket_network(runtime);
   access->tls_network_ =
       net::make_tls_network(runtime, *access->plain_network_, std::move(tls_context));
-  if (access->role_ == net::PeerRole::kGateway && !options.directory_servers.empty()) {
+  if (access->role_ == net::PeerRole::kViewer && options.directory_servers.empty()) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "etcd refuses a viewer's certificate: set directory.servers to the rpc addresses "
+                 "of three or more servers"};
+  }
+  if ((access->role_ == net::PeerRole::kGateway || access->role_ == net::PeerRole::kViewer) &&
+      !options.directory_servers.empty()) {
     access->proxy_rpc_ = std::make_unique<net::RpcNode>(runtime, *access->tls_network_);
     access->store_ = cluster::etcd::make_directory(
         runtime, cluster::etcd::make_proxy_connector(*access->proxy_rpc_),
@@ -74,6 +81,13 @@ Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtim
   }
   access->directory_ = std::make_unique<cluster::CheckedDirectory>(runtime, *access->store_);
   return access;
+}
+
+Result<void> ClusterAccess::replace_credentials(std::shared_ptr<net::TlsContext> context) {
+  TDB_TRY(net::require_role(context->get_own_role(), role_, "tls.certificate"));
+  context->offer_protocol(net::kHttp2Protocol);
+  tls_context_->replace_credentials(std::move(context));
+  return {};
 }
 
 }  // namespace tenantdb::server

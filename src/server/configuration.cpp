@@ -1,5 +1,7 @@
 #include "server/configuration.h"
 
+#include <filesystem>
+
 #include <sys/un.h>
 
 #include <absl/strings/match.h>
@@ -25,10 +27,16 @@ void bind_process_settings(Settings& settings, Configuration& configuration) {
                     "Where the server keeps its data. Required, except for a gateway.");
   settings.add_text("zone", configuration.zone,
                     "The failure domain, such as a rack. Standbys are placed in other zones.");
+  settings.add_parsed_list("labels", configuration.labels, cluster::parse_labels,
+                           "KEY=VALUE texts, such as \"region=eu\", that `account placement "
+                           "--require` selects servers by.");
   settings.add_integer("threads", configuration.thread_count, 0, 1024,
                        "The number of event loop threads; 0 selects one for each CPU.");
   settings.add_flag("pin_threads", configuration.pins_threads,
                     "Binds each event loop to its own CPU, if there is one loop for each CPU.");
+  settings.add_flag("real_time_priority", configuration.uses_real_time_priority,
+                    "Lets a server with one event loop for each CPU run them with SCHED_RR while "
+                    "CPUs are spare.");
   settings.add_duration(
       "busy_poll", configuration.busy_poll_time, 0s,
       "How long an event loop polls before it sleeps. \"1ms\" lowers latency, but uses idle CPUs.");
@@ -51,8 +59,13 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                     "The PEM certificate chain that enables TLS for MySQL clients.");
   settings.add_path("sql.private_key", configuration.sql_tls.private_key,
                     "The PEM private key of `certificate`.");
+  settings.add_networks("sql.proxy_protocol_networks", options.proxy_protocol_networks,
+                        "The networks of load balancers whose PROXY headers name the client.");
   settings.add_flag("sql.require_tls", options.require_tls,
                     "Whether to refuse logins without TLS, except on the Unix socket.");
+  settings.add_text(
+      "sql.login_namespace", options.login_namespace,
+      "For a gateway, the namespace of its clients' logins; empty selects the default one.");
   settings.add_integer(
       "sql.max_connections", options.max_connections, 1, kMaxCount,
       "The most client connections to this process and sessions forwarded to it, together.");
@@ -72,6 +85,9 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                         "A session's net_write_timeout extends write_timeout up to this.");
   settings.add_duration("sql.routing_timeout", options.routing_timeout, 1ms,
                         "How long a statement waits while its account has no reachable owner.");
+  settings.add_duration("sql.gateway_timeout", options.gateway_timeout, 100ms,
+                        "A session loses the row and table locks that others wait for once its "
+                        "gateway has not answered for this long.");
   settings.add_duration("sql.max_login_backlog", options.max_login_backlog, 1ms,
                         "After 3 s of overload, logins get error 1040 while those that wait would "
                         "take longer than this to admit.");
@@ -369,6 +385,9 @@ Settings bind_settings(Configuration& configuration) {
   bind_storage_settings(settings, configuration.store);
   bind_archive_settings(settings, configuration.archive);
   bind_cluster_settings(settings, configuration.cluster);
+  settings.add_duration("moves.balancing_interval", configuration.balancing_interval, 100ms,
+                        "How often a server compares its load with its peers' under `rebalance "
+                        "--auto on`. It acts after three comparisons.");
   settings.add_duration("moves.latency_allowance", configuration.store.io_latency_allowance, 0s,
                         "Copies, compactions, flushes and file removal slow down while WAL syncs "
                         "take twice as long as usual, plus this.");
@@ -381,6 +400,7 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
   Settings settings = bind_settings(configuration);
   if (!path.empty()) {
     TDB_TRY(settings.load_file(path));
+    configuration.path = std::filesystem::absolute(path).lexically_normal();
   }
   for (const std::string& assignment : assignments) {
     TDB_TRY(settings.apply_assignment(assignment));
@@ -395,6 +415,9 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
   TDB_TRY(check_listeners(configuration, kind));
   if (configuration.sql_socket.empty()) {
     TDB_TRY(require_setting("sql.listen", configuration.sql_endpoint.listen));
+  }
+  if (const std::string& name = configuration.mysql.login_namespace; !name.empty()) {
+    TDB_TRY(cluster::validate_name("namespace", name));
   }
   const net::TlsFiles& tls = configuration.sql_tls;
   if (configuration.mysql.require_tls || !tls.certificate.empty() || !tls.private_key.empty()) {

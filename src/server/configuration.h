@@ -29,14 +29,20 @@ struct Endpoint {
 
 // The settings of a server or a gateway. docs/configuration.md describes them.
 struct Configuration {
+  std::string path;  // Of its file, if it has one; absolute.
   std::string name;
   std::string zone;
+  cluster::Labels labels;
   std::size_t thread_count = 0;
   bool pins_threads = true;
+  // Shortens a move's median stall by about a sixth, and lengthens the move. Off because busy loops
+  // can delay the host's other programs; turn it on for a dedicated host. journal/move-stall.md
+  bool uses_real_time_priority = false;
   // Polling spares a request the wake-ups of event loops. It is off because it burns idle CPU time;
   // turn it on where the process has its CPUs to itself. See journal/request-path.md.
   Duration busy_poll_time{};
   Duration handover_timeout = 30s;
+  Duration balancing_interval = 5s;
   std::optional<std::uint64_t> server_memory_bytes;  // By default, most of the available memory.
 
   Endpoint sql_endpoint{"127.0.0.1:3306"};

@@ -236,8 +236,8 @@ std::string format_cluster_metrics(const CopySummary& copies,
                                     {"retired", copies.retired_count}}) {
     metrics.add_gauge("tenantdb_copies", "Account copies on this server.", count, {{"role", role}});
   }
-  for (const char* problem :
-       {"needs_recovery", "not_serving", "damaged", "no_standby", "missing_history"}) {
+  for (const char* problem : {"needs_recovery", "not_serving", "damaged", "no_standby",
+                              "too_few_copies", "missing_history", "misplaced"}) {
     metrics.add_gauge(
         "tenantdb_accounts_degraded",
         "Accounts that do not serve here, have a damaged copy here, or lack a copy.",

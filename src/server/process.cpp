@@ -13,7 +13,9 @@
 
 #include "base/iteration_monitor.h"
 #include "base/log.h"
+#include "base/real_time.h"
 #include "base/task_group.h"
+#include "base/thread_setup.h"
 #include "server/memory_holder.h"
 #include "server/service.h"
 #include "server/version.h"
@@ -68,10 +70,18 @@ void notify_service_manager(std::string_view message) {
   close(descriptor);
 }
 
+Result<void> reload_certificates(Service& service, ProcessKind kind,
+                                 const ProcessOptions& options) {
+  TDB_ASSIGN(const Configuration configuration, options.load_configuration());
+  TDB_TRY(check_credentials(kind, configuration));
+  TDB_TRY(check_sql_certificate(configuration));
+  return service.reload_certificates(configuration);
+}
+
 Result<void> run_service(SystemRuntime& runtime, ProcessKind kind,
-                         const Configuration& configuration) {
+                         const Configuration& configuration, const ProcessOptions& options) {
   Service service(runtime, kind, configuration);
-  TDB_TRY(service.open());
+  TDB_TRY(service.open(options.replaces_gateway));
 
   Result<void> start_result;
   TaskGroup starter(runtime);
@@ -81,19 +91,32 @@ Result<void> run_service(SystemRuntime& runtime, ProcessKind kind,
       kill(getpid(), SIGINT);
       return;
     }
+    // Before a predecessor exits, which the service manager would take for the service's end.
+    notify_service_manager(fmt::format(
+        "{}READY=1", options.replaces_gateway ? fmt::format("MAINPID={}\n", getpid()) : ""));
+    service.enable_replacement();
     log_info("ready: sql_address={}", configuration.sql_endpoint.listen);
-    notify_service_manager("READY=1");
   });
 
   std::optional<int> signal_number;
-  while (!signal_number) {
+  while (!signal_number || signal_number == SIGHUP) {
     signal_number = wait_for_stop_signal(1h);
+    if (signal_number != SIGHUP) {
+      continue;
+    }
+    if (const Result<void> result = reload_certificates(service, kind, options); result) {
+      log_info("reloaded the certificates");
+    } else {
+      log_error("keeping the previous certificates: {}", result.error().message);
+    }
   }
   service.interrupt_start();
   starter.join();
   TDB_TRY(start_result);
   log_info("stopping: signal={}", *signal_number);
-  notify_service_manager("STOPPING=1");
+  if (!service.is_replaced()) {
+    notify_service_manager("STOPPING=1");
+  }
   if (signal_number != SIGINT) {
     service.hand_over_accounts();
   }
@@ -146,13 +169,15 @@ Result<void> check_credentials(ProcessKind kind, const Configuration& configurat
   return check_directory_access(configuration.access, *context);
 }
 
-Result<void> run_process(ProcessKind kind, Configuration configuration) {
+Result<void> run_process(ProcessKind kind, Configuration configuration,
+                         const ProcessOptions& options) {
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   umask(S_IRWXG | S_IRWXO);  // Customers' code may run on this machine.
   configure_logging(configuration.logging);
   enable_iteration_log();
-  log_info("starting: name={} version={} pid={}", configuration.name, get_version(), getpid());
+  log_info("starting: name={} version={} pid={} build={}", configuration.name, get_version(),
+           getpid(), get_build_id());
   // The other half is for connections.
   configuration.store.open_descriptor_count =
       raise_descriptor_limit(configuration.mysql.max_connections) / 2;
@@ -168,7 +193,13 @@ Result<void> run_process(ProcessKind kind, Configuration configuration) {
 
   SystemRuntime runtime(configuration.thread_count, configuration.pins_threads,
                         configuration.busy_poll_time);
-  TDB_TRY(run_service(runtime, kind, configuration));
+  // Fewer loops than CPUs suggest CPUs that are shared, as are those of a gateway's host.
+  std::optional<RealTimeGovernor> governor;
+  if (kind == ProcessKind::kServer && configuration.uses_real_time_priority &&
+      runtime.get_loop_count() == list_usable_cpus().size()) {
+    governor.emplace();
+  }
+  TDB_TRY(run_service(runtime, kind, configuration, options));
   log_info("stopped: name={}", configuration.name);
   return {};
 }

@@ -18,6 +18,8 @@
 namespace tenantdb::server {
 namespace {
 
+// With the hand-over, it stays within the TimeoutStopSec of the systemd unit.
+constexpr Duration kFinalFlushTimeout = 15s;
 constexpr unsigned kHttpNotFound = 404;
 constexpr unsigned kHttpServiceUnavailable = 503;
 
@@ -70,7 +72,8 @@ cluster::ServerIdentity make_identity(Runtime& runtime, const Configuration& con
           .hardware_addresses = list_hardware_addresses(configuration.rpc_endpoint),
           .lock_id = configuration.cluster.copy_count == 1
                          ? read_lock_id(runtime, configuration.store.directory)
-                         : ""};
+                         : "",
+          .labels = configuration.labels};
 }
 
 // A stack takes two mappings, and the process aborts if it cannot map one.
@@ -91,6 +94,15 @@ std::size_t limit_connections_to_mappings(std::size_t max_connections) {
   return std::min(limit, max_connections);
 }
 
+// systemd gives the service a directory that it may write to, unlike that of its configuration.
+std::string get_saved_routes_path(const Configuration& configuration) {
+  const char* directory = std::getenv("STATE_DIRECTORY");
+  if (directory != nullptr || configuration.path.empty()) {
+    return directory != nullptr ? fmt::format("{}/routes", directory) : "";
+  }
+  return configuration.path + ".routes";
+}
+
 }  // namespace
 
 Service::Service(SystemRuntime& runtime, ProcessKind kind, Configuration configuration)
@@ -101,6 +113,9 @@ Service::~Service() {
   if (directory_monitor_) {
     directory_monitor_->stop();
   }
+  if (balancer_) {
+    balancer_->stop();
+  }
   if (archiver_) {
     archiver_->request_stop();
   }
@@ -110,8 +125,13 @@ Service::~Service() {
   if (space_collector_) {
     space_collector_->request_stop();
   }
+  replacement_.reset();
   if (mysql_server_) {
     mysql_server_->stop();
+  }
+  gateway_reporter_.reset();
+  if (saved_routes_) {
+    saved_routes_->save_routes();
   }
   if (node_) {
     for (const std::shared_ptr<txn::Account>& account : store_->list_copies()) {
@@ -125,31 +145,51 @@ Service::~Service() {
   if (rpc_) {
     rpc_->stop();
   }
+  if (support_logs_) {
+    support_logs_->stop();
+  }
   if (store_) {
-    if (const auto result = has_served ? store_->run_checkpoint() : Result<void>(); !result) {
+    if (const auto result = has_served ? store_->run_checkpoint(runtime_.now() + kFinalFlushTimeout)
+                                       : Result<void>();
+        !result) {
       log_warning("the final checkpoint failed: error={}", result.error().message);
     }
     store_->stop();  // Ends the admin operations that are still running.
   }
 }
 
-Result<void> Service::open() {
+Result<void> Service::open(bool replaces_gateway) {
   TDB_ASSIGN(access_, ClusterAccess::open(runtime_, configuration_.access, /*keep_warm=*/true));
-  TDB_ASSIGN(certificate_expiries_, read_certificate_expiries(configuration_));
+  TDB_ASSIGN(CertificateExpiries expiries, read_certificate_expiries(configuration_));
+  certificate_expiries_ = std::make_shared<const CertificateExpiries>(std::move(expiries));
   directory_monitor_ = std::make_unique<DirectoryMonitor>(
       runtime_, *access_, /*enables_access_control=*/kind_ == ProcessKind::kServer);
   rpc_ = std::make_unique<net::RpcNode>(runtime_, access_->get_tls_network());
   if (kind_ == ProcessKind::kServer) {
     TDB_TRY(open_storage());
     parts_->directory = &access_->get_directory();
+    parts_->data_directory = configuration_.store.directory;
     parts_->archive_options = &configuration_.archive;
     parts_->archive = archive_.get();
+    parts_->logs = &support_logs_.emplace(runtime_, parts_->file_system,
+                                          configuration_.store.directory + "/support");
+    gateways_.emplace(runtime_, *rpc_);
     cluster::etcd::register_read_proxy(runtime_, *rpc_, access_->get_directory().get_store());
   } else {
-    gateway_router_ = cluster::make_gateway_router(runtime_, access_->get_directory(), *rpc_);
+    replacement_ = std::make_unique<GatewayReplacement>(runtime_, access_->get_plain_network(),
+                                                        configuration_.path);
+    TDB_TRY(replaces_gateway ? replacement_->inherit_listeners() : Result<void>());
+    gateway_router_ =
+        std::make_unique<cluster::RouteTable>(runtime_, access_->get_directory(), *rpc_, "");
+    saved_routes_ = std::make_unique<SavedRoutes>(runtime_, *gateway_router_, *rpc_,
+                                                  get_saved_routes_path(configuration_),
+                                                  configuration_.access.directory_servers);
   }
   TDB_TRY(create_mysql_server());
   if (node_) {
+    support_logs_->start(mysql_server_->get_governor());
+    balancer_.emplace(*parts_, *rpc_, configuration_.labels, configuration_.balancing_interval);
+    panel_api_.emplace(*parts_, *rpc_, [this] { return state_ != State::kStarting; });
     TDB_TRY(rpc_->listen(configuration_.rpc_endpoint.listen));
   }
   return open_http_ports();
@@ -160,6 +200,7 @@ Result<void> Service::start() {
     directory_monitor_->wait_for_access_control();
     TDB_TRY(node_->start(kNoDeadline));
     space_collector_.emplace(runtime_, *store_);
+    balancer_->start();
     if (archive_) {
       archive::ArchiveOptions options = configuration_.archive;
       options.retention_age = configuration_.store.log_retention_age;
@@ -172,6 +213,50 @@ Result<void> Service::start() {
   }
   TDB_TRY(mysql_server_->start());
   state_ = State::kReady;
+  return {};
+}
+
+void Service::enable_replacement() {
+  if (!replacement_) {
+    return;
+  }
+  if (!configuration_.path.empty()) {
+    replacement_->start(*mysql_server_, *gateway_router_,
+                        {.before_replacement = [this] { saved_routes_->save_routes(); },
+                         .on_replacement =
+                             [this] {
+                               is_replaced_ = true;
+                               saved_routes_->stop_saving();
+                               for (const auto& server : http_servers_) {
+                                 server->stop();
+                               }
+                             },
+                         .on_last_connection = [] { kill(getpid(), SIGINT); }});
+  }
+  gateway_reporter_ = std::make_unique<GatewayReporter>(runtime_, *rpc_, access_->get_registry(),
+                                                        configuration_.access.directory_servers,
+                                                        [this] { return describe_gateway(); });
+}
+
+Result<void> Service::reload_certificates(const Configuration& configuration) {
+  if (configuration.sql_tls.certificate.empty() != (sql_tls_context_ == nullptr)) {
+    return Error{ErrorCode::kFailedPrecondition,
+                 "setting or removing sql.certificate takes a restart"};
+  }
+  TDB_ASSIGN(CertificateExpiries expiries, read_certificate_expiries(configuration));
+  TDB_ASSIGN(auto context, net::TlsContext::load(configuration.access.tls));
+  std::shared_ptr<net::TlsContext> sql_context;
+  if (sql_tls_context_) {
+    TDB_ASSIGN(sql_context, net::TlsContext::load(configuration.sql_tls));
+  }
+  TDB_TRY(access_->replace_credentials(std::move(context)));
+  if (sql_tls_context_) {
+    sql_tls_context_->replace_credentials(std::move(sql_context));
+  }
+  if (node_) {
+    node_->set_certificate_expiry(expiries.at("tls.certificate"));
+  }
+  certificate_expiries_ = std::make_shared<const CertificateExpiries>(std::move(expiries));
   return {};
 }
 
@@ -206,7 +291,7 @@ Result<void> Service::open_storage() {
   const std::string upload_directory = configuration_.store.directory + "/uploads";
   TDB_TRY(remove_tree(file_system, upload_directory));
   cluster::ClusterOptions options = configuration_.cluster;
-  options.certificate_expiry = certificate_expiries_.at("tls.certificate");
+  options.certificate_expiry = certificate_expiries_.load()->at("tls.certificate");
   if (const archive::ArchiveOptions& archive = configuration_.archive; !archive.store.url.empty()) {
     TDB_ASSIGN(archive_, archive::Repository::open(runtime_, file_system, archive.store,
                                                    archive.encryption_key_file));
@@ -241,13 +326,20 @@ Result<void> Service::create_mysql_server() {
     options.listen_addresses.push_back("unix:" + configuration_.sql_socket);
   }
   if (!configuration_.sql_tls.certificate.empty()) {
-    TDB_ASSIGN(options.tls_context, net::TlsContext::load(configuration_.sql_tls));
+    TDB_ASSIGN(sql_tls_context_, net::TlsContext::load(configuration_.sql_tls));
+    options.tls_context = sql_tls_context_;
   }
-  options.slow_query_hook = make_slow_query_logger(runtime_);
+  // Only a server runs statements.
+  options.slow_query_hook =
+      [this, log_query = make_slow_query_logger(runtime_)](const mysql::SlowQuery& query) {
+        log_query(query);
+        support_logs_->record_slow_query(query);
+      };
   const mysql::Server::Dependencies dependencies{
-      runtime_,    access_->get_plain_network(),
-      *rpc_,       node_ ? node_->get_router() : *gateway_router_,
-      node_.get(), store_.get()};
+      runtime_,       access_->get_plain_network(),
+      *rpc_,          node_ ? node_->get_router() : *gateway_router_,
+      node_.get(),    store_.get(),
+      archive_.get(), configuration_.name};
   sql::SqlOptions sql_options = configuration_.sql;
   if (sql_options.max_storage_bytes == 0) {
     sql_options.max_storage_bytes = txn::CommitLimits::kUnlimited;
@@ -261,6 +353,7 @@ Result<void> Service::create_mysql_server() {
     parts_->governor = &mysql_server_->get_governor();
     parts_->sql_options = sql_options;
     parts_->sessions = &mysql_server_->get_session_registry();
+    parts_->mysql_server = mysql_server_.get();
     crash_reporter_.emplace(runtime_, *rpc_, *node_,
                             mysql_server_->get_governor().get_quarantine());
   }
@@ -272,7 +365,8 @@ Result<void> Service::open_http_ports() {
     TDB_ASSIGN(auto listener, access_->get_tls_network().listen(address));
     http_servers_.push_back(std::make_unique<net::HttpServer>(
         runtime_, std::move(listener), [this](net::HttpExchange& exchange) {
-          if (!serve_monitoring_request(exchange)) {
+          if (!serve_monitoring_request(exchange) &&
+              !(panel_api_ && panel_api_->serve_request(exchange))) {
             serve_operation(exchange, [&](Request& request) {
               return run_admin_request(exchange.get_target(), request);
             });
@@ -339,6 +433,7 @@ json::object Service::describe_status() const {
       {"kind", node_ ? "server" : "gateway"},
       {"state", get_state_name()},
       {"version", get_version()},
+      {"build", get_build_id()},
       {"connection_count", mysql_server_->get_statistics().open_connection_count}};
   if (const std::string problem = describe_directory_problem(); !problem.empty()) {
     status["directory_error"] = problem;
@@ -376,6 +471,7 @@ json::object Service::describe_status() const {
                                   {"is_undecided", copy.is_undecided}});
   }
   status.insert({{"unexplained_copies", std::move(unexplained_copies)},
+                 {"gateways", gateways_->list_gateways()},
                  {"owner_count", copies.owner_count},
                  {"standby_count", copies.standby_count},
                  {"witness_count", node_->get_statistics().witness_count},
@@ -386,11 +482,23 @@ json::object Service::describe_status() const {
   return status;
 }
 
+json::object Service::describe_gateway() const {
+  json::object report = describe_status();
+  report.erase("kind");
+  report.erase("directory_error");
+  const std::string& address = configuration_.sql_endpoint.get_public_address();
+  report["sql_address"] = address.empty() ? configuration_.sql_socket : address;
+  if (is_replaced_) {
+    report["state"] = "replaced";
+  }
+  return report;
+}
+
 std::string Service::format_metrics() const {
   std::string text = format_process_metrics(state_ == State::kReady) +
                      format_isolation_metrics(mysql_server_->get_governor().get_statistics()) +
                      format_sql_metrics(mysql_server_->get_statistics());
-  text += format_certificate_metrics(certificate_expiries_);
+  text += format_certificate_metrics(*certificate_expiries_.load());
   text += format_archive_metrics(state_ == State::kReady && archiver_ ? archiver_->get_status()
                                                                       : archive::ArchiveStatus());
   text += format_directory_metrics(

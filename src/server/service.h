@@ -9,12 +9,18 @@
 #include "base/system_runtime.h"
 #include "mysql/server.h"
 #include "server/admin/operations.h"
+#include "server/admin/panel_api.h"
+#include "server/balancing/balancer.h"
 #include "server/certificate_expiry.h"
 #include "server/configuration.h"
 #include "server/crash_reporter.h"
 #include "server/directory_monitor.h"
+#include "server/gateway/gateway_reports.h"
+#include "server/gateway/replacement.h"
+#include "server/gateway/saved_routes.h"
 #include "server/local_logins.h"
 #include "server/pending_space_collector.h"
+#include "server/support/support_logs.h"
 
 namespace tenantdb::server {
 
@@ -25,10 +31,17 @@ class Service {
   // Stops whatever is running.
   ~Service();
 
-  // Recovers the data directory and opens the peer and admin ports.
-  Result<void> open();
+  // Recovers the data directory and opens the peer and admin ports. With `replaces_gateway`, the
+  // ports are those of the gateway that runs with the same configuration file.
+  Result<void> open(bool replaces_gateway);
   // Joins the cluster, which waits for the directory, and opens the MySQL port.
   Result<void> start();
+  // Call it after start(). A gateway takes over its predecessor's connections, and accepts its own
+  // replacement, after which the last connection's end raises SIGINT.
+  void enable_replacement();
+  bool is_replaced() const { return is_replaced_; }
+  // Later connections use the certificates that `configuration` names. An error changes nothing.
+  Result<void> reload_certificates(const Configuration& configuration);
   // Makes a start() that has not finished fail. Callable from another task.
   void interrupt_start();
   // Hands the accounts over to their standbys, so that the stop causes no failover.
@@ -44,6 +57,7 @@ class Service {
   bool serve_monitoring_request(net::HttpExchange& exchange) const;
   OperationResult run_admin_request(std::string_view target, Request& request) const;
   json::object describe_status() const;
+  json::object describe_gateway() const;
   std::string format_metrics() const;
   // Why this process cannot use the directory, or "".
   std::string describe_directory_problem() const;
@@ -53,20 +67,29 @@ class Service {
   const ProcessKind kind_;
   const Configuration configuration_;
   std::atomic<State> state_ = State::kStarting;
+  std::atomic<bool> is_replaced_ = false;
 
-  CertificateExpiries certificate_expiries_;
+  std::atomic<std::shared_ptr<const CertificateExpiries>> certificate_expiries_;
+  std::shared_ptr<net::TlsContext> sql_tls_context_;  // Null without TLS for clients.
   std::unique_ptr<ClusterAccess> access_;
   std::unique_ptr<DirectoryMonitor> directory_monitor_;
   std::unique_ptr<txn::Store> store_;  // Null in a gateway.
   std::unique_ptr<net::RpcNode> rpc_;
   std::unique_ptr<archive::Repository> archive_;  // Null without an archive, as are its users.
   std::unique_ptr<archive::HistoryOffloader> history_offloader_;
-  std::unique_ptr<cluster::Node> node_;              // Null in a gateway.
-  std::unique_ptr<cluster::Router> gateway_router_;  // Null in a server.
+  std::unique_ptr<cluster::Node> node_;                  // Null in a gateway.
+  std::unique_ptr<cluster::RouteTable> gateway_router_;  // Null in a server, like the next three.
+  std::unique_ptr<SavedRoutes> saved_routes_;
+  std::unique_ptr<GatewayReplacement> replacement_;
+  std::unique_ptr<GatewayReporter> gateway_reporter_;
+  std::optional<GatewayTable> gateways_;     // Empty in a gateway.
+  std::optional<SupportLogs> support_logs_;  // Empty in a gateway.
   std::unique_ptr<mysql::Server> mysql_server_;
   std::optional<CrashReporter> crash_reporter_;           // Empty in a gateway.
   std::optional<ServerParts> parts_;                      // Empty in a gateway.
   std::optional<PendingSpaceCollector> space_collector_;  // Empty in a gateway.
+  std::optional<Balancer> balancer_;                      // Empty in a gateway.
+  std::optional<PanelApi> panel_api_;                     // Empty in a gateway.
   std::unique_ptr<archive::Archiver> archiver_;
   std::vector<std::unique_ptr<net::HttpServer>> http_servers_;
 };

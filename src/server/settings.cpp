@@ -11,6 +11,7 @@
 
 #include "base/file_system.h"
 #include "net/network.h"
+#include "net/proxy_protocol.h"
 #include "server/units.h"
 
 namespace tenantdb::server {
@@ -198,6 +199,19 @@ void Settings::add_address(std::string name, std::string& target, std::string de
       std::move(description));
 }
 
+void Settings::add_networks(std::string name, std::vector<std::string>& target,
+                            std::string description) {
+  settings_.push_back({std::move(name), std::move(description), [&target] { return target; },
+                       [&target](const SettingValue& value) -> Result<void> {
+                         TDB_ASSIGN(target, get_as<std::vector<std::string>>(
+                                                value, "a list such as [\"10.0.0.0/24\"]"));
+                         for (const std::string& network : target) {
+                           TDB_TRY(net::check_network(network));
+                         }
+                         return {};
+                       }});
+}
+
 void Settings::add_addresses(std::string name, std::vector<std::string>& target,
                              std::string description) {
   settings_.push_back({std::move(name), std::move(description), [&target] { return target; },
@@ -207,6 +221,18 @@ void Settings::add_addresses(std::string name, std::vector<std::string>& target,
                          for (const std::string& address : target) {
                            TDB_TRY(check_address(address));
                          }
+                         return {};
+                       }});
+}
+
+void Settings::add_parsed_list(std::string name, std::vector<std::string>& target,
+                               Result<std::vector<std::string>> (*parse)(std::vector<std::string>),
+                               std::string description) {
+  settings_.push_back({std::move(name), std::move(description), [&target] { return target; },
+                       [&target, parse](const SettingValue& value) -> Result<void> {
+                         TDB_ASSIGN(auto texts,
+                                    get_as<std::vector<std::string>>(value, "a list of strings"));
+                         TDB_ASSIGN(target, parse(std::move(texts)));
                          return {};
                        }});
 }

@@ -41,7 +41,8 @@ Result<void> check_account_defaults(const NewAccountDefaults& defaults);
 // Commits the default variables and the main login, which has every privilege.
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
                                 const PasswordHash& password_hash,
-                                const NewAccountDefaults& defaults = {});
+                                const NewAccountDefaults& defaults = {},
+                                std::string_view login_namespace = {});
 
 // The conditions under which a login may connect.
 struct Credentials {
@@ -64,6 +65,13 @@ struct Credentials {
 };
 
 Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapshot);
+// Each login name, with the value that decode_logins() takes.
+Result<std::vector<std::pair<std::string, std::string>>> list_stored_logins(
+    const engine::Snapshot& snapshot);
+Result<std::vector<std::string>> list_login_hosts(const engine::Snapshot& snapshot,
+                                                  const std::string& name);
+// The main login, as name@host.
+Result<std::string> find_main_definer(const engine::Snapshot& snapshot);
 
 // A random secret that initialize_account() stores, and that no login can read. Cached.
 Result<std::string> get_session_key(txn::TransactionManager& transactions);
@@ -76,6 +84,7 @@ struct AccountLimits {
   std::optional<std::uint64_t> max_query_memory_bytes;
   std::optional<std::uint64_t> max_storage_bytes;
   std::optional<std::uint64_t> max_commits_per_second;
+  std::optional<std::uint64_t> max_cpu_percent;  // Never 0. 100 is one CPU.
 };
 
 // Cached.
@@ -102,6 +111,8 @@ Result<std::vector<PendingTable>> list_pending_tables(const engine::Snapshot& sn
 // Drops those spaces. Fails without a wait if the schema change is still running.
 Result<void> drop_pending_spaces(txn::TransactionManager& transactions, const PendingTable& table);
 
+struct Table;
+
 struct RowChange {
   // Column names and values in MySQL's text form, as UTF-8. A binary value is "0x" and hexadecimal
   // digits, and a TIMESTAMP is in UTC.
@@ -126,7 +137,12 @@ class ChangeDecoder {
   // first pass the catalog images of that commit and all later ones to add_catalog_image().
   virtual Result<bool> needs_catalog_images(Sequence sequence) = 0;
   virtual Result<void> add_catalog_image(std::string_view key, std::string_view value) = 0;
+  // Loads all table versions, so that the snapshot need not be kept.
+  virtual Result<void> release_snapshot() = 0;
 
+  // The version of the table whose rows `space` held at the commit `sequence`, or null. It is valid
+  // until the next image is added.
+  virtual Result<const Table*> find_table(Sequence sequence, SpaceId space) = 0;
   // Returns nullopt for a mutation that is not a table's row, such as an index entry. The images
   // have the columns that the table had at the commit `sequence`.
   virtual Result<std::optional<RowChange>> decode_mutation(

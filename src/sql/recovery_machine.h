@@ -19,26 +19,29 @@
 //    a withdrawn reply (no commit)           unchanged          Resume, and check for changes
 //    no reply, or a commit in doubt          kOutcomeUnknown    Resume with a search for its commit
 //
+//    An owner withdraws a reply if it cannot confirm that it still owns the account. The check
+//    for changes then asks the next one whether the attempt has altered the open transaction.
+//
 //    If the resumption fails, the connection closes. An error precedes that only in kNoEffect,
-//    since it would deny a commit. A request that two failed owners have run, or whose sent rows
-//    cannot be compared, is "outcome only": it gets its commit's reply if there is one, and else
-//    error 1213.
+//    since it would deny a commit. A request is "outcome only" after two failed owners, or once the
+//    client has rows of it that cannot be compared. It then gets its commit's reply if there is
+//    one, and else error 1213. A third failed owner closes the connection.
 //
-// 2. The new owner resumes the session (mysql::SessionRecovery does the I/O). It closes one that
-// was
-//    killed or has seen a commit which this owner lacks. Otherwise RecoveryMachine gets these
-//    events:
+// 2. The new owner resumes the session; mysql::SessionRecovery does the I/O. It closes a session
+//    that was killed, or that has seen a commit which this owner lacks. Otherwise RecoveryMachine
+//    gets these events:
 //
-//    The owner finds that                           Event                       Effect
-//    a move has brought the transactions            none
-//    the open transaction is gone                   record_transaction_loss has_lost_transaction
-//    named or table locks or temporary tables are   record_session_state_loss
-//    has_lost_session_state the change log has the request's commit        record_commit commit; no
-//    lost transaction needs_replay(), and the journal is complete    begin_replay, end_replay    no
-//    lost transaction
+//    The owner finds that                     Event                      Effect
+//    a move has brought the transactions      none
+//    the open transaction is gone             record_transaction_loss    has_lost_transaction
+//    named or table locks are gone, or        record_session_state_loss  has_lost_session_state
+//      temporary tables
+//    the change log has the request's commit  record_commit              no lost transaction
+//    needs_replay(), with a complete journal  begin_replay, end_replay   no lost transaction
 //
-//    A replay in which a reply or an effect differs, or whose locks others have used, is discarded,
-//    and the transaction stays lost.
+//    The journal is incomplete once the transaction has exceeded its size limit. A replay in which
+//    a reply or an effect differs, or whose locks others have used, is discarded, and the
+//    transaction stays lost.
 //
 // 3. select_action() answers the next statement, which is the repeated one if there is one:
 //

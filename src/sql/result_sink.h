@@ -6,15 +6,15 @@
 #include <string>
 #include <string_view>
 
+#include "sql/types/expression_type.h"
 #include "sql/types/time_zone.h"
-#include "sql/types/type.h"
 
 namespace tenantdb::sql {
 
 // Names are UTF-8. Those other than `name` are empty for a computed column.
 struct ResultColumn {
   std::string name;
-  Type type;
+  ExpressionType type;
   std::string database;
   std::string table;  // The alias, if there is one.
   std::string original_table;

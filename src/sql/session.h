@@ -12,6 +12,7 @@
 
 #include "base/result.h"
 #include "base/runtime.h"
+#include "sql/local_file.h"
 #include "sql/login_identity.h"
 #include "sql/result_sink.h"
 #include "sql/session_host.h"
@@ -167,8 +168,8 @@ class Session {
   // Ends a CALL that cannot continue. Returns whether it may have committed anything.
   virtual bool abandon_call() = 0;
 
-  // Supplies the file for the next statement only. `contents` must outlive that call.
-  virtual void set_local_file(std::string_view contents) = 0;
+  // Supplies the file for the next statement only. Its bytes must outlive that call.
+  virtual void set_local_file(LocalFile file) = 0;
 
   // Fills `statement`, and sends the result's columns, if it has any, to `sink`.
   virtual const Reply& prepare(std::string_view text, PreparedStatement& statement,
@@ -178,6 +179,8 @@ class Session {
                                         std::span<const Value> parameters, ResultSink& sink) = 0;
 
   virtual const Reply& use_database(std::string_view name) = 0;
+  // Fills `settings` if the session may read the account's binlog.
+  virtual const Reply& authorize_binlog_dump(BinlogDumpSettings& settings) = 0;
   // COM_RESET_CONNECTION: everything but the database returns to its initial state.
   virtual void reset() = 0;
   // Gives the variables the account's defaults. Call it after a login and after reset(), but not

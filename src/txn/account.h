@@ -136,8 +136,9 @@ class RecordExpander {
 
 struct SnapshotFile {
   std::string name;  // Relative to the snapshot's directory, such as "log/3-1-7.log".
-  // Only this prefix belongs to the snapshot; a change log segment may be longer on disk.
+  // Only these bytes belong to the snapshot; a change log segment may be longer on disk.
   std::uint64_t size = 0;
+  std::uint64_t offset = 0;  // Above 0 only in a snapshot that omits history.
 };
 
 // The engine files and retained change logs as of one commit, as hard links in a directory that
@@ -258,6 +259,8 @@ class Account : public RecordExpander {
   // Samples the working set for another copy's repeat_reads(). Neither opens the account.
   virtual void start_recording_reads() = 0;
   virtual std::string stop_recording_reads() = 0;
+  // The same for the rows in the row cache, whenever they were read. Suspends.
+  virtual std::string list_cached_reads() = 0;
 
   // The replica's side.
 
@@ -306,7 +309,8 @@ class Account : public RecordExpander {
   // Snapshots.
 
   // Flushes and links; commits continue meanwhile. It lacks the files that trim_history() would
-  // remove for `omitted`, and install_snapshot() then needs the same range.
+  // remove for `omitted`, and other files may lack the records in that range. install_snapshot()
+  // then needs the same range.
   virtual Result<std::unique_ptr<FileSnapshot>> create_snapshot(
       SnapshotScope scope = SnapshotScope::kWithHistory, SequenceRange omitted = {}) = 0;
   // Whether the copy was created for a snapshot that has not been installed.

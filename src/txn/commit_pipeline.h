@@ -102,7 +102,11 @@ class CommitPipeline {
   virtual Result<void> wait_until_applied(Sequence sequence) = 0;
   // Delays the writer of an applied commit of `byte_count` bytes while a move limits the write
   // rate. The caller must have released its locks, or the delays of one row's writers would add up.
-  virtual void throttle_writer(std::uint64_t byte_count) = 0;
+  // If `blocks_others` returns true, its session holds further locks, and the delay is deferred.
+  virtual void throttle_writer(std::uint64_t byte_count,
+                               absl::FunctionRef<bool()> blocks_others) = 0;
+  // Call it before a session without locks takes one that outlasts its commits.
+  virtual void wait_for_deferred_delay() = 0;
 
   virtual SpaceStatistics get_space_statistics(Space space) = 0;
   // The counter as of the last applied commit.

@@ -153,7 +153,8 @@ class Store {
   // Fails all waiting and later calls and joins the background tasks. It does not checkpoint.
   virtual void stop() = 0;
   // Flushes every account and releases the WAL, so that the next open has nothing to redo.
-  virtual Result<void> run_checkpoint() = 0;
+  // The small changes of accounts that it has not reached by `flush_deadline` go to a shared file.
+  virtual Result<void> run_checkpoint(TimePoint flush_deadline = kNoDeadline) = 0;
 
   // The file system that the store was opened with, under its IoScheduler.
   virtual FileSystem& get_file_system() = 0;
@@ -181,6 +182,8 @@ class Store {
   virtual std::vector<std::shared_ptr<Account>> list_copies() const = 0;
   // The same for those that were open a few seconds ago at most. It visits no others.
   virtual std::vector<std::shared_ptr<Account>> list_open_copies() const = 0;
+  // Rises after each creation and deletion of a copy, and each change of a copy's role.
+  virtual std::uint64_t get_role_version() const = 0;
   // `handler` runs on a task of its own whenever a copy is quarantined, or gains or loses
   // tolerated damage. Replacing it waits for running calls.
   virtual void set_damage_handler(std::function<void(CopyKey)> handler) = 0;

@@ -7,10 +7,12 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -137,7 +139,16 @@ struct StatementInputs {
 
 inline constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(20);
 
+// The sessions at one contended row, gap or table lock.
+struct LockConflict {
+  std::vector<SessionId> holders;  // Those that block the first waiter.
+  std::vector<SessionId> waiters;  // In the order of the queue.
+};
+
 struct LockWaitState {
+  // While any wait of an account lasts, one of the waiters calls this about every
+  // kCancellationPollInterval, with all the account's conflicts. It may be empty, and may suspend.
+  std::function<void(const std::vector<LockConflict>&)> report_conflicts;
   std::atomic<bool> is_waiting = false;
   // Of a wait that moves have interrupted. It counts toward the timeout of the next wait.
   Duration interrupted_duration{};
@@ -175,7 +186,8 @@ struct CommitLimits {
 
 struct SpaceStatistics {
   std::uint64_t key_count = 0;
-  std::uint64_t byte_count = 0;  // Of keys and values.
+  std::uint64_t byte_count = 0;   // Of keys and values.
+  Sequence key_count_sequence{};  // No later commit has changed `key_count`.
 };
 
 // Iterates over a range of one space. It sees the writes that its transaction made before it was
@@ -228,6 +240,8 @@ class Transaction {
   virtual Sequence get_commit_sequence() const = 0;
   // Whether it has a snapshot that later statements will read too.
   virtual bool has_lasting_snapshot() const = 0;
+  // Whether it has a snapshot that a read or acquire_snapshot() has used.
+  virtual bool has_used_snapshot() const = 0;
 
   // Statements.
 
@@ -294,6 +308,8 @@ class Transaction {
   virtual Sequence get_latest_sequence() const = 0;
   // As of the newest commit, without this transaction's writes. Exact.
   virtual SpaceStatistics get_space_statistics(Space space) = 0;
+  // The number of keys that a plain scan would yield, if it is known without one.
+  virtual Result<std::optional<std::uint64_t>> find_snapshot_key_count(Space space) = 0;
   // Exact for up to a few dozen keys, which costs a short scan; otherwise an estimate.
   virtual Result<std::uint64_t> estimate_key_count(Space space, KeyRange range) = 0;
 
@@ -339,6 +355,8 @@ class Transaction {
   virtual Result<std::uint64_t> issue_counter_values(Space space, std::uint64_t count,
                                                      std::uint64_t max_value) = 0;
   virtual Result<void> raise_counter(Space space, std::uint64_t minimum) = 0;
+  // Makes the counter's present value survive a crash, even if the transaction writes nothing.
+  virtual Result<void> reserve_counter(Space space, std::uint64_t max_value) = 0;
   // Lowers it to the value of its last visible commit. Requires: no other statement uses `space`.
   virtual void reload_counter(Space space) = 0;
 

@@ -77,10 +77,22 @@ class LocalTransactionManager final : public TransactionManager,
                              runtime_.now() + shared_.write_sets.limits.resume_timeout);
   }
 
-  void roll_back_unresumed(SessionId session_id) override { parked_.roll_back_session(session_id); }
+  void roll_back_unresumed(SessionId session_id) override {
+    parked_.roll_back_session(session_id, /*includes_imported=*/true);
+  }
+
+  void roll_back_parked(SessionId session_id) override {
+    parked_.roll_back_session(session_id, /*includes_imported=*/false);
+  }
 
   void cancel_lock_reservations(SessionId session_id) override {
     shared_.locks.cancel_reservations(session_id);
+  }
+
+  void clear_replacement_expiry(SessionId session_id) override {
+    if (shared_.locks.clear_replacement_expiry(session_id)) {
+      shared_.replacement_record.schedule_update();
+    }
   }
 
   Sequence get_visible_sequence() const override {
@@ -198,6 +210,10 @@ class LocalTransactionManager final : public TransactionManager,
       oldest = std::min(oldest, transaction->get_oldest_sequence());
     }
     return oldest;
+  }
+
+  std::map<SessionId, SessionLocks> list_session_locks() override {
+    return shared_.locks.list_session_locks();
   }
 
   TransactionStatistics get_statistics() const override {

@@ -4,7 +4,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -51,6 +53,12 @@ struct TransactionStatistics {
   std::uint64_t open_count = 0;
   std::uint64_t lock_wait_count = 0;
   std::uint64_t deadlock_count = 0;
+};
+
+// The locks of one session, for an operator.
+struct SessionLocks {
+  bool holds_locks = false;      // Row, table or named locks that can make another session wait.
+  std::set<SessionId> blockers;  // The holders of the lock that it waits for.
 };
 
 // See TransactionManager::export_ahead().
@@ -125,9 +133,14 @@ class TransactionManager {
   virtual void extend_resume_timeout(std::span<const SessionId> session_ids) = 0;
   // Rolls back the carried transactions that the session has not resumed.
   virtual void roll_back_unresumed(SessionId session_id) = 0;
+  // The same, only for those from park_transaction(). One that a move has brought stays.
+  virtual void roll_back_parked(SessionId session_id) = 0;
   // A new owner keeps the positions of interrupted statements in the queues of table locks. Call
   // this once the session has no such statement left to run.
   virtual void cancel_lock_reservations(SessionId session_id) = 0;
+  // A table replacement that is cancelled while others wait behind it fails when it runs again.
+  // Call this if its client gets the error instead.
+  virtual void clear_replacement_expiry(SessionId session_id) = 0;
 
   // The newest commit that a new snapshot would see. It is final. 0 after close(), when the engine
   // may show another owner's commits. Lock-free.
@@ -199,6 +212,8 @@ class TransactionManager {
   // Whether any transaction is open or waits to be resumed.
   virtual bool has_open_transactions() = 0;
   virtual TransactionStatistics get_statistics() const = 0;
+  // Only the sessions that hold a lock or wait for one.
+  virtual std::map<SessionId, SessionLocks> list_session_locks() = 0;
   // To continue on another copy, the open transactions need no commit up to this one.
   virtual Sequence find_oldest_sequence() = 0;
 };

@@ -213,9 +213,8 @@ class ProgramGenerator:
             (3 * nests, lambda: self._generate_block(scope)),
             (len(scope.labels), lambda: f"LEAVE {self._pick(*scope.labels)}"),
             (len(scope.loops), lambda: f"ITERATE {self._pick(*scope.loops)}"),
-            # MariaDB adds the error of FETCH to the conditions of the statement before it.
-            (8 * len(scope.cursors), lambda: f"BEGIN DO 0; FETCH {self._pick(*scope.cursors)}"
-                                             f" INTO {scope.variables[-1]}; END"),
+            (8 * len(scope.cursors),
+             lambda: f"FETCH {self._pick(*scope.cursors)} INTO {scope.variables[-1]}"),
             (len(scope.cursors),
              lambda: f"{self._pick('OPEN', 'CLOSE')} {self._pick(*scope.cursors)}"),
             (1, lambda: f"SIGNAL SQLSTATE '{self._pick('45000', '01000', '02000')}'"),

@@ -10,7 +10,9 @@ from pathlib import Path
 from typing import Callable
 
 from faults.history import EXTERNAL_FAULT, Fault
-from faults.injector import ALL_FAULTS, DISK_FAULTS, NETWORK_FAULTS, FaultInjector, make_schedule
+from faults.injector import (
+    ALL_FAULTS, DISK_FAULTS, NETWORK_FAULTS, SECOND_FAILURES, FaultInjector, make_schedule,
+)
 from faults.partitions import enable_private_loopback
 from faults.workload import RoundResult, Workload
 from harness import Cluster
@@ -27,11 +29,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--rounds", type=int, default=1, help="each round has new accounts and its own check")
     add("--accounts", type=int, default=6)
     add("--faults", type=int, default=len(ALL_FAULTS), help="faults per round")
-    add("--kinds", nargs="+", choices=ALL_FAULTS, default=ALL_FAULTS, metavar="KIND",
-        help="network faults require `unshare --net` as root")
+    add("--kinds", nargs="+", choices=ALL_FAULTS + SECOND_FAILURES, default=ALL_FAULTS,
+        metavar="KIND", help="network faults require `unshare --net` as root")
     add("--fault-seconds", type=float, default=3, help="how long each fault lasts")
     add("--servers", type=int, default=3)
-    add("--copies", type=int, choices=[1, 2], default=2)
+    add("--copies", type=int, choices=[1, 2, 3], default=2)
     add("--stage-all", action="store_true", help="stage every transaction as if it were large")
     add("--max-stall", type=float, help="fail if a client stalls longer, in seconds")
     add("--cluster", type=Path, help="use this running cluster, whose faults come from elsewhere")
@@ -70,7 +72,7 @@ def run_on_remote_cluster(arguments: argparse.Namespace) -> list[str]:
 
 
 def run_on_local_cluster(arguments: argparse.Namespace) -> list[str]:
-    kinds = [kind for kind in arguments.kinds if arguments.copies == 2 or kind not in DISK_FAULTS]
+    kinds = [kind for kind in arguments.kinds if arguments.copies > 1 or kind not in DISK_FAULTS]
     schedule = make_schedule(kinds, arguments.seed)
     if use_firewall := any(kind in NETWORK_FAULTS for kind in kinds):
         enable_private_loopback()

@@ -1,6 +1,7 @@
 """Operator commands, for a local cluster or one on separate machines."""
 
 import json
+import time
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +32,23 @@ def wait_until_healthy(cluster_directory: Path) -> None:
     wait_until(
         is_healthy, "the cluster is healthy", RECOVERY_TIMEOUT_SECONDS,
         ignored=(CommandError, AssertionError),
+    )
+
+
+def wait_for_witnesses(cluster_directory: Path) -> None:
+    """Waits until each account without a standby has a witness, whose log the archive reaches."""
+    def is_protected() -> bool:
+        accounts = run_json(cluster_directory, "status")["degraded_accounts"]
+        assert all(
+            account["witness"] and not account["commits_alone"] and account["archive_gap"] == 0
+            for account in accounts
+        ), accounts
+        return True
+
+    time.sleep(1)  # Until the failure is detected, the records still name the standbys.
+    wait_until(
+        is_protected, "every account has a second disk", RECOVERY_TIMEOUT_SECONDS,
+        ignored=(CommandError, AssertionError, KeyError),
     )
 
 

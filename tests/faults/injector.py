@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Collection, Iterable, Iterator, Optional
 
-from faults.admin import wait_until_healthy
+from faults.admin import wait_for_witnesses, wait_until_healthy
 from faults.history import Fault
 from faults.partitions import Firewall
 from harness import Cluster
@@ -26,6 +26,8 @@ MULTIPLE_FAULTS = ["kill_two_servers", "kill_everything", "kill_during_recovery"
 ALL_FAULTS = SINGLE_FAULTS + MULTIPLE_FAULTS
 NETWORK_FAULTS = ["isolate_server", "mute_server", "deafen_server", "cut_link", "isolate_etcd"]
 DISK_FAULTS = ["erase_disk", "restore_disk"]
+# These run only on request. The second needs four servers, and the third also three copies.
+SECOND_FAILURES = ["erase_disk_after_kill", "erase_disks_in_turn", "erase_two_disks"]
 
 
 def make_schedule(kinds: list[str], seed: int) -> Iterator[str]:
@@ -119,13 +121,30 @@ class FaultInjector:
                     break
         yield
 
+    def erase_disk(self):
+        return self._erase_disks(self._choose_killable_server())
+
     @contextmanager
-    def erase_disk(self) -> Iterator[None]:
-        server = self._choose_killable_server()
-        with self._kill_members(server):
-            shutil.rmtree(server.data_directory)
-            yield
-        self._cluster.run("drain", server.name, "--cancel")  # Confirms the new disk.
+    def erase_disk_after_kill(self) -> Iterator[None]:
+        """The accounts of both servers need the first one's disk and their witnesses."""
+        first, second = self._random.sample(self._cluster.servers, 2)
+        with self._kill_members(first):
+            wait_for_witnesses(self._cluster.directory)
+            with self._erase_disks(second):
+                self._start_member(first)
+                yield
+
+    @contextmanager
+    def erase_disks_in_turn(self) -> Iterator[None]:
+        """The accounts of both servers need the archive and their witnesses."""
+        first, second = self._random.sample(self._cluster.servers, 2)
+        with self._erase_disks(first):
+            wait_for_witnesses(self._cluster.directory)
+            with self._erase_disks(second):
+                yield
+
+    def erase_two_disks(self):
+        return self._erase_disks(*self._random.sample(self._cluster.servers, 2))
 
     @contextmanager
     def restore_disk(self) -> Iterator[None]:
@@ -216,6 +235,18 @@ class FaultInjector:
         self._fault.killed_servers |= self._select_servers(*members)
         yield
         self.start_members()
+
+    @contextmanager
+    def _erase_disks(self, *servers) -> Iterator[None]:
+        # Several stop at the same moment.
+        for server in servers if len(servers) > 1 else []:
+            server.pause()
+        with self._kill_members(*servers):
+            for server in servers:
+                shutil.rmtree(server.data_directory)
+            yield
+        for server in servers:
+            self._cluster.run("drain", server.name, "--cancel")  # Confirms the new disk.
 
     @contextmanager
     def _pause_member(self, member) -> Iterator[None]:

@@ -1,17 +1,25 @@
 """Reads that a gateway confirms. Each scenario runs in a network namespace of its own."""
 
+import itertools
 import os
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pymysql
 import pytest
 
+from faults.admin import read_account_state
+from faults.checker import find_violations
+from faults.clients import create_schema, record_history
 from faults.test_broken_links import run_scenario
 from harness import query_rows, query_value, wait_until
+from harness.load import PASSWORD
 from harness.shop import wait_for_standby, wait_for_statement
 from harness.sql import open_connection
 
@@ -113,12 +121,49 @@ def check_handover_confirms_an_earlier_reply(cluster, firewall, account):
     assert query_value(connection, "SELECT RELEASE_LOCK('job')") == 1
 
 
+def check_history_has_no_stale_read(cluster, firewall, _):
+    """Owner and gateway reach only each other during a takeover, with and without pauses."""
+    def wait_for_increments(server):
+        read_total = partial(query_value, statement="SELECT SUM(value) FROM shop.counters")
+        with account.connect(server=server) as connection:
+            total = read_total(connection)
+            wait_until(lambda: read_total(connection) > total + 5)
+
+    account, gateway = cluster.create_account(password=PASSWORD), cluster.gateways[0]
+    with account.connect() as connection:
+        create_schema(connection, 0)
+    members = [*cluster.servers, gateway]
+    addresses = {member.name: f"127.0.0.1:{member.sql_port}" for member in members}
+    stop_event = threading.Event()
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        stack.callback(stop_event.set)
+        history = pool.submit(record_history, account.name, addresses, 0, stop_event)
+        for pauses_owner, pauses_gateway in itertools.product([False, True], repeat=2):
+            standby, owner = find_standby(account), cluster.get_server(account.get_owner())
+            count = count_confirmations(gateway)
+            wait_until(lambda: count_confirmations(gateway) > count + 10)
+            paused_members = [owner] * pauses_owner + [gateway] * pauses_gateway
+            for member in paused_members:
+                member.pause()
+            others = [server.name for server in cluster.servers if server is not owner]
+            firewall.drop_packets([*others, "etcd0"], [owner.name, "g0"])
+            wait_for_increments(standby)
+            for member in paused_members:
+                member.resume()
+            time.sleep(0.5)
+            firewall.heal_partitions()
+            wait_for_increments("g0")
+    state = read_account_state(cluster.directory, addresses["g0"], account.name)
+    violations = find_violations(history.result(), state)
+    assert not violations, violations[:3]
+
+
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in [
         check_every_kind_of_gateway_confirms, check_replaced_owner_gives_no_stale_reply,
         check_reads_continue_without_a_link_to_the_standby,
-        check_handover_confirms_an_earlier_reply,
+        check_handover_confirms_an_earlier_reply, check_history_has_no_stale_read,
     ]
 }
 

@@ -154,6 +154,23 @@ def test_recovery_of_a_lost_server_says_what_each_account_lost(make_cluster, has
     assert cluster.run_json(*recover)["accounts"] == []
 
 
+def test_recovery_of_a_lost_server_includes_accounts_that_wait_for_its_witness(make_cluster):
+    cluster = make_cluster(settings=SLOW_REPAIR | {"replication.restore_delay": "10min"})
+    account, owner = create_shop(cluster), cluster.get_server("s0")
+    standby = cluster.get_server(get_placement(cluster)["standby"])
+    standby.kill()
+    account.execute("INSERT INTO shop.orders VALUES (1)")
+    witness = cluster.get_server(get_placement(cluster)["witness"])
+    recover = ["account", "recover", "--lost-server", witness.name, "--accept-data-loss"]
+    assert cluster.run_json(*recover)["accounts"] == []
+    owner.kill()
+    destroy_server(witness)
+    owner.start()
+    results = cluster.run_json(*recover)["accounts"]
+    assert [(row["name"], row["server"]) for row in results] == [("shop", "s0")]
+    assert not find_missing_ids(account, [1])
+
+
 @pytest.mark.parametrize("survivor_index", [0, 1, 2])
 def test_three_copies_survive_two_lost_disks(make_cluster, survivor_index):
     cluster = make_cluster(server_count=4, copies=3, gateway_count=1)

@@ -52,7 +52,7 @@ class CheckingSink final : public ResultSink {
     TDB_CHECK(row.size() == columns_.size(), "value_count={} column_count={}", row.size(),
               columns_.size());
     for (std::size_t index = 0; index < row.size(); ++index) {
-      const Type& type = columns_[index].type;
+      const ExpressionType& type = columns_[index].type;
       TDB_CHECK(
           row[index].is_null() ? type.is_nullable : row[index].kind() == type.get_value_kind(),
           "column={} type={} value_kind={}", columns_[index].name, format_type(type),
@@ -111,7 +111,7 @@ class SampleAccount final : private SessionHost {
     }
     while (!text.empty()) {
       CheckingSink sink;
-      session->set_local_file(text);  // LOAD DATA reads the input itself.
+      session->set_local_file({text});  // LOAD DATA reads the input itself.
       Reply reply = session->execute(text, true, sink);
       for (const std::string_view remaining_text = reply.remaining_text;
            reply.outcome == Outcome::kSuspended;) {

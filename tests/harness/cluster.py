@@ -22,6 +22,8 @@ Settings = dict[str, Any]
 # A transfer requires 17 times `min_free_space`, and the default would tie every test to 17 GiB of
 # free space on the shared disk.
 SHARED_MACHINE_SETTINGS: Settings = {"threads": 2, "storage.min_free_space": "32MiB"}
+# For tests of removed history: an archive would supply whatever it had uploaded by then.
+NO_ARCHIVE: Settings = {"archive.url": ""}
 
 
 def make_set_arguments(settings: Optional[Settings]) -> list[str]:

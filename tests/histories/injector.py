@@ -28,8 +28,9 @@ FAULT_SECONDS = 2.5  # Longer than the stall that the manual allows.
 
 
 def damage_change_log(server: Server) -> None:
-    """Inverts a byte in the first record of the first database. Requires: it has been flushed."""
-    (path,) = server.data_directory.glob("accounts/*/log/1-1.log")
+    """Inverts a byte in the oldest local record of the first database. Requires: it is flushed."""
+    paths = server.data_directory.glob("accounts/*/log/1-*.log")  # Moves omit archived segments.
+    path = min(paths, key=lambda path: int(path.stem.partition("-")[2]))
     with path.open("r+b") as segment:
         first_byte = segment.read(1)
         segment.seek(0)

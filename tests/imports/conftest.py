@@ -1,11 +1,12 @@
 import shutil
 from contextlib import closing
-from typing import Iterator
+from typing import Callable, Iterator
 
 import pytest
 
-from harness import MariaDb
+from harness import Cluster, MariaDb
 from harness.hosted_account import BINLOG_OPTIONS, HostedAccount
+from harness.import_faults import ImportProxies
 from harness.statement_proxy import StatementProxy
 
 
@@ -27,3 +28,11 @@ def customer(source: MariaDb) -> HostedAccount:
 def proxy(source: MariaDb) -> Iterator[StatementProxy]:
     with closing(StatementProxy(source.port)) as source_proxy:
         yield source_proxy
+
+
+@pytest.fixture
+def proxies(make_cluster: Callable[..., Cluster], source: MariaDb) -> Iterator[ImportProxies]:
+    cluster = make_cluster(start=False, server_count=2)
+    with closing(ImportProxies(source, cluster)) as import_proxies:
+        cluster.start()
+        yield import_proxies

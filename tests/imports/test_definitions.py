@@ -111,17 +111,16 @@ def test_shared_login_blocks_until_it_is_skipped(customer, cluster, source):
 def test_check_of_a_whole_server(cluster, tmp_path):
     statements_by_blocker = {
         "": ["CREATE TABLE t (n INT)", "CREATE VIEW v AS SELECT * FROM t"],
-        "partition": ["CREATE TABLE t (n INT) PARTITION BY HASH (n)"],
+        "versioned": ["CREATE TABLE t (n INT) WITH SYSTEM VERSIONING"],
         "engine CSV": ["CREATE TABLE t (n INT NOT NULL) ENGINE=CSV"],
         "SEQUENCE": ["CREATE SEQUENCE s"],
         "--max-locked-size": ["CREATE TABLE t ENGINE=MyISAM SELECT * FROM seq_1_to_9999"],
         "privileges on tables": ["CREATE TABLE t (n INT)", "GRANT SELECT ON t TO {0}_web"],
         "has a role": ["CREATE ROLE r", "GRANT SELECT ON {0}_0.* TO r", "GRANT r TO {0}_web"],
         "plugin unix_socket": ["ALTER USER {0}_web IDENTIFIED VIA unix_socket"],
-        "host names": ["RENAME USER {0}_web TO {0}_web@'web.example.test'"],
         "which is no login": ["UPDATE mysql.db SET host = 'localhost' WHERE user = '{0}_web'"],
         "another account's name": ["GRANT ALL ON {0}_0.* TO {1}_web IDENTIFIED BY 'x'"],
-        "unique in the cluster": ["GRANT ALL ON {0}_0.* TO {1} IDENTIFIED BY 'x'"],
+        "unique in a namespace": ["GRANT ALL ON {0}_0.* TO {1} IDENTIFIED BY 'x'"],
     }
     with closing(MariaDb(tmp_path)) as server:
         customers = {blocker: HostedAccount(server, 2) for blocker in statements_by_blocker}

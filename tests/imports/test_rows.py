@@ -1,6 +1,5 @@
 """The copy and the binlog's tail reproduce every row exactly."""
 
-import itertools
 import random
 
 import pytest
@@ -8,41 +7,9 @@ import pytest
 from harness import query_rows
 from harness.background import run_in_background
 from harness.hosted_account import HostedAccount, read_import_result
+from imports.column_types import VALUES_BY_TYPE, format_columns_and_rows
 from imports.contents import assert_same_contents, override_globals
 
-ALL_BYTES = f"X'{bytes(range(256)).hex()}'"
-TEXTS = ["''", "'a'", "'A'", "'a '", r"'é''\\\0\n\"'"]
-VALUES_BY_TYPE = {
-    **{name: [-2 ** (bits - 1), -1, 0, 2 ** (bits - 1) - 1] for name, bits in [
-        ("TINYINT", 8), ("SMALLINT", 16), ("MEDIUMINT", 24), ("INT", 32), ("BIGINT", 64)]},
-    "TINYINT UNSIGNED": [255], "MEDIUMINT UNSIGNED": [2 ** 24 - 1], "INT(7) ZEROFILL": [5, 2 ** 31],
-    "BIGINT UNSIGNED": [2 ** 64 - 1],
-    "DECIMAL(65,30)": ["-" + "9" * 35 + "." + "9" * 30, "0." + "0" * 29 + "1", "1000000000.5", 0],
-    "DECIMAL(9,0)": [-999999999, 7], "DECIMAL(4,4)": ["-0.0001"], "DECIMAL(10,2)": ["-1234.05"],
-    "FLOAT": ["0.1", "16777215", "-3.40282e38", "1e-45", "1.2345678"], "FLOAT(7,3)": ["1234.567"],
-    "DOUBLE": ["0.1", "1.7976931348623157e308", "5e-324", "1e15", "1/3e0"], "DOUBLE(20,4)": [-1.1],
-    "BIT(1)": [0, 1], "BIT(13)": [4097], "BIT(64)": [2 ** 64 - 1], "YEAR": [0, 1901, 2155],
-    "DATE": ["'0000-00-00'", "'2020-00-05'", "'2021-02-31'", "'9999-12-31'"],
-    **{f"TIME({scale})": ["'-838:59:59'", "'-00:00:00.654321'", "'-1:02:03.01'", "'100:00:00.9'"]
-       for scale in [0, 1, 4, 6]},
-    **{f"DATETIME({scale})": [0, "'0001-01-01'", "'9999-12-31 23:59:59.012345'"]
-       for scale in [0, 2, 3, 6]},
-    **{f"TIMESTAMP({scale}) NULL": [0, "'1970-01-02 00:00:01.5'", "'2038-01-18 03:14:07.012345'"]
-       for scale in [0, 1, 5]},
-    "CHAR(10)": TEXTS, "CHAR(255)": ["REPEAT('🍮', 255)", "'🍺'"], "VARCHAR(63)": TEXTS,
-    "VARCHAR(64)": TEXTS, "VARCHAR(300) CHARSET latin1": [*TEXTS, ALL_BYTES],
-    "VARCHAR(9) CHARSET utf8mb3": TEXTS, "VARCHAR(9) COLLATE utf8mb4_unicode_520_ci": TEXTS,
-    "VARCHAR(9) CHARSET sjis": ["'表''ソ'"], "TEXT CHARSET cp1251": ["'привет'"],
-    "BINARY(4)": ["''", "X'0100'", "'a '"], "VARBINARY(300)": ["''", ALL_BYTES], "TINYTEXT": TEXTS,
-    "MEDIUMBLOB": [f"REPEAT({ALL_BYTES}, 3000)"], "LONGTEXT": TEXTS, "JSON": ["'{\"a\": [1.0]}'"],
-    "VARCHAR(200) COMPRESSED": ["''", "'a'", "REPEAT('ab', 100)"],
-    "BLOB COMPRESSED": ["REPEAT('ab', 9000)"],
-    "ENUM('2', '1', '')": [0, 1, 2, 3],
-    "ENUM(" + ",".join(f"'m{index}'" for index in range(300)) + ")": [300],
-    "SET(" + ",".join(f"'m{index}'" for index in range(64)) + ")": [0, "'m0,m63'"],
-    "POINT": ["POINT(1, -2.5)"], "GEOMETRY": ["ST_GeomFromText('LINESTRING(0 0,1 1)', 4326)"],
-    "UUID": ["'123e4567-e89b-12d3-a456-426655440000'", "'018f3c1e-0000-7000-8000-0000000000ff'"],
-}
 OLD_TEMPORAL_TYPES = ["TIME(0)", "DATETIME(0)", "TIMESTAMP(0) NULL"]
 
 
@@ -61,9 +28,7 @@ def finish_without_copying(customer, cluster):
 ], ids=["default", "compressed", "no_checksums", "old_temporal_format"])
 def test_every_column_type(customer, cluster, source, settings):
     types = OLD_TEMPORAL_TYPES if "mysql56_temporal_format" in settings else list(VALUES_BY_TYPE)
-    rows = itertools.zip_longest(*(VALUES_BY_TYPE[name] for name in types), fillvalue="NULL")
-    values = ",".join(f"(0,{','.join(map(str, row))})" for row in rows)
-    columns = ",".join(f"c{index} {name}" for index, name in enumerate(types))
+    columns, values = format_columns_and_rows(types)
     mode = "SET sql_mode = 'ALLOW_INVALID_DATES'"
     with override_globals(source, **settings):
         customer.execute(mode, f"CREATE TABLE t (n INT, {columns})", f"INSERT t VALUES {values}")
@@ -73,6 +38,25 @@ def test_every_column_type(customer, cluster, source, settings):
         customer.execute_as_administrator("FLUSH BINARY LOGS", "FLUSH BINARY LOGS")
         customer.execute("DELETE FROM t WHERE n = 0 LIMIT 7")
         finish_without_copying(customer, cluster)
+
+
+def test_tail_is_applied_in_compound_statements(customer, proxies):
+    """A separate statement waits for the standby, which limits the tail to about 5,000 rows/s."""
+    cluster, row_count = proxies.cluster, 3000
+    columns, values = format_columns_and_rows(list(VALUES_BY_TYPE))
+    customer.execute(
+        f"CREATE TABLE t (n INT, {columns})",
+        "CREATE TABLE u (id INT KEY, n INT, s INT AS (n * 2) STORED) "
+        f"SELECT seq AS id, 0 AS n FROM seq_1_to_{row_count}")
+    customer.run_import(cluster, "--no-switch", "--server=s0")
+    customer.execute("SET sql_mode = 'ALLOW_INVALID_DATES'", f"INSERT t VALUES {values}",
+                     "UPDATE t SET n = 1", "UPDATE u SET n = id")
+    proxies.destination.intercept_statement("ROLLBACK TO", lambda: None)
+    initial_count = cluster.servers[0].read_metrics()["tenantdb_statements_total"]
+    finish_without_copying(customer, cluster)
+    final_count = cluster.servers[0].read_metrics()["tenantdb_statements_total"]
+    assert final_count - initial_count < row_count / 3
+    assert proxies.destination.has_pending_callbacks()
 
 
 def test_keys_cascades_and_computed_columns(customer, cluster):
@@ -215,3 +199,11 @@ def test_large_rows(customer, cluster, source):
         customer.run_import(cluster, "--no-switch")
         customer.execute("UPDATE t SET body = REPEAT('b', 17 << 20)")
         assert customer.run_import(cluster)["retries"] == []
+
+
+def test_stored_value_that_depends_on_the_session_stops_the_import(customer, cluster, proxy):
+    customer.execute("CREATE TABLE t (id INT KEY, at TIMESTAMP, h INT AS (HOUR(at)) STORED)")
+    proxy.intercept_statement("` WRITE", lambda: customer.execute(
+        "SET time_zone = '+05:00'", "INSERT t (id, at) VALUES (1, '2020-01-01 12:00')"))
+    assert "8 times" in read_import_result(customer.start_import(cluster, port=proxy.port), 1)
+    assert customer.execute("SELECT h FROM t") == [(12,)]

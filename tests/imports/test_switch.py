@@ -11,18 +11,10 @@ import pytest
 from harness import MariaDb, query_rows, wait_until
 from harness.commands import run_tenantdb
 from harness.hosted_account import BINLOG_OPTIONS, HostedAccount, read_import_result
-from harness.import_faults import STEPS, VICTIMS, ImportProxies
+from harness.import_faults import STEPS, VICTIMS
 from harness.import_load import create_ledgers, find_violations, run_writers
 from harness.sql import get_error_number
 from imports.contents import assert_same_contents
-
-
-@pytest.fixture
-def proxies(make_cluster, source):
-    cluster = make_cluster(start=False, server_count=2)
-    with closing(ImportProxies(source, cluster)) as import_proxies:
-        cluster.start()
-        yield import_proxies
 
 
 def test_busy_account_beside_a_neighbour(customer, cluster, source):

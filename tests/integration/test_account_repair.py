@@ -1,4 +1,4 @@
-"""`account repair`, on rows that release 0.3.0 stored under since corrected expressions."""
+"""Migration and `account repair` of rows that 0.3.0 stored under since corrected expressions."""
 
 import json
 import uuid
@@ -16,6 +16,9 @@ from harness.sql import get_error_number, query_rows
 # `tiers` also has the rate 7, and its `is_listed` is unique. `totals` has `total AS (id * 2)`.
 # `notes` has no generated column.
 SNAPSHOT = Path(__file__).parent / "dumps" / "corrected_results.snapshot"
+# `laps` as above, with `hour AS (HOUR(created))` and `ratio AS (id / 3)`, both STORED. The writer
+# had time_zone = '+09:00' and div_precision_increment = 12.
+SESSION_SNAPSHOT = Path(__file__).parent / "dumps" / "session_values.snapshot"
 WAITING_READ = "SET STATEMENT lock_wait_timeout = 1 FOR SELECT id FROM shop.laps"
 
 
@@ -52,14 +55,42 @@ def test_stale_values_are_recomputed_unless_they_conflict(account: Account) -> N
         0, {"laps": "intact", "rates": "intact", "tiers": "repaired", "totals": "intact"})
 
 
+def wait_for_rows(account: Account, query: str, expected: list[tuple[object, ...]]) -> None:
+    wait_until(lambda: account.execute(query) == expected, f"{query} returns {expected}")
+
+
+def test_first_use_recomputes_stale_values(account: Account) -> None:
+    wait_for_rows(account, "SELECT id FROM shop.laps WHERE duration = '00:16:40.299999'", [(1,)])
+    with account.connect("shop") as connection:
+        query_rows(connection, "BEGIN")
+        query_rows(connection, "SELECT * FROM notes")
+        query_rows(connection, "SELECT * FROM rates")
+        query_rows(connection, "COMMIT")
+    wait_for_rows(account, "SELECT is_listed FROM shop.rates", [(0,)])
+    # No migration can give both rows the same unique value.
+    assert [row[3] for row in account.execute("CHECK TABLE shop.tiers")] == [
+        "Generated column 'is_listed' is stale in 1 row(s), first at primary key '1';"
+        " run REPAIR TABLE", "Corrupt"]
+    assert account.execute("SELECT is_listed FROM shop.tiers ORDER BY id") == [(1,), (0,)]
+
+
 def test_repair_follows_a_move(account: Account) -> None:
     account.execute("DROP TABLE shop.tiers")
     account.move_to("s0")
     with account.connect("shop") as reader:
         query_rows(reader, "BEGIN")
+        query_rows(reader, "SELECT * FROM notes")  # With a lock, it waits for no migration.
         query_rows(reader, "SELECT * FROM laps")
         repair = account.cluster.spawn("account", "repair", account.name)
         wait_until(lambda: is_copy_waiting(account), "the repair waits for the reader")
         account.move_to("s1")
     assert repair.wait() == 0, repair.stdout.read() + repair.stderr.read()
     assert account.execute("SELECT MICROSECOND(duration) FROM shop.laps") == [(299999,)]
+
+
+def test_migration_keeps_values_of_the_writers_session(cluster: Cluster) -> None:
+    account = Account(cluster, f"session_{uuid.uuid4().hex[:8]}", "pw")
+    cluster.run("restore", account.name, "--snapshot", SESSION_SNAPSHOT)
+    assert repair_account(account) == (0, {"laps": "repaired"})
+    assert account.execute("SELECT CONCAT(duration), hour, CONCAT(ratio) FROM shop.laps") == [
+        ("00:16:40.299999", 3, "0.333333333000")]

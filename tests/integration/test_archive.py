@@ -1,5 +1,6 @@
 """The archive restores a cluster whose servers and directory are all lost."""
 
+import os
 import re
 import shutil
 import time
@@ -92,6 +93,19 @@ def test_cluster_destroyed_under_load_is_restored_up_to_the_lag(make_source, mak
         target.run("verify", name)
     assert target.run_json("account", "limits", "shop1")["connections"] == 17
     assert restore_all(target, url) == dict.fromkeys(commit_times, "already_restored")
+
+
+def test_lag_of_a_new_account_grows_while_the_archive_hangs(make_source, directory):
+    source = make_source(1)
+    create_shop(source, "first")
+    wait_until_archived(source)
+    os.mkfifo(directory / "pipe")
+    (directory / "pipe").replace(directory / "cluster")  # Opening the marker now blocks.
+    time.sleep(1)
+    create_shop(source, "acme")
+    time.sleep(1)
+    (account,) = source.run_json("archive", "status")["accounts"]
+    assert account["name"] == "acme" and account["lag_seconds"] >= 1
 
 
 def test_undrop_is_archived(make_source, make_cluster, url):
@@ -199,6 +213,67 @@ def test_wrong_key_and_damaged_pack_create_no_account(
     with pytest.raises(CommandError):
         target.run("account", "show", "acme")
     restore_all(target, url, *re.search(r"--to-time \S+Z", str(error.value))[0].split())
+    assert read_ids(target, "acme") == [1]
+
+
+def wait_for_server_state(directory):
+    """Waits until s0 has published a state that reflects all of its objects."""
+    def get_newest_time(pattern):
+        return max((path.stat().st_mtime_ns for path in directory.glob(pattern)), default=0)
+
+    def is_current():
+        with suppress(FileNotFoundError):
+            return get_newest_time("states/s0/*") > max(
+                map(get_newest_time, ("packs/s0/*", "accounts/*/snapshot-*")))
+
+    wait_until(is_current)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_lost_newest_pack_creates_no_account_that_it_continues(
+        make_source, make_cluster, url, directory, is_deleted):
+    source = make_source(1)
+    account = create_shop(source, "acme")
+    for row_id in (1, 2):
+        insert_row(account, row_id)
+        wait_until_archived(source)
+    if is_deleted:
+        wait_for_server_state(directory)
+    destroy_cluster(source)
+    pack = max(directory.glob("packs/s0/*"))
+    if is_deleted:
+        pack.unlink()
+    else:
+        pack.write_bytes(b"")
+        shutil.rmtree(directory / "states", ignore_errors=True)
+
+    target = make_cluster(server_count=1)
+    with pytest.raises(CommandError, match="account=acme: .*--to-time") as error:
+        restore_all(target, url)
+    assert "acme" not in target.run("account", "list").stdout
+    with suppress(CommandError):  # A damaged pack is still reported.
+        restore_all(target, url, *re.search(r"--to-time \S+Z", str(error.value))[0].split())
+    assert read_ids(target, "acme") == [1]
+
+
+@pytest.mark.parametrize("lost_object", ["part", "snapshot"])
+def test_dropped_account_with_a_damaged_snapshot_stays_dropped(
+        make_source, make_cluster, url, directory, lost_object):
+    source = make_source(1)
+    insert_row(create_shop(source, "acme"), 1)
+    wait_until_archived(source)
+    source.run("account", "drop", "acme")
+    wait_until(lambda: list(directory.glob("accounts/*/snapshot-*")))
+    wait_for_server_state(directory)
+    destroy_cluster(source)
+    for path in directory.glob(f"accounts/*/{lost_object}-*"):
+        path.unlink()
+    if lost_object == "part":
+        shutil.rmtree(directory / "states")
+
+    target = make_cluster(server_count=1)
+    assert list(restore_all(target, url).values()) == ["restored_as_dropped"]
+    target.run("account", "undrop", "acme")
     assert read_ids(target, "acme") == [1]
 
 

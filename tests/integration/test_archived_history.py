@@ -85,6 +85,32 @@ def test_move_omits_history_that_every_command_still_reads(make_source, tmp_path
     assert read_ids(cluster, "acme") == [2]
 
 
+def test_move_omits_the_archived_part_of_a_segment_that_is_still_written(make_source):
+    cluster = make_source(copies=1, **{"change_log.segment_size": "8MiB"})
+    account = create_shop(cluster, "acme", "s0")
+    write_history(account)
+    wait_until_archived(cluster)
+    time.sleep(MIN_OMITTED_AGE_SECONDS)
+    with account.connect() as reader:
+        reader.begin()  # Its snapshot needs the next commit, however late the move begins.
+        query_rows(reader, "SELECT COUNT(*) FROM shop.t")
+        insert_row(account, 2)
+        commits = account.read_change_log("shop")
+
+        # After a timeout of its lookup in the archive, a move copies all history.
+        def move_and_check():
+            account.move_to("s1")
+            account.move_to("s0")
+            return get_shop(account)["oldest_position"] > 10
+
+        wait_until(move_and_check)
+        assert query_rows(reader, "SELECT id FROM shop.t") == [(1,)]
+    insert_row(account, 3)
+    cluster.servers[0].restart()
+    assert account.read_change_log("shop")[:-1] == commits
+    account.verify()
+
+
 def test_open_snapshot_keeps_its_history_in_a_move(make_source, directory):
     cluster = make_source(copies=1)
     account = create_shop(cluster, "acme", "s0")

@@ -7,7 +7,7 @@ from typing import Callable
 
 import pytest
 
-from harness import Account, Cluster, wait_until
+from harness import NO_ARCHIVE, Account, Cluster, wait_until
 
 MakeCluster = Callable[..., Cluster]
 ROW_COUNT = 1024
@@ -132,7 +132,7 @@ def create_flushed_copies(cluster: Cluster, snapshot_path: Path) -> Account:
 def test_verify_starts_the_repair_of_a_copy_without_its_first_commits(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
-    cluster = make_cluster(server_count=2)
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
     account = create_flushed_copies(cluster, tmp_path / "snapshot")
     (directory,) = cluster.get_server("s1").data_directory.glob("accounts/*")
     restart_with_damaged_tables(cluster, "s1")
@@ -165,7 +165,7 @@ def test_in_place_restore_starts_the_repair_of_a_damaged_owner(
 def test_status_is_true_after_discarding_the_damaged_logs_of_both_copies(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
-    cluster = make_cluster(server_count=2)
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
     account = create_flushed_copies(cluster, tmp_path / "snapshot")
     for server in cluster.servers:
         damage_largest_file(cluster, "log/*.log", server.name)

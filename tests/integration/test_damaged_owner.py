@@ -47,8 +47,10 @@ def test_returned_standby_replaces_a_damaged_owner(make_cluster):
 
 @pytest.mark.parametrize("fault", ["damaged", "unreadable", "missing_shared_file"])
 def test_first_login_to_a_closed_damaged_account_reaches_the_standby(make_cluster, tmp_path, fault):
+    # The archiver could reopen the account between the check below and the damage.
     cluster = make_cluster(server_count=2, settings={
-        "storage.open_accounts_memory": "0B", "storage.checkpoint_interval": "100ms"})
+        "storage.open_accounts_memory": "0B", "storage.checkpoint_interval": "100ms",
+        "archive.url": ""})
     account, owner = cluster.create_account(server="s0"), cluster.servers[0]
     account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
     wait_until_healthy(cluster)

@@ -76,9 +76,7 @@ def test_names_stay_reserved_while_servers_are_absent_from_the_rebuild(make_clus
     cluster.create_account(server="s1")
 
 
-@pytest.mark.parametrize("creates_account", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="journal/bugs/new_disk_on_emptied_etcd_starts_new_cluster.md"))])
+@pytest.mark.parametrize("creates_account", [False, True])
 def test_empty_server_on_an_emptied_etcd_denies_no_valid_login(make_cluster, creates_account):
     cluster = make_cluster(server_count=2, copies=1, gateway_count=1)
     ledger = Ledger(cluster)
@@ -88,9 +86,25 @@ def test_empty_server_on_an_emptied_etcd_denies_no_valid_login(make_cluster, cre
     for member in (cluster.servers[1], cluster.gateways[0]):
         member.start()
         if creates_account:
-            cluster.create_account(server="s1")
+            with pytest.raises(CommandError, match="directory rebuild"):
+                cluster.create_account(server="s1")
         with pytest.raises(pymysql.OperationalError, match="1053"):
             ledger.connect(member.name)
+    cluster.start()
+    cluster.run("directory", "rebuild", "--servers", 2)
+    ledger.assert_complete("g0")
+
+
+def test_rebuild_initializes_a_new_cluster_without_its_setup_token(make_cluster):
+    cluster = make_cluster(server_count=1, start=False)
+    (cluster.directory / "certificates" / "new_cluster").unlink()
+    cluster.start()
+    with pytest.raises(CommandError):
+        cluster.run("restore", "--all", "--archive", f"file://{cluster.directory}/missing")
+    with pytest.raises(CommandError, match="directory rebuild"):
+        cluster.create_account()
+    cluster.run("directory", "rebuild", "--servers", 1)
+    cluster.create_account().execute("CREATE DATABASE shop")
 
 
 def test_server_without_copies_detects_an_emptied_etcd(make_cluster):
@@ -272,6 +286,7 @@ def test_command_keeps_the_current_of_two_accounts_with_one_name(make_cluster, c
     cluster = make_cluster(server_count=2, copies=1)
     successor = reuse_name(cluster, Ledger(cluster))
     successor.move_to("s0")
+    wait_until(lambda: successor.get_status()["copies"] == ["s0"], "s1 can no longer take over")
     cluster.servers[0].kill()
     rebuild(cluster)
     cluster.servers[0].start()

@@ -59,6 +59,13 @@ def test_literals_keep_their_collation_until_the_table_gets_one(
     assert query_rows(connection, "SELECT matches FROM flags") == [(1,)]
 
 
+def test_repair_keeps_only_a_value_that_does_not_fit(connection: Connection) -> None:
+    query_rows(connection, "REPAIR TABLE masks, labels")
+    assert query_rows(connection, "SELECT code FROM masks") == [(b"\xc8",)]
+    assert query_rows(connection, "SELECT folded FROM labels") == [("ß",)]
+    assert [get_check_status(connection, table) for table in ("masks", "labels")] == ["OK", "OK"]
+
+
 def test_update_reads_the_old_value_of_a_virtual_column(connection: Connection) -> None:
     [(folded,)] = query_rows(connection, "SELECT folded FROM labels")
     query_rows(connection, "UPDATE labels SET name = 'A', name = folded")

@@ -11,7 +11,7 @@ from typing import Any, Callable, ContextManager
 import pymysql
 import pytest
 
-from harness import Account, Cluster, query_rows, wait_until
+from harness import NO_ARCHIVE, Account, Cluster, query_rows, wait_until
 from harness.background import run_in_background
 from harness.reply_proxy import ReplyProxy
 
@@ -163,7 +163,7 @@ def test_follow_continues_across_a_move_and_failovers(make_cluster: MakeCluster)
 def test_history_that_retention_has_removed(make_cluster: MakeCluster, tmp_path: Path) -> None:
     cluster = make_cluster(server_count=1, settings={
         "change_log.segment_size": "4KiB", "change_log.retention_size": "16KiB",
-        "storage.checkpoint_interval": "100ms",
+        "storage.checkpoint_interval": "100ms", **NO_ARCHIVE,
     })
     shop = create_shop(cluster.create_account())
     cluster.run("snapshot", "create", shop.name, "--output", tmp_path / "old")
@@ -190,7 +190,7 @@ def test_history_that_retention_has_removed(make_cluster: MakeCluster, tmp_path:
 
 def test_verify_after_retention_removes_the_verified_commit(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(start=False, server_count=2, settings={
-        "change_log.segment_size": "4KiB", "storage.checkpoint_interval": "100ms",
+        "change_log.segment_size": "4KiB", "storage.checkpoint_interval": "100ms", **NO_ARCHIVE,
     })
     owner, standby = cluster.servers
     owner.configure({"change_log.retention_size": "16KiB"})
@@ -272,7 +272,7 @@ def test_damaged_file_is_found_and_repaired(make_cluster: MakeCluster, server: s
 
 
 def test_damaged_log_moves_with_the_only_copy_until_discarded(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=2, copies=1)
+    cluster = make_cluster(server_count=2, copies=1, settings=NO_ARCHIVE)
     shop = create_shop(cluster.create_account(server="s0"))
     insert_orders(shop, range(50))
     cluster.stop()
@@ -444,9 +444,11 @@ def test_restore_brings_back_no_changed_password(shop: Account, tmp_path: Path,
         assert list_orders(login) == []
 
 
-def test_restored_login_with_an_unknown_last_password_needs_a_new_one(shop: Account,
-                                                                      tmp_path: Path) -> None:
-    cluster, path = shop.cluster, tmp_path / "snapshot"
+def test_restored_login_with_an_unknown_last_password_needs_a_new_one(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster, path = make_cluster(settings=NO_ARCHIVE), tmp_path / "snapshot"
+    shop = create_shop(cluster.create_account())
     web = create_login_with_view(shop, "web")
     cluster.run("snapshot", "create", shop.name, "--output", path)
     shop.execute(f"DROP USER '{web.name}'")

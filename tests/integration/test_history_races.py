@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from harness import Account, wait_until
+from harness import NO_ARCHIVE, Account, wait_until
 from harness.reply_proxy import ReplyProxy
 from test_disk_faults import create_orders, damage_marker, insert_orders
 
@@ -27,7 +27,7 @@ def advance_retention(account):
 
 
 def test_log_show_starts_at_a_position_that_is_still_retained(make_cluster):
-    cluster = make_cluster(server_count=1, settings=SHORT_RETENTION, start=False)
+    cluster = make_cluster(server_count=1, settings=SHORT_RETENTION | NO_ARCHIVE, start=False)
     with closing(ReplyProxy(cluster.servers[0], "admin")) as proxy:
         cluster.start()
         account = create_orders(cluster)
@@ -63,7 +63,7 @@ def test_commands_succeed_while_retention_runs(make_cluster, tmp_path):
 
 
 def test_snapshot_older_than_the_history_names_its_remedy(make_cluster, tmp_path):
-    cluster = make_cluster(server_count=1, settings=SHORT_RETENTION)
+    cluster = make_cluster(server_count=1, settings=SHORT_RETENTION | NO_ARCHIVE)
     account, path = create_orders(cluster), tmp_path / "snapshot"
     cluster.run("snapshot", "create", account.name, "--output", path)
     advance_retention(account)

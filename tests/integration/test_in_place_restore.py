@@ -41,9 +41,10 @@ def shop(account: Account) -> Account:
 
 @pytest.fixture
 def old_shop(make_cluster: MakeCluster) -> Account:
-    """An account whose first commits are no longer retained."""
+    """An account whose first commits are no longer retained, also not by an archive."""
     cluster = make_cluster(server_count=1, settings={
         "change_log.segment_size": "4KiB", "storage.checkpoint_interval": "100ms",
+        "archive.url": "",
     })
     shop = create_shop(cluster.create_account())
     discard_history(shop)

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Account
+from harness.archive import wait_until_archived
 from harness.commands import make_command
 from harness.load import (
     PASSWORD, LoadError, create_accounts, create_dataset, format_event, make_group, run_load
@@ -91,9 +92,9 @@ def test_restart_under_load_keeps_logs_of_2500_databases_exact(make_cluster):
 
 
 def test_commits_sync_the_wal_once_per_group_and_no_other_file(make_cluster, tmp_path):
-    cluster = make_cluster(
-        server_count=1, settings={"storage.checkpoint_interval": "1h", "archive.url": ""})
+    cluster = make_cluster(server_count=1, settings={"storage.checkpoint_interval": "1h"})
     group = prepare_group(cluster, "shop", account_count=10, database_count=10, connection_count=64)
+    wait_until_archived(cluster)
     trace_path = tmp_path / "trace"
     tracer = subprocess.Popen(
         [
@@ -104,6 +105,7 @@ def test_commits_sync_the_wal_once_per_group_and_no_other_file(make_cluster, tmp
     )
     assert b"attached" in tracer.stderr.readline()
     report = run_load(group, duration=1, warmup=0)["groups"]["shop"]
+    wait_until_archived(cluster)
     tracer.terminate()
     tracer.communicate()
 
@@ -116,6 +118,10 @@ def test_commits_sync_the_wal_once_per_group_and_no_other_file(make_cluster, tmp
     for path in (data_directory / "directory_revision.tmp", data_directory):
         if str(path) in synced_paths:
             synced_paths.remove(str(path))
+    # The archive gets objects for the server, and none for an account or a database.
+    archive_prefix = str(cluster.directory / "archive")
+    assert [path for path in synced_paths if path.startswith(f"{archive_prefix}/accounts")] == []
+    synced_paths = [path for path in synced_paths if not path.startswith(archive_prefix)]
     assert [path for path in synced_paths if "/wal" not in path] == []
     assert 0 < len(synced_paths) <= wal_write_count
     assert len(synced_paths) < commit_count

@@ -176,9 +176,9 @@ def test_create_select_does_not_deadlock_with_a_swap(tenant: Tenant) -> None:
     assert [statement.exception() for statement in statements] == [None, None]
 
 
-def keeps_snapshot(tenant: Tenant, clauses: str) -> bool:
+def keeps_snapshot(tenant: Tenant, clauses: str, prefix: str = "") -> bool:
     read = "SELECT topic FROM posts"
-    with open_session(tenant, "BEGIN", f"{read} {clauses}") as connection:
+    with open_session(tenant, "BEGIN", f"{prefix} {read} {clauses}") as connection:
         tenant.execute("UPDATE posts SET topic = topic + 1")
         return query_rows(connection, read) != tenant.execute(read)
 
@@ -195,6 +195,22 @@ def test_select_keeps_the_snapshot_only_if_it_searches_a_table(tenant: Tenant) -
     assert {clauses: keeps_snapshot(tenant, clauses) for clauses in expected} == expected
 
 
-@expect_tenantdb_failure("impossible_where_takes_snapshot")
-def test_unevaluated_unique_lookup_takes_the_snapshot(tenant: Tenant) -> None:
-    assert keeps_snapshot(tenant, "WHERE IF(1, 0, (SELECT topic FROM posts WHERE id = 1))")
+def test_unevaluated_block_takes_the_snapshot_if_mariadb_reads_it(tenant: Tenant) -> None:
+    tenant.execute("ALTER TABLE posts ADD title VARCHAR(20), ADD KEY (title)")
+    lookup = "SELECT topic FROM posts WHERE id = 1"
+    expected = {
+        f"WHERE IF(1, 0, ({lookup}))": True,
+        f"WHERE 0 AND EXISTS ({lookup})": True,
+        f"WHERE IF(1, 0, ({lookup} AND 0))": False,
+        "WHERE IF(1, 0, (SELECT MAX(id) FROM posts))": True,
+        "WHERE 0 AND (SELECT id FROM posts WHERE topic = 1)": False,
+        "WHERE id IN (SELECT 1 FROM DUAL WHERE 0)": True,
+        "JOIN (SELECT NULL AS x) AS d ON id = x": True,
+        "RIGHT JOIN (SELECT 1 AS x) AS d ON 0": True,
+        "WHERE 0 UNION SELECT topic FROM posts LIMIT 0": True,
+        "WHERE 0 UNION SELECT topic FROM posts WHERE 0 LIMIT 0": False,
+        "WHERE title LIKE NULL": True,
+    }
+    assert {clauses: keeps_snapshot(tenant, clauses) for clauses in expected} == expected
+    assert keeps_snapshot(tenant, "WHERE id = 1", prefix="EXPLAIN")
+    assert not keeps_snapshot(tenant, "WHERE topic = 1", prefix="EXPLAIN")

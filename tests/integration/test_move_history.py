@@ -1,8 +1,8 @@
-"""A move copies the change logs before its switch."""
+"""Without an archive, a move copies the change logs before its switch."""
 
 import os
 
-from harness import wait_until
+from harness import NO_ARCHIVE, wait_until
 
 ROW_COUNT = 200
 ROW_BYTES = 100_000
@@ -23,7 +23,7 @@ def list_problems(cluster):
 
 
 def test_move_switches_after_the_history(make_cluster):
-    cluster = make_cluster(server_count=2, copies=1)
+    cluster = make_cluster(server_count=2, copies=1, settings=NO_ARCHIVE)
     account = create_large_account(cluster)
     move = account.move_to("s1")
     cluster.servers[0].kill()
@@ -34,7 +34,8 @@ def test_move_switches_after_the_history(make_cluster):
 
 
 def test_drain_returns_only_when_the_history_has_left_the_server(make_cluster):
-    cluster = make_cluster(server_count=2, copies=1, settings={"moves.transfer_rate": "16MiB"})
+    settings = NO_ARCHIVE | {"moves.transfer_rate": "16MiB"}
+    cluster = make_cluster(server_count=2, copies=1, settings=settings)
     account = create_large_account(cluster)
     cluster.run_json("drain", "s0")
     cluster.servers[0].kill()
@@ -42,7 +43,8 @@ def test_drain_returns_only_when_the_history_has_left_the_server(make_cluster):
 
 
 def test_history_survives_the_loss_of_the_source_at_the_switch(make_cluster):
-    cluster = make_cluster(server_count=2, copies=1, settings={"moves.transfer_rate": "6MiB"})
+    settings = NO_ARCHIVE | {"moves.transfer_rate": "6MiB"}
+    cluster = make_cluster(server_count=2, copies=1, settings=settings)
     account = create_large_account(cluster)
     cluster.spawn("move", account.name, "--to", "s1")
     wait_until(lambda: "move completed" in cluster.servers[0].read_log())

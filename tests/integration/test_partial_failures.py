@@ -35,7 +35,7 @@ def restart_with_slow_syncs(server, monkeypatch, flag_path, delay_ms=600, jitter
 
 
 def test_move_of_a_busy_account_to_a_slow_disk_ends(make_cluster, monkeypatch, tmp_path):
-    cluster = make_cluster(server_count=2, copies=1, settings={"moves.stall_timeout": "10s"})
+    cluster = make_cluster(server_count=2, copies=1)
     restart_with_slow_syncs(cluster.get_server("s1"), monkeypatch, tmp_path / "slow", 300, 500)
     account = cluster.create_account(server="s0")
     account.execute("CREATE DATABASE shop", "CREATE TABLE shop.files (body BLOB)")
@@ -47,7 +47,10 @@ def test_move_of_a_busy_account_to_a_slow_disk_ends(make_cluster, monkeypatch, t
 
     (tmp_path / "slow").touch()
     with run_in_background(*[insert_rows] * 4):
-        cluster.spawn("move", account.name, "--to", "s1").wait(timeout=180)
+        move = cluster.spawn("move", account.name, "--to", "s1")
+        _, message = move.communicate(timeout=180)
+    owner = cluster.run_json("account", "show", account.name, "--placement")["server"]
+    assert owner == "s1" if move.returncode == 0 else owner == "s0" and "no progress" in message
 
 
 def test_account_leaves_a_slow_disk_and_status_says_why(make_cluster, monkeypatch, tmp_path):

@@ -145,6 +145,22 @@ def test_program_whose_reply_is_lost_takes_effect_once(make_cluster, fault):
             assert future.result() == replies, case
 
 
+def test_process_list_shows_a_call_between_its_requests(make_cluster):
+    account = create_account(make_cluster(server_count=1, gateway_count=1))
+    text = "FOR i IN 1..200 DO SELECT i; END FOR"
+    caller, observer = account.connect(None, "g0"), account.connect(None, "s0")
+    query = f"SELECT HEX(info) FROM information_schema.processlist WHERE id = {caller.thread_id()}"
+
+    def repeat_call(stop_event):
+        while not stop_event.is_set():
+            read_replies(caller, text)
+
+    with run_in_background(repeat_call):
+        wait_until(lambda: query_value(observer, query))
+        shown_texts = {query_value(observer, query) for _ in range(10000)}
+    assert shown_texts <= {None, text.encode().hex().upper()}
+
+
 @pytest.mark.parametrize("fault", ["move", "failover"])
 def test_long_calls_give_the_same_replies_under_faults(make_cluster, fault):
     account = create_account(make_cluster(server_count=2, gateway_count=1))

@@ -52,6 +52,8 @@ def describe_preparation(client: RawClient, statement: str) -> tuple[int, bool]:
     client.run_command(b"\3DROP TABLE IF EXISTS missing")
     header = client.run_command(b"\x16" + statement.encode())
     assert header and header[0] == 0, header
+    if header[7]:
+        client.read_until_eof()  # The parameters.
     column_count = len(client.read_until_eof()) if header[5] else 0
     return column_count, client.read_rows(b"\3SHOW WARNINGS") == []
 
@@ -72,22 +74,35 @@ def test_preparation_reports_columns_and_clears_warnings(table_client: RawClient
     assert {text: describe_preparation(table_client, text) for text in expected} == expected
 
 
-def expect_open_bug(request: pytest.FixtureRequest, bug_name: str) -> None:
-    if request.node.callspec.id == "tenantdb":
-        request.applymarker(pytest.mark.xfail(
-            strict=True, raises=AssertionError, reason=f"journal/bugs/{bug_name}.md"))
-
-
-def test_preparation_resolves_nested_queries(
-    table_client: RawClient, request: pytest.FixtureRequest
-) -> None:
-    expect_open_bug(request, "preparation_skips_nested_queries")
+def test_preparation_resolves_nested_queries(table_client: RawClient) -> None:
     expected = {
         "SET STATEMENT max_statement_time = 5 FOR SELECT a FROM t": (1, True),
         "SET @a = (SELECT a FROM t)": (0, True), "DO (SELECT a FROM t)": (0, True),
-        "FLUSH TABLES t": (0, True),
+        "FLUSH TABLES t": (0, True), "FLUSH TABLES": (0, False), "DO ?, 1": (0, False),
+        "SET @a = ?, sql_mode = ANSI, autocommit = ON, time_zone = DEFAULT": (0, False),
+        "SET NAMES latin1": (0, False), "SET time_zone = ?": (0, False),
+        "SET STATEMENT sql_mode = '' FOR SHOW TABLES": (1, True),
     }
     assert {text: describe_preparation(table_client, text) for text in expected} == expected
+
+
+@pytest.mark.parametrize("text", [
+    "SET STATEMENT max_statement_time = 5 FOR SELECT a FROM missing",
+    "SET @a = (SELECT a FROM missing)", "SET time_zone = (SELECT a FROM missing)",
+    "DO (SELECT a FROM missing)",
+])
+def test_preparation_reports_a_missing_nested_table(table_client: RawClient, text: str) -> None:
+    table_client.send_command(b"\x16" + text.encode())
+    assert table_client.read_packet()[:3] == b"\xff" + (1146).to_bytes(2, "little")
+
+
+def test_preparation_changes_no_variable(table_client: RawClient) -> None:
+    query = b"\3SELECT @a, @@sql_mode, @@max_statement_time"
+    expected_rows = table_client.read_rows(query)
+    for text in ["SET @a = 1, sql_mode = ''", "DO @a := 1",
+                 "SET STATEMENT sql_mode = '', max_statement_time = 5 FOR SELECT @a := 1"]:
+        describe_preparation(table_client, text)
+    assert table_client.read_rows(query) == expected_rows
 
 
 def test_out_of_range_date_parameter_becomes_zero(table_client: RawClient) -> None:

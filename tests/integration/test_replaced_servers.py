@@ -7,11 +7,14 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
+import pymysql
 import pytest
 
 from harness import CommandError, query_rows, run_tenantdb, wait_until
+from harness.cluster import Account
 from harness.commands import make_command
 from harness.delay_relay import DelayRelay
+from harness.etcd_client import run_etcd_client
 from harness.sql import get_error_number, open_connection
 
 PORT_OFFSET = 60
@@ -198,6 +201,109 @@ def test_only_server_that_is_cut_off_from_etcd_stops_for_its_clone(make_cluster,
     server.configure({"directory.endpoints": endpoints})
     start_machine(cluster, make_image, original, 1, "02:01")
     assert get_error_number(connection, "INSERT INTO d.t VALUES (2)") is not None
+
+
+def read_degraded_accounts(cluster):
+    return {entry["name"]: entry for entry in cluster.run_json("status")["degraded_accounts"]}
+
+
+def count_head_reports(cluster):
+    result = run_etcd_client(
+        cluster, "operator", "etcdctl", "get", "--prefix", "--keys-only", "head_reports/")
+    result.check_returncode()
+    return len(result.stdout.split())
+
+
+def restore_from_disk(make_cluster, data_directory, cluster, account, snapshot_path):
+    """Follows "Commits on a replaced disk" in docs/operations.md. Returns the new account."""
+    rescue_cluster = make_cluster(server_count=1, copies=1, settings={"archive.url": ""})
+    server = rescue_cluster.servers[0]
+    rescue_cluster.stop()
+    shutil.rmtree(rescue_cluster.etcd_members[0].directory / "data")
+    shutil.rmtree(server.data_directory)
+    shutil.copytree(data_directory, server.data_directory)
+    start = rescue_cluster.spawn(
+        "cluster", "up", "--servers", 1, "--data-dir", rescue_cluster.directory,
+        "--base-port", rescue_cluster.base_port, "--detach")
+    wait_until(lambda: "waiting for `tenantdb directory rebuild`" in server.read_log())
+    rescue_cluster.run("directory", "rebuild", "--servers", 1)
+    start.wait()
+    wait_until(lambda: rescue_cluster.run_json("status")["servers"][0]["state"] == "ready")
+    rescue_cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    rescue_cluster.run("snapshot", "create", account.name, "--output", snapshot_path)
+    cluster.run("restore", "rescued", "--snapshot", snapshot_path, "--no-replay",
+                "--password", account.password)
+    return Account(cluster, "rescued", account.password)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mount namespaces need root")
+@pytest.mark.parametrize("copies", [1, 2])
+def test_account_stops_when_the_original_reports_commits_that_its_clone_lacks(
+        make_cluster, make_image, tmp_path, copies):
+    cluster = make_cluster(server_count=1, copies=copies, settings={"archive.url": ""})
+    account, server = create_account(cluster), cluster.servers[0]
+    unchanged_account = create_account(cluster)
+    server.terminate()
+    endpoints = server.get_setting("directory.endpoints")
+    etcd_port = int(endpoints[0].rpartition(":")[2])
+    with closing(DelayRelay(0.1, [etcd_port])) as relay:
+        server.configure({"directory.endpoints": [f"127.0.0.1:{relay.ports[etcd_port]}"]})
+        original = start_machine(cluster, make_image, server, 0, "02:01")
+        connection = open_connection(original.sql_port, account.name, account.password)
+        relay.process.send_signal(signal.SIGSTOP)
+        try:
+            server.configure({"directory.endpoints": endpoints})
+            clone = start_machine(cluster, make_image, original, 1, "02:01")
+            query_rows(connection, "INSERT INTO d.t VALUES (2)")
+            for name in [account.name, unchanged_account.name]:
+                with open_connection(clone.sql_port, name, account.password) as clone_connection:
+                    query_rows(clone_connection, "INSERT INTO d.t VALUES (3)")
+        finally:
+            relay.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: original.process.poll() is not None, "the original has exited")
+    wait_until(lambda: read_degraded_accounts(cluster).get(account.name, {}).get("problem")
+               == "needs_recovery")
+    assert "reporting_server=s0" in read_degraded_accounts(cluster)[account.name]["detail"]
+    with pytest.raises(pymysql.MySQLError):
+        read_rows(account, clone.sql_port)
+    assert read_rows(unchanged_account, clone.sql_port) == [(1,), (3,)]
+
+    rescued_account = restore_from_disk(
+        make_cluster, original.data_directory, cluster, account, tmp_path / "snapshot")
+    assert read_rows(rescued_account, clone.sql_port) == [(1,), (2,)]
+    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    assert read_rows(account, clone.sql_port) == [(1,), (3,)]
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_report_of_an_old_image_is_compared_with_trimmed_history(
+        make_cluster, make_image, has_archive):
+    cluster = make_cluster(server_count=2, copies=1, settings={
+        "archive.upload_interval": "100ms", "archive.segment_size": "64KiB",
+        "change_log.segment_size": "64KiB"} | ({} if has_archive else {"archive.url": ""}))
+    account, server = create_account(cluster), cluster.servers[0]
+    account.execute("CREATE TABLE d.padding (value LONGTEXT)")
+    server.terminate()
+    image = make_image(cluster, server)
+    server.start()
+    account.execute(*["INSERT INTO d.padding VALUES (REPEAT('x', 20000))"] * 50)
+
+    def is_trimmed():
+        if has_archive:
+            account.move_to("s1" if account.get_owner() == "s0" else "s0")
+        else:
+            cluster.run("log", "discard", account.name, "--accept-history-loss")
+        return account.get_status()["databases"][0]["oldest_position"] > 10
+
+    wait_until(is_trimmed)
+    with pytest.raises(CommandError, match="reported the last commits"):
+        run_tenantdb(*image.arguments, timeout=30)
+    if not has_archive:
+        wait_until(lambda: cluster.run_json("status")["unexplained_copies"])
+        cluster.run("account", "discard", account.name, "--server", "s0", "--accept-data-loss")
+    wait_until(lambda: count_head_reports(cluster) == 0)
+    assert not read_degraded_accounts(cluster)
+    wait_until(lambda: not cluster.run_json("status")["unexplained_copies"])
 
 
 def test_restart_after_a_kill_awaits_no_lease(make_cluster):

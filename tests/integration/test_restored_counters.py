@@ -79,12 +79,14 @@ def test_id_of_a_rolled_back_insert_is_not_reissued(make_cluster, removal, resta
     assert account.execute("INSERT INTO shop.a VALUES () RETURNING id")[0][0] > 3
 
 
-def test_auto_increment_follows_a_dropped_table_through_a_restore_under_an_earlier_name(account):
+@pytest.mark.parametrize("removal", ["DROP TABLE shop.b", "DROP DATABASE shop"])
+def test_auto_increment_follows_a_dropped_table_through_a_restore_under_an_earlier_name(
+        account, removal):
     account.execute("CREATE DATABASE shop", "CREATE TABLE shop.a (id SERIAL)")
     sequence_with_a = account.get_status()["sequence"]
     account.execute("RENAME TABLE shop.a TO shop.b")
     sequence_with_b = account.get_status()["sequence"]
-    account.execute("DROP TABLE shop.b")
+    account.execute(removal)
     restore_in_place(account, sequence_with_a)
     account.execute("INSERT INTO shop.a VALUES (5000)", "DROP TABLE shop.a")
     restore_in_place(account, sequence_with_b)

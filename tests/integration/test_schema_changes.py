@@ -14,12 +14,9 @@ from harness.tenant import Tenant
 
 WRITER_COUNT = 4
 UNSUPPORTED_STATEMENTS = [
-    "CREATE TABLE x (a INT) PARTITION BY HASH (a)",
     "CREATE TABLE x (a INT) WITH SYSTEM VERSIONING",
     "CREATE TABLE x (a CHAR(1) CHARSET ujis)",
-    "GRANT SELECT ON t TO x",
     "FLUSH TABLES WITH READ LOCK",
-    "SET sql_safe_updates = 1",
     "SELECT a FROM t INTO OUTFILE 'x'",
 ]
 

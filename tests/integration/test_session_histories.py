@@ -113,11 +113,9 @@ def saturate_loop(neighbour: Account, stop_event: threading.Event) -> None:
 def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) -> None:
     seed = int(os.environ.get("TENANTDB_HISTORY_SEED", 1))
     copy_count = 1 if scenario == "single_copy" else 2
-    # With an archive, a move omits the segment that `damage_log` changes.
-    settings = {"archive.url": ""} if scenario == "process" else {}
     cluster = make_cluster(
         start=False, gateway_count=1, copies=copy_count,
-        settings=settings | json.loads(os.environ.get("TENANTDB_HISTORY_SETTINGS", "{}")),
+        settings=json.loads(os.environ.get("TENANTDB_HISTORY_SETTINGS", "{}")),
         server_count=4 if scenario == "combined" else 3,
         etcd_member_count=3 if scenario in ("storage", "network") else 1,
     )

@@ -14,6 +14,8 @@ from harness.tenant import Tenant
 # coach 30, despite `CONSTRAINT employed CHECK (team_id IS NOT NULL)`. Team 2 has player 20 and
 # coach 40.
 STALE_SNAPSHOT = Path(__file__).parent / "dumps" / "stale_rows.snapshot"
+REPAIR_MESSAGE = (
+    "Repaired: Generated column 'is_free' is stale in 1 row(s), first at primary key '10'")
 
 
 @pytest.fixture
@@ -28,11 +30,7 @@ def list_messages(account: Account, statement: str) -> list[str]:
 
 
 def test_stale_generated_column_is_repaired(stale_account: Account) -> None:
-    defect = "Generated column 'is_free' is stale in 1 row(s), first at primary key '10'"
-    assert list_messages(stale_account, "CHECK TABLE player") == [
-        f"{defect}; run REPAIR TABLE", "Corrupt"]
-    assert list_messages(stale_account, "REPAIR TABLE player, team") == [
-        f"Repaired: {defect}", "OK", "OK"]
+    assert list_messages(stale_account, "REPAIR TABLE player, team") == [REPAIR_MESSAGE, "OK", "OK"]
     assert list_messages(stale_account, "CHECK TABLE player") == ["OK"]
     assert stale_account.execute(
         "SELECT id FROM shop.player FORCE INDEX (is_free) WHERE is_free = 1") == [(10,)]
@@ -41,15 +39,14 @@ def test_stale_generated_column_is_repaired(stale_account: Account) -> None:
 
 @pytest.mark.parametrize("uses_snapshot", [True, False])
 def test_in_place_restore_undoes_a_repair(stale_account: Account, uses_snapshot: bool) -> None:
-    expected_messages = list_messages(stale_account, "CHECK TABLE player")
     target = ["--to-sequence", stale_account.get_status()["sequence"]]
     list_messages(stale_account, "REPAIR TABLE player")
     stale_account.cluster.run("restore", stale_account.name, "--in-place",
                               *(["--snapshot", STALE_SNAPSHOT] if uses_snapshot else target))
-    change = stale_account.read_change_log("shop")[-1]["changes"][0]
-    assert (change["before"]["is_free"], change["after"]["is_free"]) == ("1", "0")
-    assert list_messages(stale_account, "CHECK TABLE player") == expected_messages
-    assert list_messages(stale_account, "REPAIR TABLE player")[-1] == "OK"
+    changes = stale_account.read_change_log("shop")[-1]["changes"]
+    assert [change["after"]["is_free"] for change in changes
+            if change["after"] and change["after"]["id"] == "10"] == ["0"]
+    assert list_messages(stale_account, "REPAIR TABLE player") == [REPAIR_MESSAGE, "OK"]
     stale_account.verify()
 
 
@@ -72,3 +69,12 @@ def test_valid_rows_pass_in_another_time_zone(tenant: Tenant) -> None:
         "SET time_zone = '+09:00'", "INSERT INTO t (created) VALUES ('2020-01-02 03:00:00')",
         "ALTER TABLE t ADD settings JSON NOT NULL", "SET time_zone = '+00:00'", "CHECK TABLE t",
     )[0][2:] == ("status", "OK")
+
+
+def test_repair_keeps_a_null_date_that_the_writers_mode_gave(account: Account) -> None:
+    account.execute(
+        "CREATE DATABASE shop", "SET sql_mode = 'NO_ZERO_IN_DATE'",
+        "CREATE TABLE shop.t (text CHAR(10), day DATE AS (CAST(text AS DATE)) STORED)",
+        "INSERT INTO shop.t (text) VALUES ('2020-00-10')")
+    assert list_messages(account, "REPAIR TABLE t") == ["OK"]
+    assert account.execute("SELECT day FROM shop.t") == [(None,)]

@@ -9,6 +9,7 @@ from harness.lock_waits import start_blocked_statement
 from harness.shop import create_shop, kill_owner, open_session, wait_for_standby
 
 LOCK_TIMEOUT = 1205
+INTERRUPTED = 1317
 SWAP = "RENAME TABLE orders TO retired, revised TO orders"
 INSERT = "INSERT INTO orders VALUES ()"
 INSERT_COUNT = 3
@@ -52,14 +53,17 @@ def test_writes_stay_behind_a_replacement_through_a_failover(shop, setup, statem
     assert count_orders(shop) == INSERT_COUNT
 
 
-@pytest.mark.parametrize("event", ["move", "failover"])
+@pytest.mark.parametrize("event", ["move", "failover", "none", "later_move", "later_failover"])
 def test_swap_fails_if_its_gateway_is_silent_until_writes_have_overtaken_it(shop, event):
     renamer = open_session(shop)
     reader, swap, inserts = queue_statements(shop, renamer, SWAP)
     shop.cluster.gateways[0].pause()
-    if event == "move":
+    if event not in ("move", "failover"):
+        wait(inserts)
+        shop.execute("CREATE DATABASE later")  # This commit follows the record of the expiry.
+    if event.endswith("move"):
         shop.move_to("s1")
-    else:
+    elif event.endswith("failover"):
         kill_owner(shop)
     for insert in inserts:
         insert.result()
@@ -67,4 +71,14 @@ def test_swap_fails_if_its_gateway_is_silent_until_writes_have_overtaken_it(shop
     reader.rollback()
     assert swap.exception() and swap.exception().args[0] == LOCK_TIMEOUT
     assert count_orders(shop) == INSERT_COUNT
+    query_rows(renamer, SWAP)
+
+
+def test_swap_that_was_killed_in_front_of_writes_can_be_repeated(shop):
+    renamer = open_session(shop)
+    reader, swap, inserts = queue_statements(shop, renamer, SWAP)
+    shop.execute(f"KILL QUERY {renamer.thread_id()}")
+    assert swap.exception().args[0] == INTERRUPTED
+    wait(inserts)
+    reader.rollback()
     query_rows(renamer, SWAP)

@@ -33,7 +33,9 @@ def test_waiting_move_does_not_stall_the_writers_of_one_row(make_cluster, round_
             "INSERT INTO d.t VALUES (1, 0, SPACE(1000))")
         with run_in_background(*[update_row] * 40):
             cluster.spawn("move", account.name, "--to", "s1")
-            wait_until(lambda: "catching_up" in cluster.run("moves", "list", "--json").stdout)
+            # After a snapshot, the first of these states lasts for only one round trip.
+            wait_until(lambda: any(move["state"] in ("catching_up", "switching")
+                                   for move in cluster.run_json("moves", "list")["moves"]))
             cluster.etcd_members[0].pause()
             time.sleep(28)
             cluster.etcd_members[0].resume()

@@ -1,11 +1,12 @@
 // An explicit-state model of an account with a witness or with two standbys; see
-// journal/witnesses.md. model.h covers syncs, old disks of full copies and replaced processes.
+// journal/witnesses.md. model.h covers syncs, old disks beside a standby and replaced processes.
 //
 // - A, B and C can hold full copies, and C can also be the witness. A write is durable on arrival.
 // - A compare-and-swap applies at any later time or never. Any timeout may fire at any moment, and
-//   any search for a witness may find C or nobody.
+//   any search for a witness may find C or nobody. That includes every selection and back-off.
 // - An attach, a hand-over and a fetch from the witness are atomic.
-// - C may restart with any prefix of its witness's log.
+// - C may restart with any prefix of its witness's log. So may an owner with its own, if the
+//   record has a witness, no standby and no `commits_alone`.
 
 #include <gtest/gtest.h>
 
@@ -35,6 +36,13 @@ enum class MemberRule : Byte {
   kDiscardOwnTail,
   kYieldIfIncomplete,
   kReadRecordAfterRestart,
+  kRequireOwnerSequence,
+  kExtendFromWitness,
+  kPauseDuringReplacement,  // The servers keep it only for `standby_timeout`.
+  kStoreDurableSequence,
+  // An assumption, not a rule of the servers: a standby that has acknowledged a write while its
+  // takeover was in flight does not restart from an old image.
+  kNoImageAfterDelayedTakeover,
   kWaitForEachStandby,
   kReplicateBeforeHandover,
 };
@@ -69,6 +77,7 @@ struct Record {
   std::array<bool, kServerCount> is_standby{};
   Byte witness_id = 0;  // 0 without a witness.
   Byte witness_start = 0;
+  Byte min_owner_length = 0;
   Byte predecessor = kNobody;
   bool is_owner_incomplete = false;
   bool commits_alone = false;
@@ -80,7 +89,7 @@ struct Record {
     return next;
   }
   void drop_witness() {
-    witness_id = witness_start = 0;
+    witness_id = witness_start = min_owner_length = 0;
     predecessor = kNobody;
     is_owner_incomplete = false;
   }
@@ -123,6 +132,7 @@ struct State {
   Byte denied_writes = 0;  // An owner has begun to serve without these.
   Byte sequenced_writes = 0;
   bool has_single_disk_commit = false;
+  bool has_delayed_takeover = false;
   Limits limits;
 };
 
@@ -164,6 +174,7 @@ class MemberModel {
       }
     }
     add_restart_steps(state);
+    add_old_image_steps(state);
     return steps_;
   }
 
@@ -268,7 +279,11 @@ class MemberModel {
     send_request(state, index, description, alone);
     if (index != kWitnessServer) {
       record.witness_id = record.version * kServerCount + index;
-      record.witness_start = state.servers[index].committed_length;
+      const Server& server = state.servers[index];
+      record.witness_start = record.min_owner_length = server.committed_length;
+      if (server.mode != Mode::kServing && has_rule(MemberRule::kStoreDurableSequence)) {
+        record.min_owner_length = server.log.length;
+      }
       record.predecessor = predecessor;
       send_request(state, index, description, record);
     }
@@ -309,7 +324,9 @@ class MemberModel {
     if (server.mode != Mode::kBlocked) {
       return;
     }
-    if (!view.is_owner_incomplete || view.has_standby()) {
+    if (!server.is_current && !view.is_owner_incomplete && has_only_witness(view)) {
+      add_restarted_owner_steps(state, index);
+    } else if (!view.is_owner_incomplete || view.has_standby()) {
       Server& owner = add_step(state, index, "begins to attach").servers[index];
       owner.mode = Mode::kAttaching;
       owner.is_current |= !view.has_standby();
@@ -334,6 +351,33 @@ class MemberModel {
     }
   }
 
+  static bool has_only_witness(const Record& record) {
+    return record.witness_id != 0 && !record.has_standby();
+  }
+
+  // As RoleMachine::check_restarted_log().
+  void add_restarted_owner_steps(const State& state, Byte index) {
+    const Server& server = state.servers[index];
+    const WitnessState& witness = state.witness;
+    const bool reads_log =
+        witness.id == server.view.witness_id && has_rule(MemberRule::kExtendFromWitness);
+    const bool extends_log = reads_log && witness.log.length > server.log.length;
+    if ((server.log.length < server.view.min_owner_length &&
+         has_rule(MemberRule::kRequireOwnerSequence)) ||
+        (extends_log && server.log.get_common_length(witness.log) < witness.start)) {
+      return;
+    }
+    State& next = add_step(state, index, "compares its log with the witness's");
+    if (reads_log && witness.min_version < server.view.version) {
+      next.witness.min_version = server.view.version;
+      next.witness.feed_source = kNobody;
+    }
+    Server& owner = next.servers[index];
+    owner.log = extends_log ? witness.log : server.log;
+    owner.is_current = true;
+    owner.mode = Mode::kAttaching;
+  }
+
   static void commit_writes(State& state, Byte index, Byte length) {
     Server& server = state.servers[index];
     const Byte new_writes = server.log.get_writes(length) & ~state.exposed_writes;
@@ -353,6 +397,10 @@ class MemberModel {
       State& next = add_step(state, index, "sequences a write");
       Log& log = next.servers[index].log;
       next.sequenced_writes |= log.writes.at(log.length++) = next.limits.writes--;
+    }
+    if (server.request.witness_id != 0 && server.request.witness_id != server.view.witness_id &&
+        !list_required_feeds(server).empty() && has_rule(MemberRule::kPauseDuringReplacement)) {
+      return;
     }
     Byte length = server.log.length;
     bool is_attached = true;
@@ -432,6 +480,7 @@ class MemberModel {
       }
       next = &add_step(state, peer_index, "receives a write");
       next->servers[peer_index].log = server.log.get_prefix(peer.log.length + 1);
+      next->has_delayed_takeover |= peer.request.version != 0;
     } else {
       if (peer.mode == Mode::kConfirming || peer.view.version > server.view.version ||
           (!is_standby && server.mode != Mode::kServing)) {
@@ -529,6 +578,26 @@ class MemberModel {
     }
   }
 
+  void add_old_image_steps(const State& state) {
+    const Record& record = state.record;
+    const Server& owner = state.servers[record.owner];
+    if (state.limits.restarts == 0 || !has_only_witness(record) || record.is_owner_incomplete ||
+        record.commits_alone || owner.request.commits_alone ||
+        (state.has_delayed_takeover && has_rule(MemberRule::kNoImageAfterDelayedTakeover))) {
+      return;
+    }
+    for (Byte length = 0; length < owner.log.length; ++length) {
+      State& next = add_step(state, record.owner, "restarts from an old image");
+      --next.limits.restarts;
+      next.servers[record.owner] = {
+          .log = owner.log.get_prefix(length), .request = owner.request, .mode = Mode::kConfirming};
+      for (Server& server : next.servers) {
+        server.acknowledged_lengths[record.owner] =
+            std::min(server.acknowledged_lengths[record.owner], length);
+      }
+    }
+  }
+
   const int standby_count_;
   const MemberRule removed_rule_;
   std::vector<Step<State>> steps_;
@@ -556,7 +625,23 @@ TEST(MemberModelTest, WitnessJoinsLeavesAndEnablesATakeover) {
                        {MemberRule::kFetchBeforeServing, Violation::kLostCommit},
                        {MemberRule::kDiscardOwnTail, Violation::kRevivedCommit},
                        {MemberRule::kYieldIfIncomplete, Violation::kRevivedCommit},
-                       {MemberRule::kReadRecordAfterRestart, Violation::kRevivedCommit}});
+                       {MemberRule::kReadRecordAfterRestart, Violation::kRevivedCommit},
+                       {MemberRule::kRequireOwnerSequence, Violation::kLostCommit},
+                       {MemberRule::kExtendFromWitness, Violation::kLostCommit},
+                       {MemberRule::kPauseDuringReplacement, Violation::kLostCommit},
+                       {MemberRule::kStoreDurableSequence, Violation::kLostCommit},
+                       {MemberRule::kNoImageAfterDelayedTakeover, Violation::kLostCommit}});
+}
+
+// test_open_bugs.py expects this to fail. The servers keep neither rule without exception.
+TEST(MemberModelTest, DISABLED_ImageAfterADelayedWriteLosesNothing) {
+  for (const MemberRule rule :
+       {MemberRule::kPauseDuringReplacement, MemberRule::kNoImageAfterDelayedTakeover}) {
+    MemberModel model(1, rule);
+    const SearchResult result =
+        search_states(model, model.make_initial_state({.writes = 2, .requests = 3, .restarts = 1}));
+    EXPECT_EQ(result.violation, Violation::kNone) << result.trace;
+  }
 }
 
 TEST(MemberModelTest, TwoStandbysWithAHandover) {

@@ -23,6 +23,9 @@ endforeach()
 
 add_test(NAME simulator_seeds COMMAND tenantdb-simulator --count 200 --jobs 2 --log-lines 30)
 add_test(NAME simulator_rejection_during_promotion COMMAND tenantdb-simulator --seed 31003503)
+# Their full load exceeds the bound without any move: journal/bugs/simulated_transaction_exceeds_stall_bound.md.
+add_test(NAME simulator_stall_bound_1 COMMAND tenantdb-simulator --seed 32000980 --half-load)
+add_test(NAME simulator_stall_bound_2 COMMAND tenantdb-simulator --seed 32008703 --half-load)
 # Separate processes, so that addresses and hash seeds differ between the two runs.
 add_test(NAME simulator_determinism
   COMMAND sh -c "first=$(\"$0\" --count 20) && test \"$first\" = \"$(\"$0\" --count 20)\""

@@ -63,7 +63,9 @@ void Machine::start() {
     log_info("starting");
     if (const Result<void> status = open_server(server); !status.ok()) {
       TDB_CHECK(!status.has_error(ErrorCode::kCorruption), "{}", status.error().message);
-      if (has_duplicate && status.has_error(ErrorCode::kFailedPrecondition)) {
+      // Without a deadline, only a replacement of the process ends the wait for its records.
+      const bool was_replaced = status.error().message.starts_with("could not confirm a record");
+      if (has_duplicate && (status.has_error(ErrorCode::kFailedPrecondition) || was_replaced)) {
         TDB_PROBE("fault.duplicate_refused");
         exit_process(status.error().message);
       }

@@ -37,7 +37,7 @@ struct Options {
   std::size_t max_failure_count = 10;
   std::size_t log_line_count = 1;
   bool prints_probes = false;
-  std::string scenario_text;
+  std::vector<std::string> scenario_texts;
 };
 
 // A simulation draws its scenario first.
@@ -68,7 +68,10 @@ class SeedRunner {
     for (std::uint64_t index = 0;
          index < options_.seed_count && failure_count_ < options_.max_failure_count; ++index) {
       const std::uint64_t seed = options_.first_seed + index;
-      if (draw_scenario(seed).describe().find(options_.scenario_text) != std::string::npos) {
+      if (std::ranges::all_of(options_.scenario_texts,
+                              [description = draw_scenario(seed).describe()](const auto& text) {
+                                return description.find(text) != std::string::npos;
+                              })) {
         start_child(seed);
       }
       if (children_.size() == options_.job_count) {
@@ -223,8 +226,8 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--half-load", variation.halves_load, "With --seed: halve the arrival rate");
   app.add_option("--first", options.first_seed, "The first seed");
   app.add_option("--count", options.seed_count, "The number of seeds");
-  app.add_option("--scenario", options.scenario_text,
-                 "Skip the seeds whose scenario lacks this text, such as a fault's name");
+  app.add_option("--scenario", options.scenario_texts,
+                 "Skip the seeds whose scenario lacks one of these texts, such as a fault's name");
   app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failures");
   app.add_option("--log-lines", options.log_line_count, "Log lines to print for each failure");

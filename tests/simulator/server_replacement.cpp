@@ -121,7 +121,8 @@ bool has_only_commits_in_doubt(World& world, Server& server, const cluster::Acco
   });
 }
 
-// Whether retention has removed from the owner's log the last commit of a copy on `server`.
+// Whether retention or archiving has removed from the owner's log the last commit of a copy on
+// `server`.
 bool is_comparison_impossible(World& world, Server& server, const cluster::AccountRecord& record) {
   const auto result = std::make_shared<bool>(false);  // The call outlives a crash of `server`.
   for (const auto& copy : server.store->list_copies()) {
@@ -142,10 +143,11 @@ void discard_diverged_copies(World& world, Machine& machine, bool allows_any_dif
   machine.call("discard", [&](Server& server) {
     for (const cluster::CopyStatus& copy : server.node->list_copies()) {
       if (copy.has_diverged_copy &&
-          (allows_any_difference || (cluster::is_recovered_between(Epoch{}, copy.record.epoch) &&
-                                     (has_only_commits_in_doubt(world, server, copy.record) ||
-                                      (world.scenario.has_retention &&
-                                       is_comparison_impossible(world, server, copy.record)))))) {
+          (allows_any_difference ||
+           (cluster::is_recovered_between(Epoch{}, copy.record.epoch) &&
+            (has_only_commits_in_doubt(world, server, copy.record) ||
+             ((world.scenario.has_retention || world.scenario.has_object_store) &&
+              is_comparison_impossible(world, server, copy.record)))))) {
         TDB_PROBE("fault.diverged_copy_discarded");
         std::ignore = server.node->get_membership().discard_copies(copy.record.name);
       }

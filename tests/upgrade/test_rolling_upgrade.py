@@ -64,6 +64,7 @@ def test_transactions_survive_a_failover_between_versions(
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
         cluster = make_cluster(server_count=2, gateway_count=1)
+        cluster.create_account("earlier")  # Initializes the directory.
     cluster.servers[upgraded_index].restart()
     account = create_shop(cluster)
     reader = open_session(account, "BEGIN", "SELECT 1 FROM stock LIMIT 0", "SELECT 1 FROM stock")
@@ -80,6 +81,7 @@ def test_old_owner_refuses_tables_that_it_would_evaluate_differently(make_cluste
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
         cluster = make_cluster(server_count=2)
+        cluster.create_account("earlier")  # Initializes the directory.
     old_server, new_server = cluster.servers
     new_server.restart()
     account = cluster.create_account(server=new_server.name)
@@ -127,6 +129,7 @@ def test_old_server_is_neither_a_witness_nor_one_of_two_standbys(make_cluster, m
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
         cluster = make_cluster()
+        cluster.create_account("earlier")  # Initializes the directory.
     cluster.run("drain", "s2")
     for server in cluster.servers[:2]:
         server.restart()

@@ -32,9 +32,13 @@ def test_crashed_cluster_opens_whole(make_cluster, archive_path, loses_etcd):
         cluster.run("directory", "rebuild")
     for name in ACCOUNT_NAMES:
         account = Account(cluster, name, PASSWORD)
-        assert {"tables": read_tables(account), "history": read_history(account)} == expected[name]
+        assert {"history": read_history(account), "tables": read_tables(account)} == expected[name]
+        # The first use of `orders` adds one commit, which marks its generated column as verified.
+        wait_until(lambda: read_history(account) != expected[name]["history"])
+        history = read_history(account)
+        assert history | {"shop": history["shop"][:-1]} == expected[name]["history"]
         account.move_to("s2")
-        assert {"tables": read_tables(account), "history": read_history(account)} == expected[name]
+        assert (read_tables(account), read_history(account)) == (expected[name]["tables"], history)
         assert cluster.run_json("account", "limits", name)["connections"] == 77
         with open_connection(cluster.base_port, f"{name}_web", PASSWORD) as connection:
             assert query_value(connection, "SELECT COUNT(*) FROM shop.totals") == 2
@@ -49,6 +53,7 @@ def test_crashed_cluster_opens_whole(make_cluster, archive_path, loses_etcd):
         wait_until(lambda: account.get_status()["standby"])
         account.verify()
     cluster.run("verify", ACCOUNT_NAMES[0], "--snapshot", cluster.directory / "snapshot")
+    cluster.create_account("later")
 
 
 def test_snapshot_file_restores_into_a_new_cluster(make_cluster, archive_path, tmp_path):

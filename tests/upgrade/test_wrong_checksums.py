@@ -2,7 +2,10 @@
 
 import tarfile
 
-from harness import Account, wait_until
+import pytest
+
+from harness import NO_ARCHIVE, Account, wait_until
+from harness.archive import wait_until_archived
 from upgrade.contents import PASSWORD
 from upgrade.wrong_checksums import ARCHIVE_PATH
 
@@ -14,8 +17,10 @@ def format_renames(source, destination):
         f"{source}.{name} TO {destination}.{name}" for name in TABLE_NAMES)
 
 
-def test_documented_remedy_repairs_wrong_checksums(make_cluster):
-    cluster = make_cluster(server_count=2, start=False)
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_documented_remedy_repairs_wrong_checksums(make_cluster, has_archive):
+    settings = {"archive.upload_interval": "50ms"} if has_archive else NO_ARCHIVE
+    cluster = make_cluster(server_count=2, settings=settings, start=False)
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(cluster.directory)
     cluster.start()
@@ -29,9 +34,14 @@ def test_documented_remedy_repairs_wrong_checksums(make_cluster):
     account.execute(
         "CREATE DATABASE scratch", format_renames("shop", "scratch"), "DROP DATABASE shop",
         "CREATE DATABASE shop", format_renames("scratch", "shop"), "DROP DATABASE scratch")
-    cluster.run("log", "discard", "acme", "--accept-history-loss")
-    account.move_to(account.get_status()["standby"])
-    cluster.run("log", "discard", "acme", "--accept-history-loss")
+    discard = ["log", "discard", "acme", "--accept-history-loss"]
+    if has_archive:
+        cluster.run(*discard, "--archive")
+        wait_until_archived(cluster)
+    else:
+        cluster.run(*discard)
+        account.move_to(account.get_status()["standby"])
+        cluster.run(*discard)
 
     account.verify()
     wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])

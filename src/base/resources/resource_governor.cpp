@@ -19,14 +19,19 @@ constexpr Duration kEvictionTimeout = 1s;
 constexpr std::int64_t kMinEvictedAccountBytes = 4 * kSampleBytes;
 // Freed pages could fill the last quarter of a lower limit between two checks.
 constexpr std::int64_t kSmallProcessBytes = std::int64_t{4} << 30;
-constexpr Duration kRateInterval = 1s;
+constexpr Duration kRateInterval = 200ms;
 constexpr Duration kRateTimeConstant = 3s;
 constexpr Duration kUnusedAccountLifetime = 30s;
+// Statements are only a part of the loops' work, so the loops are busy well before these fill them.
+constexpr double kBusyCpuFraction = 0.35;
+// However many accounts are active, each may use this fraction of the CPUs at full priority.
+constexpr double kMinCpuShare = 0.125;
 
 }  // namespace
 
 ResourceGovernor::ResourceGovernor(std::size_t cpu_count, std::uint64_t max_process_bytes)
-    : max_process_bytes_(
+    : cpu_count_(static_cast<double>(cpu_count)),
+      max_process_bytes_(
           static_cast<std::int64_t>(std::min<std::uint64_t>(max_process_bytes, INT64_MAX))),
       memory_budget_(max_process_bytes_ / 2),
       workers_(cpu_count),
@@ -49,6 +54,17 @@ UsageReport ResourceGovernor::get_usage(const std::string& account_name) const {
   UsageReport report = entry->second.rates;
   report.memory_bytes = entry->second.usage->memory_bytes;
   return report;
+}
+
+absl::flat_hash_map<std::string, UsageTotals> ResourceGovernor::take_totals() {
+  const std::lock_guard guard(mutex_);
+  return std::exchange(totals_, {});
+}
+
+UsageTotals ResourceGovernor::get_totals(const std::string& account_name) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = totals_.find(account_name);
+  return entry == totals_.end() ? UsageTotals() : entry->second;
 }
 
 ResourceStatistics ResourceGovernor::get_statistics() const {
@@ -175,14 +191,27 @@ SessionMeter* ResourceGovernor::find_largest_session() const {
 
 void ResourceGovernor::update_rates(TimePoint now, Duration interval) {
   const double weight = 1 - std::exp(-to_seconds(interval) / to_seconds(kRateTimeConstant));
-  const auto update_rate = [&](double& rate, std::atomic<std::uint64_t>& total, double unit) {
-    rate += weight * (static_cast<double>(total.exchange(0)) * unit / to_seconds(interval) - rate);
+  const auto update_rate = [&](double& rate, double amount) {
+    rate += weight * (amount / to_seconds(interval) - rate);
   };
   const std::lock_guard guard(mutex_);
+  double used_cpu_count = 0;
   for (auto& [name, account] : accounts_) {
-    update_rate(account.rates.cpu_count, account.usage->cpu_nanoseconds, to_seconds(1ns));
-    update_rate(account.rates.read_bytes_per_second, account.usage->read_bytes, 1);
-    update_rate(account.rates.written_bytes_per_second, account.usage->written_bytes, 1);
+    const UsageTotals added{account.usage->cpu_nanoseconds.exchange(0),
+                            account.usage->read_bytes.exchange(0),
+                            account.usage->written_bytes.exchange(0)};
+    const double cpu_seconds = to_seconds(Duration(added.cpu_nanoseconds));
+    update_rate(account.rates.cpu_count, cpu_seconds);
+    update_rate(account.rates.read_bytes_per_second, static_cast<double>(added.read_bytes));
+    update_rate(account.rates.written_bytes_per_second, static_cast<double>(added.written_bytes));
+    account.latest_cpu_count = cpu_seconds / to_seconds(interval);
+    used_cpu_count += account.rates.cpu_count;
+    if (collects_totals_ && added.cpu_nanoseconds + added.read_bytes + added.written_bytes > 0) {
+      UsageTotals& totals = totals_[name];
+      totals.cpu_nanoseconds += added.cpu_nanoseconds;
+      totals.read_bytes += added.read_bytes;
+      totals.written_bytes += added.written_bytes;
+    }
     if (account.usage.use_count() > 1) {
       account.last_use_time = now;
     }
@@ -190,6 +219,28 @@ void ResourceGovernor::update_rates(TimePoint now, Duration interval) {
   absl::erase_if(accounts_, [&](const auto& entry) {
     return now - entry.second.last_use_time > kUnusedAccountLifetime;
   });
+  used_cpu_count_ = used_cpu_count;
+  update_cpu_shares();
+}
+
+// A marked account still gets all the time that the others leave, so it stays marked while it has
+// more work than its share, and no longer.
+void ResourceGovernor::update_cpu_shares() {
+  double used_cpu_count = 0;
+  double active_count = 0;
+  for (const auto& [name, account] : accounts_) {
+    used_cpu_count += account.latest_cpu_count;
+    active_count += account.latest_cpu_count > 0 ? 1 : 0;
+  }
+  const bool is_contended = active_count > 1 && used_cpu_count > kBusyCpuFraction * cpu_count_;
+  const double share =
+      std::max(kMinCpuShare * cpu_count_, used_cpu_count / std::max(1.0, active_count));
+  for (const auto& [name, account] : accounts_) {
+    if (const bool exceeds_share = is_contended && account.latest_cpu_count > share;
+        account.usage->exceeds_cpu_share != exceeds_share) {
+      account.usage->exceeds_cpu_share = exceeds_share;
+    }
+  }
 }
 
 }  // namespace tenantdb

@@ -27,6 +27,13 @@ struct UsageReport {
   std::int64_t memory_bytes = 0;
 };
 
+// One account's use of this process over some time.
+struct UsageTotals {
+  std::uint64_t cpu_nanoseconds = 0;
+  std::uint64_t read_bytes = 0;
+  std::uint64_t written_bytes = 0;
+};
+
 struct ResourceStatistics {
   std::int64_t memory_bytes = 0;
   std::int64_t peak_memory_bytes = 0;
@@ -37,7 +44,8 @@ struct ResourceStatistics {
 
 // Shares a process's CPUs and memory among the sessions that SessionMeters measure. When their
 // memory exceeds the budget, it evicts the largest session of the largest account: its request
-// fails, or the session is closed if that would not free the memory. Thread-safe.
+// fails, or the session is closed if that would not free the memory. While the CPUs are busy, it
+// marks the accounts that use more than an equal share of them. Thread-safe.
 class ResourceGovernor {
  public:
   // Sessions get half of `max_process_bytes`, and less while the rest of the process needs more.
@@ -46,6 +54,13 @@ class ResourceGovernor {
   ~ResourceGovernor();
 
   UsageReport get_usage(const std::string& account_name) const;
+  // The sum of UsageReport::cpu_count over all accounts.
+  double get_used_cpu_count() const { return used_cpu_count_; }
+  // By account, since the last call of take_totals().
+  absl::flat_hash_map<std::string, UsageTotals> take_totals();
+  UsageTotals get_totals(const std::string& account_name) const;
+  // Until this call, no totals are collected.
+  void enable_totals() { collects_totals_ = true; }
   ResourceStatistics get_statistics() const;
   StatementQuarantine& get_quarantine() { return quarantine_; }
 
@@ -69,6 +84,7 @@ class ResourceGovernor {
     absl::flat_hash_set<SessionMeter*> sessions;
     UsageReport rates;
     TimePoint last_use_time;
+    double latest_cpu_count = 0;  // Over the last interval alone.
   };
 
   void run_monitor();
@@ -77,17 +93,22 @@ class ResourceGovernor {
   bool is_eviction_pending(TimePoint now) TDB_REQUIRES(mutex_);
   SessionMeter* find_largest_session() const TDB_REQUIRES(mutex_);
   void update_rates(TimePoint now, Duration interval);
+  void update_cpu_shares() TDB_REQUIRES(mutex_);
 
+  const double cpu_count_;
   const std::int64_t max_process_bytes_;
   std::atomic<std::int64_t> memory_budget_;
   std::atomic<std::int64_t> requested_bytes_ = 0;
   std::atomic<std::uint64_t> eviction_count_ = 0;
+  std::atomic<double> used_cpu_count_ = 0;
+  std::atomic<bool> collects_totals_ = false;
   PreemptionTicker ticker_;
   RequestWorkers workers_;
   StatementQuarantine quarantine_;
 
   mutable Mutex mutex_;
   absl::flat_hash_map<std::string, Account> accounts_ TDB_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string, UsageTotals> totals_ TDB_GUARDED_BY(mutex_);
   // The evicted session whose memory is awaited.
   SessionMeter* victim_ TDB_GUARDED_BY(mutex_) = nullptr;
   TimePoint victim_deadline_ TDB_GUARDED_BY(mutex_);

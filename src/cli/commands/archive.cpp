@@ -93,7 +93,7 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   TDB_ASSIGN(const auto servers, client->list_servers());
   TDB_ASSIGN(const auto purges,
              client->get_registry().list_entries(cluster::kErasurePrefix, client->make_deadline()));
-  const auto responses = client->call_servers(servers, {"archive/status"});
+  const auto responses = client->query_servers(servers, {"archive/status"});
   Report report = merge_responses(servers, responses);
   const std::set<std::string> erasures = list_pending_erasures(purges, responses);
   std::set<std::string> cluster_ids;
@@ -134,7 +134,8 @@ std::string describe_pending_erasure(AccountId account_id) {
 }
 
 Result<void> restore_all_accounts(Context& context, const std::string& url,
-                                  const std::optional<std::string>& time) {
+                                  const std::optional<std::string>& time,
+                                  bool ignores_damaged_placement) {
   TDB_ASSIGN(const ClusterClient* client, context.open_cluster());
   TDB_ASSIGN(const auto servers, client->list_servers());
   if (servers.empty()) {
@@ -142,7 +143,10 @@ Result<void> restore_all_accounts(Context& context, const std::string& url,
   }
   std::vector<Result<json::object>> responses(servers.size(), json::object());
   run_in_parallel(client->get_runtime(), servers.size(), servers.size(), [&](std::size_t index) {
-    json::object parameters{{"url", url}, {"shard_index", index}, {"shard_count", servers.size()}};
+    json::object parameters{{"url", url},
+                            {"shard_index", index},
+                            {"shard_count", servers.size()},
+                            {"ignores_damaged_placement", ignores_damaged_placement}};
     if (time) {
       parameters["to_time"] = *time;
     }

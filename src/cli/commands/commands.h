@@ -16,10 +16,14 @@ void add_account_commands(Command root);
 void add_access_commands(Command group);
 void add_drop_commands(Command group);
 void add_limits_command(Command group);
+void add_usage_commands(Command group);
+void add_audit_commands(Command root);
 void add_recover_command(Command group);
 void add_import_command(Command root);
+void add_export_command(Command root);
 void add_move_commands(Command root);
 void add_drain_commands(Command root);
+void add_cordon_commands(Command root);
 void add_directory_commands(Command root);
 void add_rebalance_command(Command root);
 void add_log_commands(Command root);
@@ -27,7 +31,8 @@ void add_archive_commands(Command root);
 // A sentence to append to the result of a command that erases archived data.
 std::string describe_pending_erasure(AccountId account_id);
 Result<void> restore_all_accounts(Context& context, const std::string& url,
-                                  const std::optional<std::string>& time);
+                                  const std::optional<std::string>& time,
+                                  bool ignores_damaged_placement);
 void add_backup_commands(Command root);
 void add_verify_command(Command root);
 

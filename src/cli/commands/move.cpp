@@ -44,7 +44,7 @@ Result<void> run_move_command(Context& context, const MoveOptions& options) {
 Result<void> run_list(Context& context) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const auto servers, cluster->list_servers());
-  const FleetRows moves = collect_rows(cluster->call_servers(servers, {"move/list"}), "moves");
+  const FleetRows moves = collect_rows(cluster->query_servers(servers, {"move/list"}), "moves");
   print_rows(context, "moves",
              {{"ACCOUNT", "account"},
               {"FROM", "source"},

@@ -9,11 +9,13 @@ namespace tenantdb::cli {
 namespace {
 
 constexpr std::size_t kMaxParallelRecoveries = 16;
+constexpr std::size_t kAccountPageSize = 1000;
 
 struct RecoverOptions {
   std::string name;
   std::string server;
   std::string lost_server;
+  bool reads_archive = false;
   bool accepts_data_loss = false;
 };
 
@@ -49,9 +51,10 @@ bool is_complete(const cluster::AccountRecord& record, const std::string& server
 // `record` is from before the recovery, or nullptr if the directory has none.
 Result<json::object> recover_account(const ClusterClient& cluster, const std::string& name,
                                      const std::string& server,
-                                     const cluster::AccountRecord* record) {
+                                     const cluster::AccountRecord* record, bool reads_archive) {
   TDB_ASSIGN(json::object result,
-             cluster.call_server(server, {"account/recover", {{"account", name}}}));
+             cluster.call_server(server, {"account/recover",
+                                          {{"account", name}, {"from_archive", reads_archive}}}));
   if (const auto warning = find_text(result, "warning")) {
     print_diagnostic(
         fmt::format("tenantdb: warning: a login of {} cannot connect: {}", name, *warning));
@@ -79,7 +82,8 @@ Result<void> recover_one_account(Context& context, const ClusterClient& cluster,
                       options.name, record->owner.server);
   }
   TDB_ASSIGN(const json::object result,
-             recover_account(cluster, options.name, options.server, record ? &*record : nullptr));
+             recover_account(cluster, options.name, options.server, record ? &*record : nullptr,
+                             options.reads_archive));
   print_result(context, result,
                fmt::format("{} now owns account {}. Loss: {}.", options.server, options.name,
                            get_text(result, "loss")));
@@ -91,6 +95,9 @@ Result<std::string> choose_survivor(const cluster::AccountRecord& record,
                                     const Copies::mapped_type& copies,
                                     const std::string& lost_server) {
   const cluster::CopyLocation* predecessor = cluster::find_predecessor(record);
+  const bool has_complete_copy = std::ranges::any_of(copies, [&](const auto& entry) {
+    return entry.first != lost_server && is_complete(record, entry.first);
+  });
   std::map<std::tuple<bool, bool, std::uint64_t>, std::string> servers_by_rank;
   for (const std::string& server : cluster::get_copy_servers(record)) {
     const bool is_predecessor = predecessor != nullptr && predecessor->server == server;
@@ -100,7 +107,7 @@ Result<std::string> choose_survivor(const cluster::AccountRecord& record,
     if (const auto copy = copies.find(server); copy != copies.end()) {
       servers_by_rank[{is_complete(record, server), is_predecessor,
                        get_number(copy->second, "sequence")}] = server;
-    } else if (is_complete(record, server) || is_predecessor) {
+    } else if (is_complete(record, server) || (is_predecessor && !has_complete_copy)) {
       return make_error(ErrorCode::kUnavailable,
                         "start the server that may hold the best copy: server={}", server);
     }
@@ -111,18 +118,36 @@ Result<std::string> choose_survivor(const cluster::AccountRecord& record,
   return servers_by_rank.rbegin()->second;
 }
 
+// The accounts whose owner, standby or only witness is on `server`. The directory has no index of
+// witnesses, so this reads all records.
+Result<std::vector<cluster::AccountRecord>> list_dependent_accounts(const ClusterClient& cluster,
+                                                                    const std::string& server) {
+  const auto is_dependent = [&](const cluster::AccountRecord& record) {
+    const cluster::CopyRole role = cluster::get_role(record, server);
+    return role == cluster::CopyRole::kOwner || role == cluster::CopyRole::kStandby ||
+           (record.witness && record.witness->location.server == server && record.standbys.empty());
+  };
+  std::vector<cluster::AccountRecord> records;
+  for (std::optional<std::string> start = ""; start;) {
+    TDB_ASSIGN(const auto page, cluster.get_registry().list_accounts(*start, kAccountPageSize,
+                                                                     cluster.make_deadline()));
+    std::ranges::copy_if(page.accounts, std::back_inserter(records), is_dependent);
+    start = page.next_start_after;
+  }
+  return records;
+}
+
 Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
-                                 const std::string& lost_server) {
-  TDB_ASSIGN(auto records,
-             cluster.get_registry().list_accounts_on_server(lost_server, cluster.make_deadline()));
+                                 const RecoverOptions& options) {
+  const std::string& lost_server = options.lost_server;
+  TDB_ASSIGN(auto records, list_dependent_accounts(cluster, lost_server));
   std::set<std::string> servers;
   for (const cluster::AccountRecord& record : records) {
     std::ranges::copy(cluster::get_copy_servers(record), std::inserter(servers, servers.end()));
   }
   Copies copies = list_copies(cluster, servers);
   std::erase_if(records, [&](const cluster::AccountRecord& record) {
-    return is_served(copies[record.name]) ||
-           cluster::get_role(record, lost_server) == cluster::CopyRole::kCandidate;
+    return is_served(copies[record.name]);
   });
   std::map<std::string, bool> is_witness_down;  // By server.
   for (const cluster::AccountRecord& record : records) {
@@ -145,7 +170,8 @@ Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
                          record.witness->location.server);
         }
         const Result<json::object> result =
-            server ? recover_account(cluster, record.name, *server, &record) : server.error();
+            server ? recover_account(cluster, record.name, *server, &record, options.reads_archive)
+                   : server.error();
         rows[index] = result
                           ? *result
                           : json::object{{"name", record.name}, {"error", result.error().message}};
@@ -170,12 +196,13 @@ Result<void> run_recover(Context& context, const RecoverOptions& options) {
   }
   if (!options.accepts_data_loss) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "this discards every commit that {}; confirm with --accept-data-loss",
+                      "this discards every commit that {}; confirm with --accept-data-loss, and "
+                      "add --from-archive to keep those that are archived",
                       is_for_server ? fmt::format("only server={} holds", options.lost_server)
                                     : fmt::format("the copy on server={} lacks", options.server));
   }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  return is_for_server ? recover_lost_server(context, *cluster, options.lost_server)
+  return is_for_server ? recover_lost_server(context, *cluster, options)
                        : recover_one_account(context, *cluster, options);
 }
 
@@ -190,6 +217,8 @@ void add_recover_command(Command group) {
   command.add_parameter(
       "--lost-server", options.lost_server,
       "Instead of both: recover each account that waits for this server, from its best other copy");
+  command.add_flag("--from-archive", options.reads_archive,
+                   "First fetch the commits that the archive has and the remaining copy lacks");
   command.add_flag("--accept-data-loss", options.accepts_data_loss,
                    "Confirm that the commits which the remaining copy lacks are lost");
 }

@@ -3,7 +3,9 @@
 #include <map>
 
 #include "cli/commands/commands.h"
+#include "cluster/directory/placement.h"
 #include "cluster/ownership.h"
+#include "server/units.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -18,7 +20,7 @@ struct StatusOptions {
 };
 
 json::object describe_server(const cluster::ServerRecord& server,
-                             const Result<json::object>& response) {
+                             const Result<json::object>& response, WallTime now) {
   const cluster::ServerIdentity& identity = server.identity;
   json::object row = {{"name", identity.name},
                       {"pid", identity.pid},
@@ -27,7 +29,12 @@ json::object describe_server(const cluster::ServerRecord& server,
                       {"zone", identity.zone},
                       {"rpc_address", identity.peer_address},
                       {"admin_address", identity.admin_address},
-                      {"draining", server.draining}};
+                      {"labels", encode_texts(identity.labels)},
+                      {"draining", server.draining},
+                      {"cordoned_until", nullptr}};
+  if (cluster::is_cordoned(server, now)) {
+    row["cordoned_until"] = server::format_time(server.cordon_end_time);
+  }
   if (!response) {
     row["state"] = response.has_error(ErrorCode::kTimeout) ? "unresponsive" : "down";
     row["error"] = response.error().message;
@@ -35,26 +42,68 @@ json::object describe_server(const cluster::ServerRecord& server,
   }
   row.insert(response->begin(), response->end());
   row.erase("kind");
+  row.erase("gateways");
   row.erase("unexplained_copies");
   row.erase("degraded_accounts");
   if (server.draining && row.at("state") == "ready") {
     row["state"] = "draining";
+  } else if (cluster::is_cordoned(server, now) && row.at("state") == "ready") {
+    row["state"] = "cordoned";
   }
   return row;
 }
 
+// Of several servers' reports on one gateway, the latest counts.
+json::array list_gateways(const std::vector<Result<json::object>>& responses) {
+  std::map<std::string, json::object> gateways;
+  for (const Result<json::object>& response : responses) {
+    const json::value* reports = response ? response->if_contains("gateways") : nullptr;
+    for (const json::value& report : reports != nullptr ? reports->as_array() : json::array()) {
+      json::object& gateway = gateways[get_text(report.as_object(), "id")];
+      if (gateway.empty() || report.at("age_seconds").to_number<double>() <
+                                 gateway.at("age_seconds").to_number<double>()) {
+        gateway = report.as_object();
+      }
+    }
+  }
+  json::array rows;
+  for (auto& [id, gateway] : gateways) {
+    gateway.erase("id");
+    rows.push_back(std::move(gateway));
+  }
+  return rows;
+}
+
+void print_gateways(const json::array& gateways) {
+  if (gateways.empty()) {
+    return;
+  }
+  print_line("");
+  print_table({{"GATEWAY", "name"},
+               {"STATE", "state"},
+               {"VERSION", "version"},
+               {"BUILD", "build"},
+               {"HOST", "host"},
+               {"SQL ADDRESS", "sql_address"},
+               {"PID", "pid", CellFormat::kNumber},
+               {"CONNECTIONS", "connection_count", CellFormat::kNumber}},
+              gateways);
+}
+
 // By rising severity. An account does not serve from "not_serving" on.
-constexpr std::array<std::string_view, 7> kProblems = {
-    "missing_history", "too_few_copies", "no_standby", "damaged",
-    "not_serving",     "needs_recovery", "undecided"};
+constexpr std::array<std::string_view, 8> kProblems = {
+    "misplaced", "missing_history", "too_few_copies", "no_standby",
+    "damaged",   "not_serving",     "needs_recovery", "undecided"};
 
 std::ptrdiff_t get_severity(std::string_view problem) {
   return std::ranges::find(kProblems, problem) - kProblems.begin();
 }
 
-// Several servers may report on one account. The most severe problem stays, or else the last.
+// Several servers may report on one account. The most severe problem stays, or else the last. A
+// violated rule has a row of its own, since it outlasts the other problems.
 void add_problem(json::object account, DegradedAccounts& accounts) {
-  json::object& entry = accounts[get_text(account, "name")];
+  json::object& entry =
+      accounts[get_text(account, "name") + (account.at("problem") == "misplaced" ? " " : "")];
   if (entry.empty() ||
       get_severity(get_text(account, "problem")) >= get_severity(get_text(entry, "problem"))) {
     entry = std::move(account);
@@ -86,6 +135,8 @@ Result<void> add_accounts_of_silent_server(const ClusterClient& cluster, const s
 void print_status_tables(const json::array& servers, json::array degraded_accounts) {
   print_table({{"NAME", "name"},
                {"STATE", "state"},
+               {"VERSION", "version"},
+               {"BUILD", "build"},
                {"SQL ADDRESS", "sql_address"},
                {"PID", "pid", CellFormat::kNumber},
                {"OWNER", "owner_count", CellFormat::kNumber},
@@ -106,7 +157,7 @@ void print_status_tables(const json::array& servers, json::array degraded_accoun
     return;
   }
   print_line("");
-  print_line(fmt::format("Accounts that do not serve or lack a copy: {}{}", count,
+  print_line(fmt::format("Accounts that do not serve, lack a copy or are misplaced: {}{}", count,
                          count > kMaxPrintedAccounts ? " (--json lists all)" : ""));
   degraded_accounts.resize(std::min(count, kMaxPrintedAccounts));
   for (json::value& account : degraded_accounts) {
@@ -141,11 +192,13 @@ void print_unexplained_copies(json::array copies) {
 Result<void> run_status(Context& context, const StatusOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const auto servers, cluster->list_servers());
-  auto responses = cluster->call_servers(servers, {"server/status"});
+  auto responses = cluster->query_servers(servers, {"server/status"});
   json::array rows;
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    rows.push_back(describe_server(servers[index], responses[index]));
+    rows.push_back(
+        describe_server(servers[index], responses[index], cluster->get_runtime().get_wall_time()));
   }
+  const json::array gateways = list_gateways(responses);
   DegradedAccounts accounts;
   // A failover can remove a silent server from the records before they are read. Only later answers
   // of the other servers then show the missing copy.
@@ -162,7 +215,7 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
       break;
     }
     asked = std::move(ready);
-    responses = cluster->call_servers(asked, {"server/status"});
+    responses = cluster->query_servers(asked, {"server/status"});
   }
   json::array unexplained_copies;
   for (const Result<json::object>& response : responses) {
@@ -196,11 +249,13 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   }
   if (context.prints_json) {
     print_json({{"servers", rows},
+                {"gateways", gateways},
                 {"degraded_accounts", degraded_accounts},
                 {"unexplained_copies", unexplained_copies}});
   } else {
     print_status_tables(rows, degraded_accounts);
     print_unexplained_copies(std::move(unexplained_copies));
+    print_gateways(gateways);
   }
   const auto failed_count =
       std::ranges::count_if(degraded_accounts, [](const json::value& account) {

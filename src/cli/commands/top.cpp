@@ -72,7 +72,7 @@ Result<std::vector<Result<json::object>>> list_copies(const ClusterClient& clust
                                                       const std::string& server) {
   if (server.empty()) {
     TDB_ASSIGN(const auto servers, cluster.list_servers());
-    return cluster.call_servers(servers, {"copies/list"});
+    return cluster.query_servers(servers, {"copies/list"});
   }
   TDB_ASSIGN(const json::object response, cluster.call_server(server, {"copies/list"}));
   return std::vector<Result<json::object>>(1, response);

@@ -129,6 +129,10 @@ Result<void> start_members(const Layout& layout, const ClusterClient& cluster,
       return result;
     }
   }
+  // After a failure, the next command repeats it.
+  if (!select_members(members, /*is_etcd=*/false).empty()) {
+    std::ignore = cluster.consume_setup_token();
+  }
   return {};
 }
 

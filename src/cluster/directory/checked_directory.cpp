@@ -72,6 +72,12 @@ Result<DirectoryOutcome> CheckedDirectory::commit(const DirectoryTransaction& tr
   for (DirectoryTransaction::Condition& condition : request.conditions) {
     condition.revision = convert_condition(condition.revision, generation);
   }
+  if (std::optional<TermCondition>& condition = request.term_condition) {
+    if (get_generation(condition->min_revision) != generation) {
+      return Error{ErrorCode::kUnavailable, "the directory was rebuilt before a write"};
+    }
+    condition->min_revision = get_store_revision(condition->min_revision);
+  }
   request.conditions.push_back({std::string(kGenerationKey), kAbsent, *known.generation_value});
   auto outcome = store_.commit(request, deadline);
   if (!outcome.ok()) {

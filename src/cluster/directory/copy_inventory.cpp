@@ -4,14 +4,71 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/task_group.h"
 #include "cluster/directory/name_claims.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/survey.h"
+#include "cluster/ownership.h"
 
 namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kListTimeout = 10s;
+constexpr std::size_t kMaxParallelReads = 6;
+// A fleet that starts at once slows the directory beyond this, and then reads one batch at a time.
+constexpr Duration kMaxParallelReadLatency = 80ms;
+
+Result<std::vector<std::string>> list_indexed_names(const Registry& registry,
+                                                    const std::string& server, TimePoint deadline) {
+  const std::string prefix = make_copy_index_prefix(server);
+  TDB_ASSIGN(const auto entries, registry.list_entries(prefix, deadline));
+  std::vector<std::string> names;
+  for (const DirectoryEntry& entry : entries) {
+    names.push_back(entry.key.substr(prefix.size()));
+  }
+  return names;
+}
+
+// Returns the records that exist, once each and in name order.
+Result<std::vector<AccountRecord>> read_accounts(Runtime& runtime, const Registry& registry,
+                                                 std::vector<std::string> names,
+                                                 TimePoint deadline) {
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
+  std::vector<std::vector<std::string>> batches;
+  for (std::string& name : names) {
+    if (batches.empty() || batches.back().size() == kMaxDirectoryOperations) {
+      batches.emplace_back();
+    }
+    batches.back().push_back(std::move(name));
+  }
+  using Records = std::vector<std::optional<AccountRecord>>;
+  std::vector<Result<Records>> results(batches.size(), Records());
+  for (std::size_t offset = 0, width = 1; offset < batches.size();) {
+    const TimePoint start_time = runtime.now();
+    const std::size_t count = std::min(width, batches.size() - offset);
+    run_in_parallel(
+        runtime, count, count,
+        [&](std::size_t index) {
+          results[offset + index] = registry.get_accounts(batches[offset + index], deadline);
+        },
+        Placement::kBulkLoop);
+    TDB_TRY(results[offset]);
+    offset += count;
+    width = runtime.now() - start_time < kMaxParallelReadLatency ? kMaxParallelReads : 1;
+  }
+  std::vector<AccountRecord> records;
+  records.reserve(names.size());
+  for (Result<Records>& result : results) {
+    TDB_TRY(result);
+    for (std::optional<AccountRecord>& record : *result) {
+      if (record) {
+        records.push_back(std::move(*record));
+      }
+    }
+  }
+  return records;
+}
 
 }  // namespace
 
@@ -32,25 +89,17 @@ Result<std::vector<CopyInventory::Assignment>> CopyInventory::match_copies(Usage
   std::map<AccountId, StoredAccount> stored_accounts = list_stored_accounts();
   const DroppedAccounts dropped_accounts = local_records_.get_dropped_accounts();
   const TimePoint deadline = std::max(runtime_.now() + kListTimeout, writer_.make_deadline());
-  TDB_ASSIGN(const auto listed_records, registry_.list_accounts_on_server(server_, deadline));
-  std::map<AccountId, AccountRecord> records;
-  for (const AccountRecord& record : listed_records) {
-    records.emplace(record.id, record);
-  }
-  std::vector<std::string> unlisted_names;
+  TDB_ASSIGN(std::vector<std::string> names, list_indexed_names(registry_, server_, deadline));
   for (const auto& [id, account] : stored_accounts) {
-    if (!records.contains(id)) {
-      unlisted_names.push_back(account.label.account_name);
-    }
+    names.push_back(account.label.account_name);
   }
-  TDB_ASSIGN(const auto unlisted_records, registry_.get_accounts(unlisted_names, deadline));
+  TDB_ASSIGN(auto named_records, read_accounts(runtime_, registry_, std::move(names), deadline));
+  std::map<AccountId, AccountRecord> records;
   std::set<std::string> taken_names;
-  for (const std::optional<AccountRecord>& record : unlisted_records) {
-    if (record) {
-      taken_names.insert(record->name);
-    }
-    if (record && stored_accounts.contains(record->id)) {
-      records.emplace(record->id, *record);
+  for (AccountRecord& record : named_records) {
+    taken_names.insert(taken_names.end(), record.name);
+    if (stored_accounts.contains(record.id) || find_copy_id(record, server_)) {
+      records.emplace(record.id, std::move(record));
     }
   }
   for (const auto& [id, account] : stored_accounts) {
@@ -279,6 +328,7 @@ Result<void> CopyInventory::adopt_copy(const std::string& name) {
   if (const auto& known = is_same_account ? existing : best->label.record) {
     record.drop = known->drop;
     record.was_renamed = known->was_renamed;
+    record.required_labels = known->required_labels;
   }
   if (!is_undecided) {
     TDB_TRY(claim_account(writer_, record));

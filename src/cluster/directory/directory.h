@@ -57,6 +57,16 @@ struct DirectoryPage {
   Revision read_revision = kAbsent;  // Of the whole directory, when the page was read.
 };
 
+// Holds unless the store has restarted, or held an election, since `key` was written in `term`. A
+// start from older files may reach the same term again, but then lacks that write.
+struct TermCondition {
+  Revision min_revision = kAbsent;  // Of `key`.
+  std::uint64_t term = 0;
+  std::string key;
+
+  auto operator<=>(const TermCondition&) const = default;
+};
+
 // Applies all writes if each condition's key is at its revision, and otherwise none.
 struct DirectoryTransaction {
   struct Condition {
@@ -75,6 +85,8 @@ struct DirectoryTransaction {
   // If set, the transaction is not sent to a store that shows a restore from a backup since the
   // first transaction with this key, which the store may write. Not every restore shows.
   std::string restore_check_key;
+  // The transaction is not sent to a store process for which this has never held.
+  std::optional<TermCondition> term_condition;
 };
 
 struct DirectoryOutcome {

@@ -11,6 +11,7 @@ namespace {
 
 // Each request also names the incarnation key.
 constexpr std::size_t kMaxBatchSize = kMaxDirectoryOperations - 1;
+constexpr std::size_t kMaxReadBatchSize = kMaxBatchSize - 1;  // For kHeadReportVersionKey.
 constexpr std::size_t kMaxRunningBatches = 2;
 
 // Commits wait for a takeover, the removal of a standby, and the rewrite of an unchanged record
@@ -32,7 +33,7 @@ DirectoryWriter::DirectoryWriter(Runtime& runtime, Directory& directory, std::st
       server_(std::move(server)),
       timeout_(timeout),
       observer_(observer),
-      reads_(kMaxBatchSize, kMaxRunningBatches,
+      reads_(kMaxReadBatchSize, kMaxRunningBatches,
              [this](const auto& entries) { return read_entries(entries); }),
       normal_writes_(kMaxBatchSize, kMaxRunningBatches,
                      std::bind_front(&DirectoryWriter::write_accounts, this, Priority::kNormal)),
@@ -162,13 +163,15 @@ Result<std::optional<AccountRecord>> DirectoryWriter::accept_record(
 
 Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(
     const AccountRecord& before, const AccountRecord* after, const DirectoryTransaction* name_claim,
-    bool is_in_use) {
+    bool is_in_use, std::optional<TermCondition> term_condition) {
   if (after != nullptr && observer_ != nullptr) {
     TDB_TRY(observer_->prepare_write(before, *after));
   }
   const Revision key_revision = key_revision_;
-  AccountWrite write{
-      .before = before, .after = after, .key_writes = make_account_writes(&before, after)};
+  AccountWrite write{.before = before,
+                     .after = after,
+                     .key_writes = make_account_writes(&before, after),
+                     .term_condition = std::move(term_condition)};
   auto& writes = is_in_use && choose_priority(before, after) == Priority::kUrgent ? urgent_writes_
                                                                                   : normal_writes_;
   const bool deposes_owner = after != nullptr && before.owner.server != server_ &&
@@ -192,6 +195,7 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
   for (const DirectoryEntry* entry : entries) {
     keys.push_back(entry->key);
   }
+  keys.emplace_back(kHeadReportVersionKey);
   keys.push_back(make_incarnation_key(server_));
   const TimePoint start_time = runtime_.now();
   TDB_ASSIGN(auto current_entries, directory_.get_entries(keys, make_deadline()));
@@ -207,6 +211,7 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
       key_revision_ != kAbsent && current_entries.back().revision == key_revision_) {
     verification_time_ = std::max(verification_time_.load(), start_time);
   }
+  head_report_revision_ = current_entries[entries.size()].revision;
   for (std::size_t index = 0; index < entries.size(); ++index) {
     *entries[index] = std::move(current_entries[index]);
   }
@@ -263,6 +268,11 @@ Result<void> DirectoryWriter::attempt_writes(Priority priority,
     transaction.conditions.push_back(
         {make_account_key(write->before.name), write->before.revision});
     std::ranges::copy(write->key_writes, std::back_inserter(transaction.writes));
+    // The oldest condition is the first to fail.
+    if (const std::optional<TermCondition>& condition = write->term_condition) {
+      transaction.term_condition =
+          std::min(*condition, transaction.term_condition.value_or(*condition));
+    }
   }
   TDB_ASSIGN(const DirectoryOutcome outcome, commit(std::move(transaction)));
   for (std::size_t index = 0; index < writes.size(); ++index) {

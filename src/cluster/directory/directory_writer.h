@@ -50,6 +50,8 @@ class DirectoryWriter {
   Incarnation get_incarnation() const { return incarnation_; }
   // When the last request began whose answer showed that this process has the name.
   TimePoint get_verification_time() const { return verification_time_; }
+  // Of kHeadReportVersionKey, at a recent read_entry().
+  Revision get_head_report_revision() const { return head_report_revision_; }
   // Until the next acquire_name(), no write is sent and no account's record is returned, not even
   // by a request that is already running. It also happens when the incarnation key has been
   // replaced.
@@ -75,13 +77,15 @@ class DirectoryWriter {
   // Unless `is_in_use`, no client waits for it.
   Result<AccountOutcome> write_account(const AccountRecord& before, const AccountRecord* after,
                                        const DirectoryTransaction* name_claim = nullptr,
-                                       bool is_in_use = true);
+                                       bool is_in_use = true,
+                                       std::optional<TermCondition> term_condition = std::nullopt);
 
  private:
   struct AccountWrite {
     const AccountRecord& before;
     const AccountRecord* after;
     std::vector<DirectoryTransaction::Write> key_writes;
+    std::optional<TermCondition> term_condition;
     std::optional<Result<AccountOutcome>> outcome;
   };
 
@@ -108,6 +112,7 @@ class DirectoryWriter {
       incarnation_mutex_;  // Held to change `key_revision_`, and to show `observer_` a record.
   std::atomic<Revision> key_revision_ = kAbsent;         // Of the incarnation key.
   std::atomic<Revision> latest_key_revision_ = kAbsent;  // Stays after suspend_requests().
+  std::atomic<Revision> head_report_revision_ = kAbsent;
   std::atomic<Incarnation> incarnation_{};
   std::atomic<TimePoint> verification_time_ = TimePoint::min();
   std::atomic<bool> is_replaced_ = false;

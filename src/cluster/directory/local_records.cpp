@@ -23,10 +23,18 @@ LocalRecords::LocalRecords(Runtime& runtime, FileSystem& file_system, txn::Store
       store_(store),
       dropped_path_(data_directory + "/dropped_accounts") {}
 
-Result<void> LocalRecords::load_records() {
+Result<void> LocalRecords::read_labels() {
   for (const auto& copy : store_.list_copies()) {
-    TDB_TRY(decode_label(copy->get_metadata()));
+    TDB_ASSIGN(const CopyLabel label, decode_label(copy->get_metadata()));
+    if (label.record) {
+      raise_newest_record(*label.record);
+    }
   }
+  return {};
+}
+
+Result<void> LocalRecords::load_records() {
+  TDB_TRY(read_labels());
   const Result<std::string> bytes =
       runtime_.run_blocking([&] { return read_file(file_system_, dropped_path_); });
   if (bytes.has_error(ErrorCode::kNotFound)) {
@@ -48,6 +56,7 @@ Result<void> LocalRecords::load_records() {
 }
 
 void LocalRecords::observe_record(const AccountRecord& record) {
+  raise_newest_record(record);
   const std::lock_guard guard(mutex_);
   std::shared_ptr<Entry>& entry = entries_[record.id];
   if (!entry) {
@@ -60,6 +69,10 @@ void LocalRecords::observe_record(const AccountRecord& record) {
     entry->record = record;
   }
   observed_ids_.insert(record.id);
+}
+
+void LocalRecords::raise_newest_record(const AccountRecord& record) {
+  const std::lock_guard guard(mutex_);
   if (record.revision > newest_record_.revision) {
     newest_record_ = record;
   }

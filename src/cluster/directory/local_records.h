@@ -27,6 +27,8 @@ class LocalRecords final : public RecordObserver {
 
   // Call it first. Fails with kCorruption for an unknown format.
   Result<void> load_records();
+  // The part of load_records() that get_newest_record() needs. It may be called at any time.
+  Result<void> read_labels();
 
   // Call it again when the account gains or loses a copy.
   void observe_record(const AccountRecord& record) override;
@@ -39,7 +41,9 @@ class LocalRecords final : public RecordObserver {
 
   // The newest version that this process has observed, if it holds a copy.
   std::optional<AccountRecord> find_record(AccountId id) const;
-  // The observed record with the highest revision, or one with the revision kAbsent.
+  // Affects only get_newest_record(). It is for the records of witnesses.
+  void raise_newest_record(const AccountRecord& record);
+  // The observed or stored record with the highest revision, or one with the revision kAbsent.
   AccountRecord get_newest_record() const;
   DroppedAccounts get_dropped_accounts() const;
 

@@ -21,7 +21,8 @@ Membership::Membership(Runtime& runtime, FileSystem& file_system, CheckedDirecto
       host_(host),
       local_records_(runtime, file_system, store, identity.data_directory),
       writer_(runtime, directory, identity.name, options.directory_timeout, &local_records_),
-      registration_(runtime, file_system, directory, writer_, rpc, store, identity),
+      head_reports_(runtime, file_system, directory, writer_, local_records_, store, identity),
+      registration_(runtime, file_system, directory, writer_, rpc, store, head_reports_, identity),
       inventory_(runtime, directory, writer_, registration_, local_records_, store, identity.name,
                  host) {}
 
@@ -67,6 +68,12 @@ Result<void> Membership::verify_newest_record() {
     return {};
   }
   const Revision registration_revision = registration_.get_revision();
+  TDB_TRY(verify_record(record));
+  verified_revision_ = std::min(record.revision, registration_revision);
+  return {};
+}
+
+Result<void> Membership::verify_record(const AccountRecord& record) {
   TDB_ASSIGN(const DirectoryEntry entry, writer_.read_entry(make_account_key(record.name)));
   // A stale read, or one of another generation, proves nothing.
   if (entry.revision < record.revision && entry.read_revision >= record.revision &&
@@ -78,7 +85,6 @@ Result<void> Membership::verify_newest_record() {
           fmt::format("a record is older than an earlier answer: account={}", record.name));
     }
   }
-  verified_revision_ = std::min(record.revision, registration_revision);
   return {};
 }
 
@@ -118,7 +124,11 @@ Result<ServerSurvey> Membership::survey_disk() {
                       .dropped_accounts = local_records_.get_dropped_accounts()};
   for (const auto& copy : store_.list_copies()) {
     if (is_witness_log(*copy)) {
-      survey.witness_labels.push_back(get_label(*copy));
+      SurveyedCopy& log = survey.witness_logs.emplace_back(survey_copy(*copy, server_));
+      if (const auto current = host_.find_current_witness_record(copy->get_key())) {
+        log.is_active = true;
+        log.label.update_record(*current);
+      }
     }
   }
   run_in_parallel(
@@ -167,16 +177,21 @@ Result<void> Membership::discard_copies(const std::string& name) {
   const std::lock_guard guard(join_mutex_);
   const Result<void> result =
       inventory_.discard_copies(name, std::bind_front(&Membership::is_in_use, this));
-  return result.has_error(ErrorCode::kNotFound) &&
-                 std::ranges::count(host_.list_diverged_accounts(), name) != 0
+  if (!result.has_error(ErrorCode::kNotFound)) {
+    return result;
+  }
+  return std::ranges::count(host_.list_diverged_accounts(), name) != 0
              ? host_.delete_diverged_copies(name)
-             : result;
+             : head_reports_.dismiss_reports(name);
 }
 
 std::vector<UnexplainedCopy> Membership::list_unexplained_copies() const {
   std::vector<UnexplainedCopy> copies = inventory_.list_unexplained_copies();
   for (std::string& name : host_.list_diverged_accounts()) {
     copies.push_back({std::move(name), "it has commits that the owner lacks"});
+  }
+  for (const auto& [name, report] : head_reports_.get_incomparable_reports()) {
+    copies.push_back({name, describe_report(report) + "; that sequence is no longer retained"});
   }
   return copies;
 }

@@ -25,6 +25,8 @@ class Membership {
     virtual bool has_role(const std::string& name, AccountId id) const = 0;
     // The current records of the copies whose role this process has confirmed.
     virtual std::vector<AccountRecord> list_confirmed_records() const = 0;
+    // As WitnessService::find_current_record().
+    virtual std::optional<AccountRecord> find_current_witness_record(txn::CopyKey key) const = 0;
     // These concern the retired copies that have commits which the owner lacks.
     virtual std::vector<std::string> list_diverged_accounts() const = 0;
     virtual Result<void> delete_diverged_copies(const std::string& name) = 0;
@@ -38,6 +40,7 @@ class Membership {
              const ClusterOptions& options, Host& host);
 
   DirectoryWriter& get_writer() { return writer_; }
+  HeadReports& get_head_reports() { return head_reports_; }
   Registration& get_registration() { return registration_; }
   LocalRecords& get_local_records() { return local_records_; }
   const CopyInventory& get_inventory() const { return inventory_; }
@@ -50,6 +53,9 @@ class Membership {
   // Fails unless the directory is as new as this server's disk and its latest writes. That is
   // unknown before the first join_cluster().
   Result<void> verify_directory();
+  // Fails, and requests a rebuild, if the directory lacks this version of an account's record.
+  Result<void> verify_record(const AccountRecord& record);
+  bool has_joined() const { return has_joined_; }
   // Call it about once a second after the first join_cluster().
   void run_maintenance();
   // From here until the end of the rebuild, the server changes no record.
@@ -79,6 +85,7 @@ class Membership {
   Host& host_;
   LocalRecords local_records_;
   DirectoryWriter writer_;
+  HeadReports head_reports_;
   Registration registration_;
   CopyInventory inventory_;
   Mutex join_mutex_;  // Held while copies are matched, adopted or discarded.

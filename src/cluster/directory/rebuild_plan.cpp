@@ -20,6 +20,7 @@ struct Evidence {
   const AccountRecord* previous = nullptr;  // In the outdated directory.
   // The newest record anywhere, if any copy has a label with one.
   const AccountRecord* newest = nullptr;
+  Copies witness_logs;
 };
 
 struct Decision {
@@ -84,13 +85,33 @@ const SurveyedCopy* find_forked_copy(const AccountRecord& record, const Copies& 
   return forked_copy == copies.end() ? nullptr : *forked_copy;
 }
 
+// The log of the witness that the newest record names, or nullptr.
+const SurveyedCopy* find_witness_log(const Evidence& evidence) {
+  const auto log = std::ranges::find_if(evidence.witness_logs, [&](const SurveyedCopy* copy) {
+    return evidence.newest != nullptr && is_witness(*evidence.newest, copy->location);
+  });
+  return log == evidence.witness_logs.end() ? nullptr : *log;
+}
+
+// A predecessor fences the witness before it serves. If it does so after the survey, it has the
+// owner as its standby, and cannot remove that from a directory that is being rebuilt.
+bool is_predecessor_ruled_out(const Evidence& evidence) {
+  const SurveyedCopy* log = find_witness_log(evidence);
+  return log != nullptr && log->is_active && !evidence.newest->needs_recovery &&
+         !evidence.newest->is_owner_incomplete &&
+         std::ranges::any_of(evidence.copies, [&](const SurveyedCopy* copy) {
+           return copy->is_active && copy->location == evidence.newest->owner;
+         });
+}
+
 // The copies that can have become the owner without leaving a newer record on one of them.
-std::vector<CopyLocation> list_members(const Evidence& evidence) {
+std::vector<CopyLocation> list_members(const Evidence& evidence, bool includes_predecessor = true) {
   if (evidence.newest == nullptr) {
     return {};
   }
   std::vector<CopyLocation> members = list_full_members(*evidence.newest);
-  if (const CopyLocation* predecessor = find_predecessor(*evidence.newest)) {
+  if (const CopyLocation* predecessor = find_predecessor(*evidence.newest);
+      predecessor != nullptr && includes_predecessor) {
     members.push_back(*predecessor);
   }
   for (const SurveyedCopy* copy : evidence.copies) {
@@ -114,7 +135,7 @@ Result<Members> find_members(const Evidence& evidence, const Fleet& fleet) {
     return make_undecided(fmt::format("the witness's server is absent: server={}",
                                       evidence.newest->witness->location.server));
   }
-  for (const CopyLocation& member : list_members(evidence)) {
+  for (const CopyLocation& member : list_members(evidence, !is_predecessor_ruled_out(evidence))) {
     if (!fleet.present_servers.contains(member.server)) {
       return make_undecided(
           fmt::format("an absent server may hold a newer copy: server={}", member.server));
@@ -239,8 +260,16 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
     return make_undecided(
         fmt::format("a takeover with a witness was interrupted: server={}", record.owner.server));
   }
-  record.witness.reset();
-  record.min_owner_sequence = {};
+  // If the owner's disk is an old image, only the witness has the last commits. The next owner
+  // fetches them before it serves.
+  const SurveyedCopy* log = find_witness_log(evidence);
+  const bool keeps_witness =
+      log != nullptr && log->head.sequence > best.head.sequence &&
+      !(best.last_epoch && is_recovered_between(evidence.newest->epoch, *best.last_epoch));
+  if (!keeps_witness) {
+    record.witness.reset();
+    record.min_owner_sequence = {};
+  }
   record.is_owner_incomplete = false;
   record.owner = best.location;
   record.standbys.clear();
@@ -251,7 +280,7 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
   });
   if (!members.copies.empty()) {
     const SurveyedCopy& second = choose_newest_copy(members.copies);
-    if (second.head == best.head && !best.is_active && !second.is_active) {
+    if (second.head == best.head && !keeps_witness && !best.is_active && !second.is_active) {
       record.standbys.push_back(second.location);
     } else {
       record.candidates.push_back(second.location);
@@ -319,11 +348,15 @@ std::map<AccountId, Evidence> collect_evidence(const DirectoryContents& previous
   });
   // If the owner's disk is gone, only the witness may know of itself.
   for (const ServerSurvey& survey : surveys) {
-    for (const CopyLabel& label : survey.witness_labels) {
-      if (const auto entry = label.record ? accounts.find(label.record->id) : accounts.end();
-          entry != accounts.end() && !entry->second.copies.empty() &&
-          (entry->second.newest == nullptr || is_newer(*label.record, *entry->second.newest))) {
-        entry->second.newest = &*label.record;
+    for (const SurveyedCopy& log : survey.witness_logs) {
+      const auto entry = accounts.find(log.account_id);
+      if (entry == accounts.end() || entry->second.copies.empty() || !log.label.record) {
+        continue;
+      }
+      Evidence& evidence = entry->second;
+      evidence.witness_logs.push_back(&log);
+      if (evidence.newest == nullptr || is_newer(*log.label.record, *evidence.newest)) {
+        evidence.newest = &*log.label.record;
       }
     }
   }

@@ -28,6 +28,9 @@ inline constexpr std::string_view kArchivePrefix = "archives/";
 // A purged account has such a key until the archive has its tombstone.
 inline constexpr std::string_view kErasurePrefix = "erasures/";
 inline constexpr std::string_view kRebuildRequestPrefix = "rebuild_requests/";
+inline constexpr std::string_view kHeadReportPrefix = "head_reports/";
+// Has an empty value, and is rewritten with each change of a key under that prefix.
+inline constexpr std::string_view kHeadReportVersionKey = "head_report_version";
 
 std::string make_account_key(std::string_view name);
 std::string make_login_key(std::string_view login);

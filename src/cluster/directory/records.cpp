@@ -57,6 +57,16 @@ bool has_all_standbys(const AccountRecord& record, int default_copy_count) {
   return std::ssize(record.standbys) + 1 >= get_copy_count(record, default_copy_count);
 }
 
+Exposure get_exposure(const AccountRecord& record) {
+  if (!record.standbys.empty()) {
+    return Exposure::kWithStandby;
+  }
+  if (!record.witness) {
+    return Exposure::kOneDisk;
+  }
+  return find_predecessor(record) != nullptr ? Exposure::kWithPredecessor : Exposure::kWitnessOnly;
+}
+
 std::vector<std::string> get_copy_servers(const AccountRecord& record) {
   std::vector<std::string> servers{record.owner.server};
   for (const CopyLocation& standby : record.standbys) {

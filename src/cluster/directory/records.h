@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "cluster/directory/directory.h"
+#include "cluster/directory/labels.h"
 #include "cluster/epoch.h"
 
 // The typed contents of the directory. docs/directory.md lists the keys. Each `unknown_fields`
@@ -97,6 +98,7 @@ struct AccountRecord {
   Sequence min_owner_sequence{};
   std::optional<MoveRequest> move;
   int copy_count = 0;  // An operator's choice for this account; 0 selects the owner's default.
+  Labels required_labels;
   // The only copy may lack acknowledged commits. It does not serve until an operator accepts it.
   bool needs_recovery = false;
   // A rebuild could not tell which copy is the newest. The record only reserves the name.
@@ -115,6 +117,12 @@ struct AccountRecord {
   bool operator==(const AccountRecord&) const = default;
 };
 
+// An operator's change to these fields of an AccountRecord. An empty member keeps its value.
+struct PlacementChange {
+  std::optional<int> copy_count;
+  std::optional<Labels> required_labels;
+};
+
 // Orders the versions of one account's record. A hand-over raises the epoch but not the revision.
 bool is_newer(const AccountRecord& record, const AccountRecord& other);
 // Whether the first standby is a move's destination. It may then be the owner already.
@@ -131,6 +139,14 @@ std::vector<CopyLocation> list_full_members(const AccountRecord& record);
 int get_copy_count(const AccountRecord& record, int default_count);
 // Whether it has as many standbys as that takes.
 bool has_all_standbys(const AccountRecord& record, int default_copy_count);
+// What the loss of the owner's disk would cost an account, the worst first.
+enum class Exposure : std::uint8_t {
+  kOneDisk,          // The commits that the archive lacks.
+  kWitnessOnly,      // Nothing, if the archive reaches the start of the witness's log.
+  kWithPredecessor,  // Nor if the witness's predecessor returns.
+  kWithStandby,
+};
+Exposure get_exposure(const AccountRecord& record);
 // The servers on which `record` places a full copy, the owner first.
 std::vector<std::string> get_copy_servers(const AccountRecord& record);
 
@@ -180,6 +196,7 @@ struct ServerIdentity {
   // Identifies the kernel's boot and the data directory's lock, which two running processes cannot
   // share. Empty unless the process serves under a ServerLease.
   std::string lock_id;
+  Labels labels;
 };
 
 struct ServerLoad {
@@ -210,6 +227,9 @@ struct ServerRecord {
   ServerIdentity identity;
   ServerLoad load;
   bool draining = false;
+  // Until then the server takes no copies and owns no account that a standby can take. Owners wait
+  // for its copies instead of replacing them.
+  WallTime cordon_end_time{};
   // False for release 0.3.0 and earlier, which know neither a second standby nor a witness.
   bool supports_member_lists = true;
   WallTime update_time{};

@@ -27,13 +27,14 @@ constexpr char kGenerationFile[] = "directory_generation";
 
 Registration::Registration(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
                            DirectoryWriter& writer, net::RpcNode& rpc, txn::Store& store,
-                           ServerIdentity identity)
+                           HeadReports& head_reports, ServerIdentity identity)
     : runtime_(runtime),
       files_{runtime, file_system, identity.data_directory},
       directory_(directory),
       writer_(writer),
       rpc_(rpc),
       store_(store),
+      head_reports_(head_reports),
       identity_(std::move(identity)),
       process_id_(std::to_string(runtime.generate_random())),
       key_(make_server_key(identity_.name)),
@@ -55,6 +56,9 @@ Result<ServerRecord> Registration::register_server() {
   }
   TDB_TRY(writer_.check_replacement(entries->back()));
   TDB_ASSIGN(RegistrationFacts facts, collect_facts(entries->front(), entries->back()));
+  if (!has_registered_ && is_disk_superseded(facts)) {
+    TDB_TRY(head_reports_.report_superseded_disk(facts.disk.last_start));
+  }
   TDB_TRY(apply_policy(facts));
   if (facts.holder != writer_.get_incarnation()) {
     must_await_lease_ = !has_registered_ && may_predecessor_hold_lease(facts);
@@ -329,6 +333,25 @@ Revision Registration::get_revision() {
   return revision_;
 }
 
+Result<Revision> Registration::rewrite_record() {
+  const std::lock_guard guard(mutex_);
+  TDB_TRY(write_record(record_));
+  return revision_;
+}
+
+Result<TermCondition> Registration::make_term_condition() {
+  const std::lock_guard guard(mutex_);
+  if (term_condition_.term != directory_.get_term()) {
+    TDB_TRY(write_record(record_));
+  }
+  return term_condition_;
+}
+
+TimePoint Registration::get_write_time() {
+  const std::lock_guard guard(mutex_);
+  return write_time_;
+}
+
 Result<Generation> Registration::reserve_generation() {
   const std::lock_guard guard(mutex_);
   TDB_ASSIGN(const GenerationRecord current, read_generation());
@@ -353,6 +376,7 @@ Result<GenerationRecord> Registration::read_generation() const {
 Result<void> Registration::load_saved_revision() {
   TDB_ASSIGN(const std::int64_t revision, files_.read_number(kRevisionFile));
   saved_revision_ = Revision{revision};
+  min_revision_ = std::max(min_revision_.load(), saved_revision_);
   return {};
 }
 
@@ -382,6 +406,13 @@ Result<void> Registration::set_draining(bool draining) {
   // The first attempt conflicts if an earlier write had an unknown outcome.
   const Result<void> result = write_record(record);
   return result.has_error(ErrorCode::kAborted) ? write_record(std::move(record)) : result;
+}
+
+Result<void> Registration::set_cordon_end_time(WallTime time) {
+  const std::lock_guard guard(mutex_);
+  ServerRecord record = record_;
+  record.cordon_end_time = time;
+  return write_record(std::move(record));
 }
 
 Result<void> Registration::report_load(const ServerLoad& load, Revision placement_revision) {
@@ -436,7 +467,11 @@ Result<void> Registration::write_record(ServerRecord record) {
     revision_ = outcome.current_entries.front().revision;
     return make_error(ErrorCode::kAborted, "the registration changed concurrently: key={}", key_);
   }
-  revision_ = outcome.revision;
+  min_revision_ = revision_ = outcome.revision;
+  if (term_condition_.term != record.directory_term ||
+      get_generation(term_condition_.min_revision) != get_generation(revision_)) {
+    term_condition_ = {revision_, record.directory_term, key_};
+  }
   record_ = std::move(record);
   confirmation_time_ = record_.disk.confirmation_time;
   write_time_ = runtime_.now();

@@ -8,6 +8,7 @@
 #include "base/sync.h"
 #include "cluster/directory/checked_directory.h"
 #include "cluster/directory/directory_writer.h"
+#include "cluster/directory/head_reports.h"
 #include "cluster/directory/number_files.h"
 #include "cluster/directory/registration_policy.h"
 #include "net/rpc.h"
@@ -21,7 +22,7 @@ class Registration {
   // Registers an RPC handler.
   Registration(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
                DirectoryWriter& writer, net::RpcNode& rpc, txn::Store& store,
-               ServerIdentity identity);
+               HeadReports& head_reports, ServerIdentity identity);
 
   // Takes the server's name if decide_registration() allows it. Fails with
   // kFailedPrecondition if the name belongs to another server, or the disk to another name. Other
@@ -47,6 +48,15 @@ class Registration {
   std::optional<std::string> get_rebuild_reason() const;
   ServerRecord get_record();
   Revision get_revision();
+  // The directory has lost data if it holds an older registration of this disk. Never suspends.
+  Revision get_min_revision() const { return min_revision_; }
+  std::uint64_t get_store_id() const { return store_.get_identity().store_id; }
+  // Returns the revision of the write.
+  Result<Revision> rewrite_record();
+  // Rewrites the record first, unless that was done in the directory's current term.
+  Result<TermCondition> make_term_condition();
+  // When the record, and so its WAL watermark, was last written, or a few seconds earlier.
+  TimePoint get_write_time();
   // Returns the highest generation that this process or its disk has seen. It first notes the next
   // one on the disk, so that no later rebuild reuses a generation that only gateways remember.
   Result<Generation> reserve_generation();
@@ -64,6 +74,7 @@ class Registration {
   Result<void> clear_rollback();
   // `draining` == false also confirms the disk.
   Result<void> set_draining(bool draining);
+  Result<void> set_cordon_end_time(WallTime time);
   // Rewrites the record if that is due. `load` need not have its disk fields set.
   // `placement_revision` is the highest revision of the records of this server's accounts.
   Result<void> report_load(const ServerLoad& load, Revision placement_revision);
@@ -101,12 +112,15 @@ class Registration {
   DirectoryWriter& writer_;
   net::RpcNode& rpc_;
   txn::Store& store_;
+  HeadReports& head_reports_;
   const ServerIdentity identity_;
   const std::string process_id_;  // Random.
   const std::string key_;
   std::atomic<WallTime> confirmation_time_{};  // That of `record_`.
   // The directory's term at the first registration; 0 once check_silent_servers() has passed.
   std::atomic<std::uint64_t> unverified_term_ = 0;
+  // The higher of `saved_revision_` and the revision of the latest write.
+  std::atomic<Revision> min_revision_ = kAbsent;
   mutable SpinLock reason_lock_;
   std::optional<std::string> rebuild_reason_ TDB_GUARDED_BY(reason_lock_);
   Mutex mutex_;  // Held during a write.
@@ -115,6 +129,7 @@ class Registration {
   bool must_await_lease_ TDB_GUARDED_BY(mutex_) = false;
   Revision revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
   Revision saved_revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
+  TermCondition term_condition_ TDB_GUARDED_BY(mutex_);  // From the first write in its term.
   TimePoint write_time_ TDB_GUARDED_BY(mutex_);
   TimePoint check_time_ TDB_GUARDED_BY(mutex_);
 };

@@ -1,7 +1,21 @@
-// A starting process serves if table 1 gives it the name and table 2 accepts the directory. Table 3
-// then says whether it may serve from its own copies, and table 4 whether it must wait first. An
-// owner with a standby also compares logs with that before it serves; see RoleMachine.
-// In each table, the first row that applies decides.
+// Decides whether a starting server process may serve. Each question has a table below, in which
+// the first row that applies decides.
+//
+//   1. Is the server's name free?                No: the process exits with an error.
+//   2. Is the directory (etcd) up to date?       No: it waits for `tenantdb directory rebuild`.
+//                                                It exits if it was removed, or has another's disk.
+//   3. Does the disk have all its commits?       No: it runs, but owns no account with its copies.
+//   4. Has the previous process's lease ended?   No: it first waits for the lease to expire.
+//
+// With four times yes, it serves. An account with a standby then compares logs; see RoleMachine.
+//
+// Terms:
+//   registration      The directory's record of a server name: its address, disk and WAL watermark.
+//   previous process  The last process that registered this name.
+//   registered disk   The registration lists this data directory's `store_id`.
+//   superseded disk   It is registered, but another image of it has started since this one did.
+//   WAL watermark     A WAL position that the server has reported as durable on that disk.
+//   copy              One account's data on this disk.
 
 #include "cluster/directory/registration_policy.h"
 
@@ -41,17 +55,17 @@ bool is_same_installation(const ServerIdentity& previous, const ServerIdentity& 
           previous.peer_listen_address == current.peer_listen_address);
 }
 
-// Table 1: is the name free? A silent predecessor may only be paused or cut off. A disk is
-// superseded if another image of it has started since.
+// Table 1: is the name free? It is if it has no registration. Otherwise, a previous process that
+// does not answer may only be paused or partitioned, so its end needs proof.
 //
-//   disk               address  predecessor                            decision
-//   any                any      answers                                refuse
-//   new or superseded  same     any                                    register; see table 3
-//   new or superseded  other    any                                    refuse
-//   latest             any      stopped in order, or has no incarnation  register
-//   latest             same     ran in the same installation           register; see table 4
-//   latest             other    has released its address               register
-//   latest             any      any                                    refuse
+//   disk               peer address  previous process                       decision
+//   any                any           still answers                          refuse
+//   new or superseded  unchanged     any                                    accept
+//   new or superseded  changed       any                                    refuse
+//   registered         any           stopped in order, or is not recorded   accept
+//   registered         unchanged     ran here; see is_same_installation()   accept
+//   registered         changed       no longer listens on its address       accept
+//   registered         any           any other                              refuse
 RegistrationDecision check_name(const RegistrationFacts& facts) {
   const ServerIdentity& previous = facts.registration.value().identity;
   const auto refuse = [&](std::string_view reason, std::string_view detail = "") {
@@ -63,15 +77,14 @@ RegistrationDecision check_name(const RegistrationFacts& facts) {
     return refuse("another server is running under this name");
   }
   const bool is_same_address = previous.peer_address == facts.identity.peer_address;
-  if (const DiskRecord* disk = find_registered_disk(facts);
-      disk == nullptr || disk->incarnation > facts.disk.last_start) {
+  if (find_registered_disk(facts) == nullptr || is_disk_superseded(facts)) {
     return is_same_address
                ? RegistrationDecision{kRegister}
                : refuse(
                      "the name is registered with another disk and address; if that server is gone "
                      "for good, run `tenantdb remove-server` first");
   }
-  // Release 0.2.0 has stored neither incarnations nor stops.
+  // A directory that release 0.2.0 has written records no `holder`.
   if (facts.holder == facts.disk.last_stop || facts.holder == Incarnation{} ||
       (is_same_address ? is_same_installation(previous, facts.identity)
                        : facts.address != kSilent)) {
@@ -83,19 +96,21 @@ RegistrationDecision check_name(const RegistrationFacts& facts) {
       facts.address_error.empty() ? "the address now leads to this process" : facts.address_error);
 }
 
-// Table 2: has the directory lost data that this disk knows of?
+// Table 2: is the directory up to date? The disk stores the revision of its last registration, so
+// an older or missing registration shows that etcd has lost data. "Removed" means `remove-server`,
+// and "rebuilt" a `directory rebuild` after that revision.
 //
-//   disk          copies  directory                                     decision
-//   registered    any     has the expected revision of the registration  register
-//   registered    any     any                                           require a rebuild
-//   unregistered  any     has removed this very process                 refuse
-//   unregistered  none    has removed the server, or was rebuilt since  register
-//   unregistered  none    is empty, although the disk has run before    require a rebuild
-//   unregistered  none    any                                           register
-//   unregistered  some    has the disk under another name               refuse
-//   unregistered  some    has removed the server, or was rebuilt since  register
-//   unregistered  some    has no accounts                               require a rebuild
-//   unregistered  some    any; the disk may be another cluster's        await a rebuild
+//   disk          copies  directory                                    decision
+//   registered    any     has that revision, or a later one            accept
+//   registered    any     has an earlier one                           rebuild; all servers wait
+//   unregistered  any     has removed this process while it ran        refuse
+//   unregistered  none    has removed the server, or was rebuilt       accept
+//   unregistered  none    is empty, although the disk has run before   rebuild; all servers wait
+//   unregistered  none    any other                                    accept
+//   unregistered  some    lists the disk under another server name     refuse
+//   unregistered  some    has removed the server, or was rebuilt       accept
+//   unregistered  some    has no accounts                              rebuild; all servers wait
+//   unregistered  some    any other; it may be another cluster's disk  rebuild; this server waits
 RegistrationDecision check_directory(const RegistrationFacts& facts) {
   const Revision expected_revision = get_expected_revision(facts);
   if (find_registered_disk(facts) != nullptr) {
@@ -143,22 +158,25 @@ RegistrationDecision check_directory(const RegistrationFacts& facts) {
                       facts.identity.data_directory, facts.disk.copy_count)};
 }
 
-// Table 3: may the disk lack acknowledged commits? Then its standbys take over, and its other
-// accounts need `account recover`.
+// Table 3: does the disk have all its commits? If it may lack acknowledged ones, it is "rolled
+// back": standbys take over its accounts, and an account without one waits for `account recover`.
 //
-//   disk          evidence                                            rolled back
-//   any           the store has found its WAL incomplete              yes
-//   registered    is superseded, or its WAL ends before the watermark  yes
-//   registered    any                                                 as registered
-//   unregistered  has no copies, or a rebuild has done without them   no
-//   unregistered  any, since no watermark remains                     yes
+//   disk          evidence                                               rolled back
+//   any           the store has found its WAL incomplete                 yes
+//   registered    it is superseded                                       yes
+//   registered    its WAL ends before the WAL watermark                  yes
+//   registered    an earlier start found that, and has not yet updated   yes
+//                 all account records
+//   registered    none of these                                          no
+//   unregistered  it has no copies, or the directory was rebuilt since   no
+//   unregistered  it has copies, and no WAL watermark to check them by   yes
 bool is_rolled_back(const RegistrationFacts& facts) {
   if (facts.disk.may_lack_commits) {
     return true;
   }
   if (const DiskRecord* disk = find_registered_disk(facts)) {
-    return disk->incarnation > facts.disk.last_start ||
-           disk->wal_watermark > facts.disk.recovered_lsn || disk->is_rolled_back;
+    return is_disk_superseded(facts) || disk->wal_watermark > facts.disk.recovered_lsn ||
+           disk->is_rolled_back;
   }
   return facts.disk.copy_count > 0 && !has_missed_rebuild(facts);
 }
@@ -178,14 +196,20 @@ ServerRecord make_first_registration(const RegistrationFacts& facts, WallTime no
 
 }  // namespace
 
-// Table 4: may an earlier process still hold a ServerLease? A reboot cannot be told from the start
-// of an identical clone.
+bool is_disk_superseded(const RegistrationFacts& facts) {
+  const DiskRecord* disk = find_registered_disk(facts);
+  return disk != nullptr && disk->incarnation > facts.disk.last_start;
+}
+
+// Table 4: has the previous process's lease ended? A server with `replication.copies = 1` serves
+// only while it holds a ServerLease. A reboot cannot be distinguished from the start of a clone
+// beside the running original, so without proof this process waits until that lease has expired.
 //
-//   registered process                          lease
-//   none, or it served without a lease          ended
-//   held the file lock that this process holds  ended
-//   stopped in order                            ended
-//   any                                         may be held
+//   previous process                                       wait
+//   there is none, or it served without a lease            no
+//   held the file lock that this process now holds         no
+//   stopped in order                                       no
+//   any other                                              yes
 bool may_predecessor_hold_lease(const RegistrationFacts& facts) {
   return facts.registration && !facts.registration->identity.lock_id.empty() &&
          facts.registration->identity.lock_id != facts.identity.lock_id &&
@@ -206,6 +230,7 @@ ServerRecord make_registration(const RegistrationFacts& facts,
   ServerRecord record = current ? *current : make_first_registration(facts, now);
   const ServerRecord previous = facts.registration.value_or(ServerRecord{});
   record.draining = previous.draining;
+  record.cordon_end_time = previous.cordon_end_time;
   record.unknown_fields = previous.unknown_fields;
   record.former_disks = previous.former_disks;
   if (facts.registration) {

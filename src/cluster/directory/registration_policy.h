@@ -77,4 +77,7 @@ bool may_predecessor_hold_lease(const RegistrationFacts& facts);
 ServerRecord make_registration(const RegistrationFacts& facts,
                                const std::optional<ServerRecord>& current, WallTime now);
 
+// Whether another image of the disk has started since this one last did.
+bool is_disk_superseded(const RegistrationFacts& facts);
+
 }  // namespace tenantdb::cluster

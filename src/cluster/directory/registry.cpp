@@ -11,6 +11,11 @@ namespace {
 constexpr std::size_t kPageSize = 5000;
 constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
 
+// No name hashes to this creation key, so writing it voids no creation.
+std::string make_initialization_key() {
+  return fmt::format("{}first", kCreationPrefix);
+}
+
 // Appends entries of the range until `entries` has `limit` elements.
 //
 // For each page, etcd 3.4 walks its index to the end of the requested range, which would make a
@@ -65,6 +70,16 @@ Result<AccountRecord> Registry::get_account(const std::string& name, TimePoint d
   TDB_ASSIGN(const auto entry,
              read_existing_entry(directory_, make_account_key(name), "account", name, deadline));
   return decode_account(entry);
+}
+
+Result<std::optional<std::string>> Registry::find_login_holder(const std::string& login,
+                                                               TimePoint deadline) const {
+  const Result<LoginRecord> holder = get_login(login, deadline);
+  const auto account = holder ? get_account(holder->account_name, deadline) : holder.error();
+  if (!account && !account.has_error(ErrorCode::kNotFound)) {
+    return account.error();
+  }
+  return account && account->id == holder->account_id ? std::optional(account->name) : std::nullopt;
 }
 
 Result<LoginRecord> Registry::get_login(const std::string& login, TimePoint deadline) const {
@@ -204,10 +219,24 @@ Result<bool> Registry::has_all_accounts(TimePoint deadline) const {
     TDB_ASSIGN(const GenerationRecord generation, decode_generation(entries.front()));
     return !generation.may_lack_accounts;
   }
+  return is_initialized(deadline);
+}
+
+Result<void> Registry::initialize_directory(TimePoint deadline) const {
+  TDB_TRY(directory_.commit({.writes = {{make_initialization_key(), std::string()}}}, deadline));
+  return {};
+}
+
+Result<bool> Registry::is_initialized(TimePoint deadline) const {
+  // For the range, etcd 3.4 visits all 4,096 keys, whatever the limit.
+  TDB_ASSIGN(const auto entries, directory_.get_entries({make_initialization_key()}, deadline));
+  if (entries.front().revision != kAbsent) {
+    return true;
+  }
   TDB_ASSIGN(const DirectoryPage page,
              directory_.get_range(std::string(kCreationPrefix), get_prefix_end(kCreationPrefix), 1,
                                   deadline));
-  return !page.entries.empty();
+  return !page.entries.empty() || get_generation(page.read_revision) != Generation{};
 }
 
 Result<bool> Registry::has_tombstone(AccountId id, TimePoint deadline) const {

@@ -29,6 +29,9 @@ class Registry {
   // These fail with kNotFound if there is no such record.
   Result<AccountRecord> get_account(const std::string& name, TimePoint deadline) const;
   Result<LoginRecord> get_login(const std::string& login, TimePoint deadline) const;
+  // The name of the existing account that has `login`.
+  Result<std::optional<std::string>> find_login_holder(const std::string& login,
+                                                       TimePoint deadline) const;
   Result<ServerRecord> get_server(const std::string& name, TimePoint deadline) const;
 
   // The record of an account that is missing under a name it once had, if it has been renamed.
@@ -56,9 +59,14 @@ class Registry {
   Result<std::vector<ServerRecord>> list_ring_successors(const std::string& name, std::size_t limit,
                                                          TimePoint deadline) const;
 
-  // False if a rebuild has missed servers, or if no account has ever existed: a directory that has
+  // False if a rebuild has missed servers, or if the directory is not initialized: one that has
   // lost its data looks like a new one.
   Result<bool> has_all_accounts(TimePoint deadline) const;
+  // Whether the directory is known to describe the cluster: initialize_directory(), a rebuild or
+  // the creation of an account has written it.
+  Result<bool> is_initialized(TimePoint deadline) const;
+  // Declares that the cluster has no accounts but those in the directory. Idempotent.
+  Result<void> initialize_directory(TimePoint deadline) const;
   // Whether the account is known to have been dropped. A record can be missing without that.
   Result<bool> has_tombstone(AccountId id, TimePoint deadline) const;
   // All entries whose keys start with `prefix`, in key order.

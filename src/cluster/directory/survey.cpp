@@ -98,8 +98,8 @@ std::string encode_survey(const ServerSurvey& survey) {
   message.set_server(encode_record(survey.server));
   message.set_generation(to_number(survey.generation));
   message.set_copy_count(survey.copy_count);
-  for (const CopyLabel& label : survey.witness_labels) {
-    message.add_witness_labels(encode_label(label));
+  for (const SurveyedCopy& log : survey.witness_logs) {
+    encode_copy(log, *message.add_witness_logs());
   }
   for (const SurveyedCopy& copy : survey.copies) {
     encode_copy(copy, *message.add_copies());
@@ -122,8 +122,8 @@ Result<ServerSurvey> decode_survey(const std::string& bytes) {
   ServerSurvey survey{.generation = Generation{message.generation()},
                       .copy_count = message.copy_count()};
   TDB_ASSIGN(survey.server, decode_server({"(a survey)", message.server(), Revision{1}}));
-  for (const std::string& label : message.witness_labels()) {
-    TDB_ASSIGN(survey.witness_labels.emplace_back(), decode_label(label));
+  for (const wire::SurveyedCopy& log : message.witness_logs()) {
+    TDB_ASSIGN(survey.witness_logs.emplace_back(), decode_copy(log, survey.server.identity.name));
   }
   for (const wire::SurveyedCopy& copy : message.copies()) {
     TDB_ASSIGN(survey.copies.emplace_back(), decode_copy(copy, survey.server.identity.name));

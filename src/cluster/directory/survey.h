@@ -34,7 +34,9 @@ struct ServerSurvey {
   Generation generation{};  // The highest that the server has seen.
   int copy_count = 0;       // As in ClusterOptions.
   std::vector<SurveyedCopy> copies;
-  std::vector<CopyLabel> witness_labels;
+  // One is active if it has been complete in the running process. Its label then has the newest
+  // record that the witness has seen, which includes that of any takeover that has fenced it.
+  std::vector<SurveyedCopy> witness_logs;
   DroppedAccounts dropped_accounts;
 };
 

@@ -173,15 +173,17 @@ Result<std::string> Client::run_attempt(Member& member, const Request& request,
                                         TimePoint send_deadline, TimePoint answer_deadline) {
   TDB_ASSIGN(Connection connection, acquire_connection(member, send_deadline));
   const absl::Cleanup release = [&] { release_connection(member, std::move(connection)); };
-  if (const ConnectionCheck& check = request.connection_check;
-      check.run && check.name != connection.passed_check) {
+  for (const ConnectionCheck& check : request.connection_checks) {
+    if (!check.run || connection.passed_checks.contains(check.name)) {
+      continue;
+    }
     const Result<void> result = check.run([&](const char* method, const std::string& message) {
       return call_member(*connection.grpc, member.address, {method, message}, answer_deadline);
     });
     if (!result.ok()) {
       return Error{ErrorCode::kUnavailable, result.error().message};
     }
-    connection.passed_check = check.name;
+    connection.passed_checks.insert(check.name);
   }
   if (runtime_.now() >= send_deadline) {
     return make_error(ErrorCode::kTimeout, "timed out while connecting: endpoint={}",

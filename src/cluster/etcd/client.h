@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,7 +30,7 @@ using ConnectionCall =
 // A test that a connection must have passed before it carries a request. A restart of etcd ends
 // every connection, so the result holds for the process that receives the request.
 struct ConnectionCheck {
-  std::string name;  // A connection remembers the last check that it has passed.
+  std::string name;  // A connection remembers the checks that it has passed.
   std::function<Result<void>(ConnectionCall)> run;  // May outlive the request.
 };
 
@@ -40,7 +41,7 @@ struct Request {
   // An error of etcd whose text contains this is an answer, and that text is the response. etcd's
   // own client, too, tells errors apart by their text.
   const char* expected_error = nullptr;
-  ConnectionCheck connection_check;
+  std::vector<ConnectionCheck> connection_checks;
 };
 
 using Connector = std::function<Result<std::unique_ptr<net::GrpcConnection>>(
@@ -71,7 +72,7 @@ class Client {
  private:
   struct Connection {
     std::unique_ptr<net::GrpcConnection> grpc;
-    std::string passed_check;
+    std::set<std::string> passed_checks;
   };
   struct Member {
     std::string address;

@@ -91,7 +91,9 @@ class EtcdDirectory final : public Store {
 
   Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
                                                   TimePoint deadline) override {
-    return reads_.get_entries(keys, deadline);
+    // Two large reads cannot share a request, and small ones should not queue behind them.
+    return keys.size() > kMaxStoreOperations / 2 ? read_entries(keys, deadline)
+                                                 : reads_.get_entries(keys, deadline);
   }
 
   Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
@@ -126,7 +128,8 @@ class EtcdDirectory final : public Store {
         {.method = kTransactionMethod,
          .message = request.SerializeAsString(),
          .priority = transaction.priority,
-         .connection_check = make_restore_check(transaction.restore_check_key, is_restored)},
+         .connection_checks = {make_restore_check(transaction.restore_check_key, is_restored),
+                               make_term_check(transaction.term_condition, term_)}},
         response, delivery, deadline);
     if (*is_restored) {
       return DirectoryOutcome{.is_store_restored = true};
@@ -157,7 +160,7 @@ class EtcdDirectory final : public Store {
   }
 
  private:
-  // Urgent, because failovers and logins wait for reads, and there is only one at a time.
+  // Urgent, because failovers and logins wait for reads, of which only a few run at a time.
   Result<std::vector<DirectoryEntry>> read_entries(const std::vector<std::string>& keys,
                                                    TimePoint deadline) {
     TxnRequest request;
@@ -198,9 +201,9 @@ class EtcdDirectory final : public Store {
   }
 
   Runtime& runtime_;
+  std::atomic<std::uint64_t> term_ = 0;
   Client client_;
   std::atomic<std::uint64_t> protected_connection_count_ = 0;
-  std::atomic<std::uint64_t> term_ = 0;
   ReadCoalescer reads_;
   Event stopped_;
   TaskGroup tasks_;

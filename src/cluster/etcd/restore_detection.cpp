@@ -18,6 +18,12 @@ Result<Response> parse_response(const Result<std::string>& body) {
   return response;
 }
 
+Result<RangeResponse> read_key(ConnectionCall call, const std::string& key) {
+  RangeRequest request;
+  request.set_key(key);
+  return parse_response<RangeResponse>(call(kRangeMethod, request.SerializeAsString()));
+}
+
 Result<StatusResponse> read_status(ConnectionCall call) {
   const Result<std::string> body = call(kStatusMethod, "");
   if (!body.ok() && body.error().message.ends_with("permission denied")) {
@@ -45,10 +51,7 @@ Result<void> store_raft_index(ConnectionCall call, const std::string& key, std::
 // Each revision takes an entry of the Raft log. `snapshot restore` keeps the revision but begins a
 // new log. `key` holds an index from before its own write.
 Result<bool> detect_restore(ConnectionCall call, const std::string& key) {
-  RangeRequest request;
-  request.set_key(key);
-  TDB_ASSIGN(const auto range,
-             parse_response<RangeResponse>(call(kRangeMethod, request.SerializeAsString())));
+  TDB_ASSIGN(const RangeResponse range, read_key(call, key));
   const KeyValue entry = range.kvs().empty() ? KeyValue() : range.kvs(0);
   TDB_ASSIGN(const StatusResponse status, read_status(call));
   std::int64_t stored_index = 0;
@@ -75,6 +78,25 @@ ConnectionCheck make_restore_check(const std::string& key,
             if (has_new_log) {
               *is_restored = true;
               return Error{ErrorCode::kUnavailable, "etcd was restored from a snapshot"};
+            }
+            return {};
+          }};
+}
+
+ConnectionCheck make_term_check(const std::optional<TermCondition>& condition,
+                                std::atomic<std::uint64_t>& term) {
+  if (!condition) {
+    return {};
+  }
+  return {fmt::format("{} {}", condition->term, to_number(condition->min_revision)),
+          [expected = *condition, &term](ConnectionCall call) -> Result<void> {
+            TDB_ASSIGN(const RangeResponse range, read_key(call, expected.key));
+            term = range.header().raft_term();
+            if (range.header().raft_term() != expected.term || range.kvs().empty() ||
+                Revision{range.kvs(0).mod_revision()} < expected.min_revision) {
+              return make_error(ErrorCode::kUnavailable,
+                                "etcd has restarted or held an election: term={} expected={}",
+                                range.header().raft_term(), expected.term);
             }
             return {};
           }};

@@ -14,6 +14,8 @@ constexpr Duration kMaxBackoff = 5s;
 constexpr int kMaxBackoffPerPause = 100;
 // A lag counts as shorter once it has fallen by this fraction, so that its noise is no progress.
 constexpr std::uint64_t kLagProgressDivisor = 256;
+// Fewer losses of the feed may be restarts of the destination.
+constexpr int kMaxLostFeedCount = 3;
 // A tail below this size is not what exhausts the pinned-bytes budget.
 constexpr std::uint64_t kMinAbortedTailBytes = std::uint64_t{1} << 20;
 
@@ -34,6 +36,7 @@ Move::Move(const ClusterOptions& options, const AccountRecord& record, TimePoint
 
 Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool is_published) {
   wake_time_ = kNoDeadline;
+  track_feed_losses(now, destination);
   if (!failure_) {
     failure_ = find_failure(now, destination);
   }
@@ -50,11 +53,37 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
   }
   if (destination.feed.phase == FeedPhase::kQueued ||
       destination.feed.phase == FeedPhase::kCopying) {
-    slow_probe_time_ = kNoDeadline;
+    slow_probe_time_ = degraded_time_ = kNoDeadline;
+  } else {
+    degraded_time_ = destination.is_disk_degraded ? std::min(degraded_time_, now) : kNoDeadline;
   }
   track_lag(now, destination);
   update_status(now, destination);
   return step;
+}
+
+// A destination whose syncs vary passes a probe now and then, which counts as progress, and loses
+// its feed before each fence. Requires: track_lag() has yet to see `destination`.
+void Move::track_feed_losses(TimePoint now, const ReplicaView& destination) {
+  const Duration timeout = options_.move_stall_timeout;
+  if (!was_following_) {
+    following_start_time_ = now;
+    return;
+  }
+  if (now - following_start_time_ > timeout) {
+    lost_feed_count_ = 0;
+  }
+  if (destination.following_feed) {
+    return;
+  }
+  if (++lost_feed_count_ == 1) {
+    first_loss_time_ = now;
+  }
+  if (lost_feed_count_ >= kMaxLostFeedCount && now - first_loss_time_ > timeout) {
+    fail(fmt::format("no progress for {:.0f} s: the destination has lost its feed {} times: {}",
+                     to_seconds(now - first_loss_time_), lost_feed_count_,
+                     destination.delay_reason));
+  }
 }
 
 // A slow disk can keep a destination from ever catching up, or end each feed before its first
@@ -90,12 +119,19 @@ std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& 
     return "the destination refuses the account: " + destination.error->message;
   }
   if (destination.feed.is_peer_draining) {
-    return fmt::format("the destination is draining or stopping: server={}", status_.destination);
+    return fmt::format(
+        "the destination is draining or stopping, or lacks a required label: server={}",
+        status_.destination);
   }
   if (destination.has_failed_repeatedly) {
     return describe_copy_failures(*destination.error);
   }
   const Duration timeout = options_.move_stall_timeout;
+  // Such a destination can keep gaining a little, and would give the account up again.
+  if (now - std::min(now, degraded_time_) > timeout) {
+    return fmt::format("no progress for {:.0f} s: the destination's disk is degraded: server={}",
+                       to_seconds(timeout), status_.destination);
+  }
   if (destination.stall_duration > timeout ||
       now - std::min({progress_time_, slow_probe_time_, lag_progress_time_}) > timeout) {
     return fmt::format("no progress for {:.0f} s: {}", to_seconds(timeout),

@@ -55,6 +55,7 @@ class Move {
   std::optional<std::string> find_failure(TimePoint now, const ReplicaView& destination) const;
   void track_lag(TimePoint now, const ReplicaView& destination);
   void reset_lag();
+  void track_feed_losses(TimePoint now, const ReplicaView& destination);
   Step choose_probe_step(TimePoint now, FeedId feed_id, const FeedStatus& feed);
   Step evaluate_probe(TimePoint now, const FeedStatus& feed);
   void update_status(TimePoint now, const ReplicaView& destination);
@@ -80,7 +81,13 @@ class Move {
   // Since when probes have been too slow. A slow disk also ends feeds, so a new
   // feed does not reset it.
   TimePoint slow_probe_time_ = kNoDeadline;
+  // Since when the destination, with its copy complete, has reported a degraded disk.
+  TimePoint degraded_time_ = kNoDeadline;
   bool was_following_ = false;
+  // These cover the feeds that have ended since one followed for a whole stall timeout.
+  int lost_feed_count_ = 0;
+  TimePoint first_loss_time_;
+  TimePoint following_start_time_;
   // These cover the time since the destination last accepted a probe.
   bool has_lost_feed_ = false;
   std::uint64_t min_lag_commits_ = std::numeric_limits<std::uint64_t>::max();

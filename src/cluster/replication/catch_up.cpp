@@ -133,9 +133,14 @@ std::uint64_t CatchUp::choose_omitted_history() {
 
 Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count) {
   TransferScheduler& scheduler = context_.transfers;
-  for (;;) {
+  for (const TimePoint queue_time = context_.runtime.now();;) {
     const TransferPurpose purpose = progress_.purpose;
-    auto slot = scheduler.acquire_send_slot(purpose, context_.runtime.now() + kQueuePollInterval);
+    const RankedSlots::Rank rank =
+        purpose == TransferPurpose::kRepair
+            ? progress_.get_rank(byte_count)
+            : RankedSlots::Rank(0, queue_time.time_since_epoch().count());
+    auto slot =
+        scheduler.acquire_send_slot(purpose, rank, context_.runtime.now() + kQueuePollInterval);
     if (!slot.ok()) {
       observer_.report_phase(FeedPhase::kQueued, slot.error().message);
       TDB_TRY(streams_.sleep_for(Duration::zero()));

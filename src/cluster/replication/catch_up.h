@@ -28,6 +28,11 @@ enum class FeedPhase : std::uint8_t {
 struct CopyProgress {
   explicit CopyProgress(TransferScheduler& scheduler) : snapshot_bytes(scheduler) {}
 
+  // Among equally exposed accounts, the smallest first minimizes their total time at risk.
+  RankedSlots::Rank get_rank(std::uint64_t byte_count) const {
+    return {to_number(exposure.load()), byte_count};
+  }
+
   Mutex mutex;                                    // Held by the feed that is catching up.
   TransferScheduler::PinnedBytes snapshot_bytes;  // Outlives `transfer`.
   std::optional<SnapshotTransfer> transfer;       // Guarded by `mutex`. Until it is installed.
@@ -37,6 +42,7 @@ struct CopyProgress {
   std::atomic<std::uint64_t> copied_bytes = 0;
   std::atomic<std::uint64_t> total_bytes = 0;
   std::atomic<TransferPurpose> purpose = TransferPurpose::kPlacement;
+  std::atomic<Exposure> exposure = Exposure::kWithStandby;  // It orders repairs.
   // False once a copy has failed, perhaps because the start of the history is no longer retained.
   std::atomic<bool> may_replay_history = true;
 };

@@ -18,6 +18,23 @@ constexpr Duration kTransferTimePerByte = 50ns;
 // Moves need new connections, so they must end before the expiry.
 constexpr auto kCertificateExpiryMargin = 1min;
 
+// The mean between two readings. nullopt without a write.
+std::optional<Duration> compute_sync_time(const txn::StoreStatistics& previous,
+                                          const txn::StoreStatistics& statistics) {
+  if (const auto sync_count =
+          static_cast<Duration::rep>(statistics.wal_sync_count - previous.wal_sync_count)) {
+    const auto byte_count =
+        static_cast<Duration::rep>(statistics.wal_written_bytes - previous.wal_written_bytes);
+    const Duration total_time =
+        statistics.wal_sync_time - previous.wal_sync_time - byte_count * kTransferTimePerByte;
+    return std::max<Duration>(1us, total_time / sync_count);
+  }
+  if (statistics.wal_write_delay > Duration::zero()) {
+    return statistics.wal_write_delay;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, txn::Store& store,
@@ -65,7 +82,7 @@ void DiskMonitor::take_sample() {
   } else if (classifier_.is_slow()) {
     problem = fmt::format("the disk is slower than those of its peers: sync_ms={:.0f}",
                           to_milliseconds(get_peak_sync_time()));
-  } else if (runtime_.get_wall_time() + kCertificateExpiryMargin >= certificate_expiry_) {
+  } else if (runtime_.get_wall_time() + kCertificateExpiryMargin >= certificate_expiry_.load()) {
     problem = "tls.certificate expires within a minute, or has expired";
   }
   lock.lock();
@@ -78,18 +95,22 @@ void DiskMonitor::take_sample() {
   }
 }
 
-std::optional<Duration> DiskMonitor::measure_sync_time(const txn::StoreStatistics& statistics) {
-  const txn::StoreStatistics previous = std::exchange(previous_statistics_, statistics);
-  if (const auto sync_count =
-          static_cast<Duration::rep>(statistics.wal_sync_count - previous.wal_sync_count)) {
-    const auto byte_count =
-        static_cast<Duration::rep>(statistics.wal_written_bytes - previous.wal_written_bytes);
-    const Duration total_time =
-        statistics.wal_sync_time - previous.wal_sync_time - byte_count * kTransferTimePerByte;
-    return std::max<Duration>(1us, total_time / sync_count);
+void DiskMonitor::sample_sync_time() {
+  const txn::StoreStatistics statistics = store_.get_disk_statistics();
+  if (const auto time =
+          compute_sync_time(std::exchange(sync_statistics_, statistics), statistics)) {
+    // A sample may hold only a few syncs, and one low value restarts a peer's count of slow ones.
+    latest_sync_time_ = std::max(*time, std::exchange(sampled_sync_time_, *time));
+    sync_sample_time_ = runtime_.now();
+  } else if (runtime_.now() >= sync_sample_time_ + 1s) {
+    latest_sync_time_ = sampled_sync_time_ = Duration::zero();
   }
-  if (statistics.wal_write_delay > Duration::zero()) {
-    return statistics.wal_write_delay;
+}
+
+std::optional<Duration> DiskMonitor::measure_sync_time(const txn::StoreStatistics& statistics) {
+  if (const auto time =
+          compute_sync_time(std::exchange(previous_statistics_, statistics), statistics)) {
+    return time;
   }
   // A server that has given up its accounts writes nothing that could show a recovery.
   if (classifier_.is_slow()) {
@@ -121,11 +142,6 @@ std::string DiskMonitor::describe_problem() const {
 Duration DiskMonitor::get_peak_sync_time() const {
   const std::lock_guard guard(lock_);
   return sync_times_.empty() ? Duration::zero() : std::ranges::max(sync_times_);
-}
-
-Duration DiskMonitor::get_latest_sync_time() const {
-  const std::lock_guard guard(lock_);
-  return sync_times_.empty() ? Duration::zero() : sync_times_.front();
 }
 
 wire::DiskReport DiskMonitor::make_report() const {

@@ -27,18 +27,23 @@ class DiskMonitor {
   // One task calls it about once a second. It waits for the disk; no other function suspends.
   void take_sample();
 
+  // The same task calls it this often, for get_latest_sync_time().
+  static constexpr Duration kSyncSampleInterval = 250ms;
+  void sample_sync_time();
+
   // Empty unless this server's disk is degraded or hangs.
   std::string describe_problem() const;
   bool is_degraded() const { return is_degraded_; }
   // The longest of the last few samples.
   Duration get_peak_sync_time() const;
-  // 0 without a write in the last sample.
-  Duration get_latest_sync_time() const;
+  // 0 without a write in the last second.
+  Duration get_latest_sync_time() const { return latest_sync_time_; }
 
   wire::DiskReport make_report() const;
   void record_report(const std::string& server, const wire::DiskReport& report);
   bool is_peer_degraded(const std::string& server) const;
   std::vector<std::string> list_degraded_peers() const;
+  void set_certificate_expiry(WallTime time) { certificate_expiry_ = time; }
 
  private:
   struct Peer {
@@ -56,12 +61,17 @@ class DiskMonitor {
   txn::Store& store_;
   const std::string probe_path_;
   const Duration disk_timeout_;
-  const WallTime certificate_expiry_;
+  std::atomic<WallTime> certificate_expiry_;
   const std::function<void()> on_change_;
   std::atomic<bool> is_degraded_ = false;
   // Only take_sample() uses these two.
   DiskClassifier classifier_;
   txn::StoreStatistics previous_statistics_;
+  // Only sample_sync_time() uses these three.
+  Duration sampled_sync_time_{};
+  txn::StoreStatistics sync_statistics_;
+  TimePoint sync_sample_time_;
+  std::atomic<Duration> latest_sync_time_{};
 
   mutable SpinLock lock_;
   std::deque<Duration> sync_times_

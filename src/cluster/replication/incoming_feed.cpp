@@ -13,6 +13,11 @@ constexpr std::uint64_t kReportIntervalCommits = 256;
 constexpr Duration kSyncTimeout = 30s;
 // An owner's reads count as uses of its standby this often, which keeps both copies from eviction.
 constexpr Duration kKeepOpenInterval = 5s;
+// An account that sends this many messages with records within kWriteWindow probably has a client
+// waiting at a failover. Its standby then must not have to open, and replay its deferred commits.
+constexpr int kBusyWriteCount = 16;
+constexpr Duration kWriteWindow = 2s;
+constexpr Duration kBusyCheckInterval = 30s;
 constexpr Duration kReadReportInterval = 500ms;
 
 std::uint64_t get_unapplied_bytes(const txn::Progress& progress) {
@@ -38,6 +43,8 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::AttachRep
   if (!is_closed_) {
     wire::FeedMessage message;
     attach_reply.set_supports_member_lists(true);
+    attach_reply.mutable_labels()->Assign(context_.identity.labels.begin(),
+                                          context_.identity.labels.end());
     *message.mutable_attach_reply() = std::move(attach_reply);
     link_->get_link().send_message(get_id(), std::move(message));
   }
@@ -102,9 +109,27 @@ void IncomingFeed::record_read() {
     return;
   }
   // A single visit to an idle account is not worth opening a second copy.
-  if (open_time + kKeepOpenInterval < now) {
+  if (open_time + kKeepOpenInterval >= now) {
+    keep_copy_open();
+  }
+}
+
+void IncomingFeed::record_write() {
+  if (++write_count_ < kBusyWriteCount) {
     return;
   }
+  write_count_ = 0;
+  const TimePoint now = context_.runtime.now();
+  if (now < write_window_start_) {
+    return;
+  }
+  if (now < std::exchange(write_window_start_, now) + kWriteWindow) {
+    write_window_start_ = now + kBusyCheckInterval;
+    keep_copy_open();
+  }
+}
+
+void IncomingFeed::keep_copy_open() {
   context_.tasks.spawn(
       "keep copy open",
       [self = shared_from_this()] {
@@ -147,6 +172,9 @@ void IncomingFeed::apply_message(wire::FeedMessage& message) {
   }
   if (result.ok() && (!message.records().empty() || message.committed() > 0)) {
     result = append_records(message.records(), Sequence{message.committed()});
+  }
+  if (result.ok() && !message.records().empty()) {
+    record_write();
   }
   if (!result.ok() && !result.has_error(ErrorCode::kCancelled)) {
     reject(result.error());
@@ -306,6 +334,9 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
     if (request.has_create_snapshot_copy()) {
       TDB_ASSIGN(file_reservation, context_.store.reserve_disk(0, request.file_count()));
     }
+    if (request.has_create_snapshot_copy() || request.has_install_snapshot()) {
+      connect_to_future_replicas();
+    }
     TDB_TRY(run_catch_up_step(request));
     if (request.has_install_snapshot()) {
       release_transfer();
@@ -318,6 +349,18 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
       reply.set_unapplied_bytes(get_unapplied_bytes(progress));
     }
     TDB_TRY(send_message(stream, reply));
+  }
+}
+
+// The first statements after the switch would otherwise wait for these TLS handshakes.
+void IncomingFeed::connect_to_future_replicas() {
+  for (const std::string& server : future_replicas_) {
+    if (const auto address = context_.addresses.find_address(server)) {
+      context_.rpc.warm_up(*address, net::Lane::kConfirmation);
+    }
+    if (const auto host = host_.lock()) {
+      host->open_link(server);
+    }
   }
 }
 

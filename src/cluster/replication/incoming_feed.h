@@ -36,6 +36,10 @@ class IncomingFeed final : public Link::Endpoint,
   IncomingFeed(ReplicationContext& context, std::shared_ptr<IncomingLink> link, FeedId id,
                std::string account_name, std::weak_ptr<Host> host);
 
+  // The servers that this copy will feed after a move to it. Call it before accept().
+  void set_future_replicas(std::vector<std::string> servers) {
+    future_replicas_ = std::move(servers);
+  }
   // Answers the owner's Attach with `attach_reply`. `account` is nullptr without a copy.
   void accept(std::shared_ptr<txn::Account> account, wire::AttachReply attach_reply);
   void reject(const Error& error);
@@ -69,12 +73,16 @@ class IncomingFeed final : public Link::Endpoint,
   // Returns false if the feed has been accepted, so that `message` need not wait.
   bool defer_message(wire::FeedMessage& message);
   void apply_message(wire::FeedMessage& message);
+  // Keeps the copy open while records arrive often.
+  void record_write();
+  void keep_copy_open();
   void end_and_notify();
   Result<std::shared_ptr<txn::Account>> get_account();
   // Runs `function` on the account, which close() waits for.
   Result<void> modify_account(absl::FunctionRef<Result<void>(txn::Account&)> function);
   Result<void> append_records(std::string_view records, Sequence committed);
   void release_reservation();
+  void connect_to_future_replicas();
   Result<void> run_catch_up_step(const wire::CatchUpRequest& request);
   Result<void> create_copy(std::optional<changelog::Head> snapshot_head);
   Result<void> start_following(Sequence owner_sequence);
@@ -84,10 +92,14 @@ class IncomingFeed final : public Link::Endpoint,
   ReplicationContext& context_;
   const std::shared_ptr<IncomingLink> link_;
   const std::string account_name_;
+  std::vector<std::string> future_replicas_;
   const std::weak_ptr<Host> host_;
   std::atomic<bool> is_accepted_ = false;
   std::atomic<bool> is_closed_ = false;
   std::atomic<TimePoint> next_open_time_ = TimePoint::min();
+  // Used only by apply_message().
+  int write_count_ = 0;
+  TimePoint write_window_start_ = TimePoint::min();
   std::atomic<TimePoint> next_read_report_time_ = TimePoint::min();
   Sequence reported_applied_{};  // Guarded by the account's lock.
 

@@ -13,6 +13,9 @@ constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 10;
 // About half a second of replay.
 constexpr std::uint64_t kMaxBacklogCommits = 100'000;
 constexpr std::uint64_t kMaxBacklogBytes = std::uint64_t{64} << 20;
+// The replica's time for loading the account's cached rows, and the further wait for its reply.
+constexpr Duration kWarmUpTimeout = 1s;
+constexpr Duration kWarmUpReplyTimeout = 200ms;
 
 }  // namespace
 
@@ -139,13 +142,15 @@ void OutgoingFeed::send_cutover_end(Duration delay) {
   link_->send_message(get_id(), std::move(message));
 }
 
-void OutgoingFeed::send_probe(std::string transactions_ahead) {
+void OutgoingFeed::send_probe(std::string transactions_ahead, bool warms_replica) {
   const Sequence sequence = account_.get_progress().sequenced.sequence;
   {
     const std::lock_guard guard(lock_);
     unsent_probe_ = sequence;
     unsent_transactions_ = std::move(transactions_ahead);
     probe_time_ = context_.runtime.now();
+    ++probe_number_;
+    is_warm_up_due_ |= warms_replica;
     status_.probe_latency.reset();
     status_.refusal.reset();
   }
@@ -211,6 +216,8 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
     {
       const std::lock_guard guard(lock_);
       status_.supports_member_lists = message.attach_reply().supports_member_lists();
+      const auto& labels = message.attach_reply().labels();
+      status_.peer_labels.emplace(labels.begin(), labels.end());
     }
     parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
   }
@@ -221,20 +228,57 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
     report_replica(Sequence{message.durable()}, Sequence{message.applied()},
                    message.unapplied_bytes());
   }
-  if (message.probe_passed() || message.has_refusal()) {
+  if (message.probe_passed()) {
+    handle_passed_probe();
+  } else if (message.has_refusal()) {
     {
       const std::lock_guard guard(lock_);
-      if (message.probe_passed()) {
-        status_.probe_latency = context_.runtime.now() - probe_time_;
-      } else {
-        status_.refusal = from_wire(message.refusal());
-      }
+      status_.refusal = from_wire(message.refusal());
     }
     parameters_.notify_owner();
   }
   if (message.has_failure()) {
     fail(from_wire(message.failure()));
   }
+}
+
+void OutgoingFeed::handle_passed_probe() {
+  std::unique_lock lock(lock_);
+  const std::uint64_t probe_number = probe_number_;
+  const bool is_warm_up_due = std::exchange(is_warm_up_due_, false);
+  lock.unlock();
+  if (!is_warm_up_due) {
+    return report_passed_probe(probe_number);
+  }
+  context_.tasks.spawn(
+      "warm replica",
+      [self = shared_from_this(), probe_number] {
+        std::ignore = self->warm_replica();  // A cold replica can still take the account.
+        self->report_passed_probe(probe_number);
+      },
+      Placement::kBulkLoop);
+}
+
+void OutgoingFeed::report_passed_probe(std::uint64_t probe_number) {
+  if (const std::lock_guard guard(lock_); probe_number == probe_number_) {
+    status_.probe_latency = context_.runtime.now() - probe_time_;
+  }
+  parameters_.notify_owner();
+}
+
+Result<void> OutgoingFeed::warm_replica() {
+  wire::CatchUpRequest request;
+  request.set_repeat_reads(account_.list_cached_reads());
+  if (request.repeat_reads().empty()) {
+    return {};
+  }
+  TDB_PROBE("cluster.cached_rows_sent");
+  request.set_read_timeout_ns(kWarmUpTimeout.count());
+  const TimePoint deadline = context_.runtime.now() + kWarmUpTimeout + kWarmUpReplyTimeout;
+  TDB_ASSIGN(const auto stream, streams_.open_stream(kCatchUpMethod));
+  TDB_TRY(send_message(*stream, request, deadline));
+  wire::CatchUpReply reply;
+  return receive_message(*stream, reply, deadline);
 }
 
 void OutgoingFeed::start_catch_up(const wire::AttachReply& attach_reply) {
@@ -245,11 +289,14 @@ void OutgoingFeed::start_catch_up(const wire::AttachReply& attach_reply) {
   if (!is_urgent && pool.is_full()) {
     report_phase(FeedPhase::kQueued, "waiting for the copies of other accounts");
   }
-  pool.submit([self = shared_from_this(), attach_reply] {
-    if (const Result<void> result = self->catch_up_replica(attach_reply); !result.ok()) {
-      self->fail(result.error());
-    }
-  });
+  pool.submit(
+      [self = shared_from_this(), attach_reply] {
+        if (const Result<void> result = self->catch_up_replica(attach_reply); !result.ok()) {
+          self->fail(result.error());
+        }
+      },
+      is_urgent ? RankedSlots::Rank()
+                : parameters_.progress->get_rank(account_.get_statistics().engine_bytes));
 }
 
 void OutgoingFeed::request_heartbeat() {
@@ -271,9 +318,11 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
       status_.backlog_bytes > kMaxBacklogBytes;
   const bool has_status_changed =
       status_.is_peer_draining != heartbeat.is_peer_draining ||
+      status_.is_peer_cordoned != heartbeat.is_peer_cordoned ||
       status_.is_peer_disk_confirmed != heartbeat.is_peer_disk_confirmed ||
       status_.has_replay_backlog != has_backlog;
   status_.is_peer_draining = heartbeat.is_peer_draining;
+  status_.is_peer_cordoned = heartbeat.is_peer_cordoned;
   status_.is_peer_disk_confirmed = heartbeat.is_peer_disk_confirmed;
   status_.has_replay_backlog = has_backlog;
   const bool is_stalled = is_following_ && check_stall(progress.durable, context_.runtime.now());

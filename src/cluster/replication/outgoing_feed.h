@@ -23,7 +23,10 @@ struct FeedStatus {
   std::uint64_t backlog_bytes = 0;  // Unapplied on the replica, unless that is a single commit.
   std::uint64_t witness_bytes = 0;  // The size of a witness's log.
   Duration round_trip{};
+  // ReplicaTracker also sets it for a server that lacks one of the account's required labels.
   bool is_peer_draining = false;
+  bool is_peer_cordoned = false;
+  std::optional<Labels> peer_labels;          // Once the replica has answered.
   bool is_peer_disk_confirmed = false;        // False until the first heartbeat.
   std::optional<bool> supports_member_lists;  // See ServerRecord; once the replica has answered.
   bool has_replay_backlog = false;            // So long that it would delay a failover.
@@ -69,8 +72,9 @@ class OutgoingFeed final : public OutgoingEndpoint,
   // Tells the replica of a new version of the record, and so of its role.
   void send_record(const AccountRecord& record);
   void send_cutover_end(Duration delay);
-  // These follow the records that have been sequenced. Require: kFollowing.
-  void send_probe(std::string transactions_ahead);
+  // These follow the records that have been sequenced. Require: kFollowing. A probe with
+  // `warms_replica` passes only after the replica has also loaded the account's cached rows.
+  void send_probe(std::string transactions_ahead, bool warms_replica);
   void send_handover(wire::Handover handover);
 
  private:
@@ -84,6 +88,10 @@ class OutgoingFeed final : public OutgoingEndpoint,
 
   // An idle feed gets no heartbeats.
   void request_heartbeat();
+  void handle_passed_probe();
+  // Does nothing if another probe has followed the one of `probe_number`.
+  void report_passed_probe(std::uint64_t probe_number);
+  Result<void> warm_replica();
   void start_catch_up(const wire::AttachReply& attach_reply);
   Result<void> catch_up_replica(const wire::AttachReply& attach_reply);
   Result<void> continue_handover();
@@ -115,6 +123,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   std::string unsent_transactions_ TDB_GUARDED_BY(lock_);  // Of `unsent_probe_`.
   std::optional<wire::Handover> unsent_handover_ TDB_GUARDED_BY(lock_);
   TimePoint probe_time_ TDB_GUARDED_BY(lock_);
+  std::uint64_t probe_number_ TDB_GUARDED_BY(lock_) = 0;
+  bool is_warm_up_due_ TDB_GUARDED_BY(lock_) = false;
   Sequence sent_committed_ TDB_GUARDED_BY(lock_){};
   Sequence stall_sequence_ TDB_GUARDED_BY(lock_){};  // Was durable on the owner at `stall_time_`.
   TimePoint stall_time_ TDB_GUARDED_BY(lock_);

@@ -44,6 +44,7 @@ std::optional<Duration> OutgoingLink::Confirmation::wait_for_lease() {
 
 OutgoingLink::OutgoingLink(ReplicationContext& context, std::string server)
     : Link(context.runtime, LinkId{context.runtime.generate_random()}),
+      open_time(context.runtime.now()),
       context_(context),
       server_(std::move(server)),
       channels_(context.runtime.get_loop_count()),

@@ -44,6 +44,7 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
   void request_heartbeat(FeedId id);
   std::vector<FeedId> take_heartbeat_requests();
 
+  const TimePoint open_time;
   // Of the process at the other end, from its first heartbeat on.
   std::atomic<Incarnation> peer_incarnation{};
 

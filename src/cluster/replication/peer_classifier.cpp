@@ -8,11 +8,11 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr int kSlowdownFactor = 4;
-// A sync time stands for a second, so this takes two of them.
 constexpr int kSlowIntervalCount = 4;
 constexpr std::size_t kMinSampleCount = 4;
 constexpr std::size_t kUnstableSilenceCount = 3;
 constexpr Duration kSilenceWindow = 20s;
+constexpr Duration kProbationDuration = 5s;
 // An exclusion that follows another within the maximum lasts twice as long.
 constexpr Duration kMinExclusionDuration = 15s;
 constexpr Duration kMaxExclusionDuration = 10min;
@@ -127,6 +127,13 @@ std::string PeerClassifier::describe_exclusion(const std::string& server) const 
   const std::lock_guard guard(lock_);
   const auto peer = peers_.find(server);
   return peer == peers_.end() ? "" : peer->second.exclusion_reason;
+}
+
+bool PeerClassifier::is_on_probation(const std::string& server, TimePoint now) const {
+  const std::lock_guard guard(lock_);
+  const auto peer = peers_.find(server);
+  return peer != peers_.end() && peer->second.silence_times.size() >= kUnstableSilenceCount - 1 &&
+         now < peer->second.silence_times.back() + kProbationDuration;
 }
 
 std::vector<std::string> PeerClassifier::list_excluded_peers() const {

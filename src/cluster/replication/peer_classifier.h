@@ -44,6 +44,8 @@ class PeerClassifier {
 
   // Why the peer must not be a standby now; empty if it may.
   std::string describe_exclusion(const std::string& server) const;
+  // Whether the peer has just fallen silent repeatedly. It catches up, but becomes no standby yet.
+  bool is_on_probation(const std::string& server, TimePoint now) const;
   std::vector<std::string> list_excluded_peers() const;
 
  private:

@@ -51,6 +51,18 @@ Sequence Quorum::set_required_copies(std::vector<CopyId> copies, bool holds_comm
   return account_->get_progress().sequenced.sequence;
 }
 
+void Quorum::set_paused(bool is_paused) {
+  const std::lock_guard guard(mutex_);
+  if (std::exchange(is_paused_, is_paused) && !is_paused) {
+    publish_watermark();
+  }
+}
+
+Sequence Quorum::get_acknowledged() {
+  const std::lock_guard guard(mutex_);
+  return is_serving_ ? acknowledged_ : Sequence{};
+}
+
 void Quorum::begin_feed(CopyId copy, FeedId feed) {
   const std::lock_guard guard(mutex_);
   Member& member = members_[copy];
@@ -112,10 +124,11 @@ void Quorum::publish_watermark() {
   for (const CopyId copy : required_copies_) {
     watermark = std::min(watermark, members_[copy].durable);
   }
-  if (is_serving_) {
-    account_->acknowledge(watermark);
-  } else {
+  if (!is_serving_) {
     account_->commit_through(watermark);
+  } else if (!is_paused_) {
+    acknowledged_ = std::max(acknowledged_, watermark);
+    account_->acknowledge(watermark);
   }
 }
 

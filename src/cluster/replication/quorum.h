@@ -35,6 +35,10 @@ class Quorum {
   // `holds_commits`, none completes while there are no such copies.
   Sequence set_required_copies(std::vector<CopyId> copies, bool holds_commits = false);
 
+  // While paused, a serving account receives no acknowledgement beyond get_acknowledged().
+  void set_paused(bool is_paused);
+  Sequence get_acknowledged();
+
   // Forgets what earlier feeds acknowledged, since the replica may have restarted from an old disk.
   void begin_feed(CopyId copy, FeedId feed);
   void remove_copy(CopyId copy);
@@ -61,6 +65,8 @@ class Quorum {
   std::map<CopyId, Member> members_ TDB_GUARDED_BY(mutex_);
   std::vector<CopyId> required_copies_ TDB_GUARDED_BY(mutex_);
   bool holds_commits_ TDB_GUARDED_BY(mutex_) = false;
+  bool is_paused_ TDB_GUARDED_BY(mutex_) = false;
+  Sequence acknowledged_ TDB_GUARDED_BY(mutex_){};
   bool is_serving_ TDB_GUARDED_BY(mutex_) = false;
   bool is_deciding_tail_ TDB_GUARDED_BY(mutex_) = false;
 };

@@ -149,7 +149,7 @@ Result<void> SnapshotTransfer::send_stream(FeedStreams& streams,
       range.set_offset(range.offset() + range.size());
       range.set_size(std::min(kRangeBytes, progress.file.size - range.offset()));
       range.set_completes_file(range.offset() + range.size() == progress.file.size);
-      TDB_TRY(send_range(*stream, range, copied_bytes));
+      TDB_TRY(send_range(*stream, range, progress.file.offset, copied_bytes));
       unsynced_ends.emplace_back(&progress, range.offset() + range.size());
       unsynced_bytes += range.size();
       if (unsynced_bytes >= kRangeBytes || unsynced_ends.size() >= kMaxUnsyncedRanges ||
@@ -167,6 +167,7 @@ Result<void> SnapshotTransfer::send_stream(FeedStreams& streams,
 }
 
 Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::FileRange& range,
+                                          std::uint64_t file_offset,
                                           std::atomic<std::uint64_t>& copied_bytes) {
   Runtime& runtime = context_.runtime;
   const std::string path = fmt::format("{}/{}", snapshot_->get_directory(), range.name());
@@ -178,7 +179,7 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::Fi
     chunk.resize(std::min(kChunkBytes, range.size() - sent_bytes));
     context_.transfers.pace_transfer(chunk.size());
     Result<std::size_t> read =
-        read_with_retries(context_, *file, range.offset() + sent_bytes, chunk);
+        read_with_retries(context_, *file, file_offset + range.offset() + sent_bytes, chunk);
     // The installation finds the zeros, and decides whether the copy is of use without those bytes.
     if (read.has_error(ErrorCode::kIoError) && range.name().starts_with("log/")) {
       std::ranges::fill(chunk, '\0');

@@ -41,8 +41,9 @@ class SnapshotTransfer {
   // Sends the files that it draws from `next_index`, on one stream. Blocks.
   Result<void> send_stream(FeedStreams& streams, std::atomic<std::size_t>& next_index,
                            std::atomic<std::uint64_t>& copied_bytes);
+  // `range` counts from `file_offset`, which is SnapshotFile::offset.
   Result<void> send_range(net::RpcStream& stream, const wire::FileRange& range,
-                          std::atomic<std::uint64_t>& copied_bytes);
+                          std::uint64_t file_offset, std::atomic<std::uint64_t>& copied_bytes);
 
   ReplicationContext& context_;
   const std::unique_ptr<txn::FileSnapshot> snapshot_;

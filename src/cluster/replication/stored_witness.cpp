@@ -159,6 +159,11 @@ std::optional<Revision> StoredWitness::review_record() {
   return is_retired_ ? std::optional(get_successor(record.revision)) : std::nullopt;
 }
 
+std::optional<AccountRecord> StoredWitness::find_current_record() {
+  const std::lock_guard guard(mutex_);
+  return check_current() ? std::optional(get_record()) : std::nullopt;
+}
+
 std::optional<AccountRecord> StoredWitness::find_abandoned_record() {
   const std::lock_guard guard(mutex_);
   AccountRecord record = get_record();

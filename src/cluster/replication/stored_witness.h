@@ -31,6 +31,9 @@ class StoredWitness final : public IncomingFeed::Host,
   // which on no record does.
   std::optional<Revision> review_record();
   Result<void> delete_log();
+  // Returns the newest record that the witness has seen, if its log has been complete in this
+  // process. No earlier process can then have been fenced by a record that is newer.
+  std::optional<AccountRecord> find_current_record();
   // Returns the account's record if that names this witness and no standby, and the log is complete
   // but has had no feed for ClusterOptions::restore_delay.
   std::optional<AccountRecord> find_abandoned_record();

@@ -12,10 +12,6 @@ constexpr double kThrottleShare = 0.8;
 constexpr double kRepairShare = 0.1;
 constexpr double kRepairAdmissionShare = 0.75;
 
-TransferScheduler::Slot make_slot(Semaphore& slots) {
-  return {&slots, [](Semaphore* semaphore) { semaphore->release(); }};
-}
-
 }  // namespace
 
 TransferScheduler::TransferScheduler(Runtime& runtime, txn::Store& store,
@@ -25,25 +21,24 @@ TransferScheduler::TransferScheduler(Runtime& runtime, txn::Store& store,
       budget_bytes_(
           std::min(options.pinned_bytes_budget, store.get_statistics().disk_total_bytes / 4)),
       max_rate_(static_cast<double>(options.transfer_bytes_per_second)),
-      send_slots_{Semaphore(options.max_transfer_count), Semaphore(options.max_transfer_count)},
-      receive_slots_{Semaphore(options.max_transfer_count), Semaphore(options.max_transfer_count)} {
-}
+      send_slots_{RankedSlots(options.max_transfer_count), RankedSlots(options.max_transfer_count)},
+      receive_slots_{RankedSlots(options.max_transfer_count),
+                     RankedSlots(options.max_transfer_count)} {}
 
 Result<TransferScheduler::Slot> TransferScheduler::acquire_send_slot(TransferPurpose purpose,
+                                                                     RankedSlots::Rank rank,
                                                                      TimePoint deadline) {
-  Semaphore& slots = send_slots_.at(to_number(purpose));
-  if (!slots.acquire_until(deadline)) {
-    return Error{ErrorCode::kResourceExhausted, "waiting for other transfers from the source"};
+  if (Slot slot = send_slots_.at(to_number(purpose)).acquire_slot(rank, deadline)) {
+    return slot;
   }
-  return make_slot(slots);
+  return Error{ErrorCode::kResourceExhausted, "waiting for other transfers from the source"};
 }
 
 Result<TransferScheduler::Slot> TransferScheduler::acquire_receive_slot(TransferPurpose purpose) {
-  Semaphore& slots = receive_slots_.at(to_number(purpose));
-  if (!slots.acquire_until(runtime_.now())) {
-    return Error{ErrorCode::kResourceExhausted, "waiting for other transfers to the destination"};
+  if (Slot slot = receive_slots_.at(to_number(purpose)).acquire_slot({}, runtime_.now())) {
+    return slot;
   }
-  return make_slot(slots);
+  return Error{ErrorCode::kResourceExhausted, "waiting for other transfers to the destination"};
 }
 
 Result<void> TransferScheduler::admit_snapshot(TransferPurpose purpose, std::uint64_t byte_count,

@@ -11,6 +11,7 @@
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "cluster/options.h"
+#include "cluster/replication/ranked_slots.h"
 #include "txn/store.h"
 
 namespace tenantdb::cluster {
@@ -25,8 +26,7 @@ enum class TransferPurpose : std::uint8_t { kPlacement, kRepair };
 // pin and their rate. Thread-safe.
 class TransferScheduler {
  public:
-  // Releases a slot when it is destroyed.
-  using Slot = std::unique_ptr<Semaphore, void (*)(Semaphore*)>;
+  using Slot = RankedSlots::Slot;
 
   // A share of the pinned bytes, until it is destroyed.
   class PinnedBytes {
@@ -46,7 +46,8 @@ class TransferScheduler {
   TransferScheduler(Runtime& runtime, txn::Store& store, const ClusterOptions& options);
 
   // Both fail with kResourceExhausted, which names what the transfer waits for.
-  Result<Slot> acquire_send_slot(TransferPurpose purpose, TimePoint deadline);
+  Result<Slot> acquire_send_slot(TransferPurpose purpose, RankedSlots::Rank rank,
+                                 TimePoint deadline);
   Result<Slot> acquire_receive_slot(TransferPurpose purpose);
   // Charges a new snapshot to `pinned`, if the budget admits it. An account that is larger than the
   // budget is admitted alone.
@@ -61,9 +62,9 @@ class TransferScheduler {
   Runtime& runtime_;
   txn::Store& store_;
   const std::uint64_t budget_bytes_;
-  const double max_rate_;                // In bytes per second; 0 is unlimited.
-  std::array<Semaphore, 2> send_slots_;  // Both are indexed by TransferPurpose.
-  std::array<Semaphore, 2> receive_slots_;
+  const double max_rate_;                  // In bytes per second; 0 is unlimited.
+  std::array<RankedSlots, 2> send_slots_;  // Both are indexed by TransferPurpose.
+  std::array<RankedSlots, 2> receive_slots_;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
 
   Mutex mutex_;  // Also orders admissions.

@@ -102,14 +102,25 @@ Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord&
   std::ignore = send_message(*stream, request, deadline);  // The same error ends the next call.
   wire::WitnessReply reply;
   if (const Result<void> received = receive_message(*stream, reply, deadline); !received.ok()) {
-    return make_error(ErrorCode::kNotFound, "no log from the witness: server={}: {}", server,
-                      received.error().message);
+    return received.has_error(ErrorCode::kNotFound)
+               ? received.error()
+               : make_error(ErrorCode::kUnavailable, "no answer from the witness: server={}: {}",
+                            server, received.error().message);
   }
   if (!context.addresses.admit_process(server, address, Incarnation{reply.incarnation()}).ok()) {
     return make_error(ErrorCode::kAborted, "the witness's process has been replaced: server={}",
                       server);
   }
   return continue_log(context, record, copy, purpose, reply, *stream);
+}
+
+void extend_recovery_copy(ReplicationContext& context, const AccountRecord& record,
+                          txn::Account& copy) {
+  if (const Result<void> result = fetch_witness_log(context, record, copy, WitnessFetch::kExtend);
+      !result.ok()) {
+    log_warning("recovering without the witness's log: account={}: {}", record.name,
+                result.error().message);
+  }
 }
 
 }  // namespace tenantdb::cluster

@@ -21,9 +21,14 @@ enum class WitnessFetch : std::uint8_t {
 };
 
 // Fails with kFailedPrecondition if the witness's log is incomplete or does not continue the
-// copy's, and with kNotFound if the witness does not answer or has no log. The result is durable.
-// Requires: `record` has a witness, and nothing else writes to `copy`.
+// copy's, with kNotFound if the witness answers that it has no log, and with kUnavailable if it
+// does not answer. The result is durable. Requires: `record` has a witness, and nothing else writes
+// to `copy`.
 Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
                                txn::Account& copy, WitnessFetch purpose);
+
+// A kExtend for an operator's recovery, which goes on without the witness. It logs a failure.
+void extend_recovery_copy(ReplicationContext& context, const AccountRecord& record,
+                          txn::Account& copy);
 
 }  // namespace tenantdb::cluster

@@ -13,8 +13,9 @@ constexpr Duration kReceiveTimeout = 10s;
 
 }  // namespace
 
-WitnessService::WitnessService(ReplicationContext& context)
+WitnessService::WitnessService(ReplicationContext& context, LocalRecords& local_records)
     : context_(context),
+      local_records_(local_records),
       attach_tasks_(context.tasks, "witness attach", Placement::kRoleLoop, kMaxWorkerCount) {
   context.rpc.register_stream_handler(kWitnessMethod,
                                       std::bind_front(&WitnessService::serve_request, this));
@@ -34,6 +35,7 @@ void WitnessService::start() {
 }
 
 std::shared_ptr<StoredWitness> WitnessService::open_witness(const AccountRecord& record) {
+  local_records_.raise_newest_record(record);
   std::shared_ptr<StoredWitness>& witness =
       witnesses_[{record.id, record.witness->location.copy_id}];
   if (!witness) {
@@ -94,6 +96,15 @@ void WitnessService::review_witnesses(
       witnesses_.erase(key);
     }
   });
+}
+
+std::optional<AccountRecord> WitnessService::find_current_record(txn::CopyKey key) const {
+  std::unique_lock lock(mutex_);
+  const auto entry = witnesses_.find(key);
+  const std::shared_ptr<StoredWitness> witness =
+      entry == witnesses_.end() ? nullptr : entry->second;
+  lock.unlock();
+  return witness ? witness->find_current_record() : std::nullopt;
 }
 
 std::size_t WitnessService::get_witness_count() const {

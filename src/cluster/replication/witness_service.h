@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/directory/local_records.h"
 #include "cluster/replication/stored_witness.h"
 
 namespace tenantdb::cluster {
@@ -11,7 +12,7 @@ namespace tenantdb::cluster {
 class WitnessService {
  public:
   // Registers the RPC handler.
-  explicit WitnessService(ReplicationContext& context);
+  WitnessService(ReplicationContext& context, LocalRecords& local_records);
 
   // Call it once the server has joined the cluster, before any feed can attach.
   void start();
@@ -23,6 +24,8 @@ class WitnessService {
   // `handle_detached`. Call it about once a second.
   void review_witnesses(
       absl::FunctionRef<void(const std::shared_ptr<StoredWitness>&)> handle_detached);
+  // As StoredWitness::find_current_record(), or nullopt for an unknown `key`.
+  std::optional<AccountRecord> find_current_record(txn::CopyKey key) const;
   std::size_t get_witness_count() const;
 
  private:
@@ -30,6 +33,7 @@ class WitnessService {
   Result<void> serve_request(net::RpcStream& stream);
 
   ReplicationContext& context_;
+  LocalRecords& local_records_;
   mutable ThreadMutex mutex_;
   std::map<txn::CopyKey, std::shared_ptr<StoredWitness>> witnesses_ TDB_GUARDED_BY(mutex_);
   bool is_started_ TDB_GUARDED_BY(mutex_) = false;

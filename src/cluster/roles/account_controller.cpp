@@ -141,6 +141,14 @@ void AccountController::check_watermark(CommitWatermark watermark) {
   post([this, watermark] { executor_.check_watermark(watermark); });
 }
 
+void AccountController::handle_diverged_history(Epoch epoch) {
+  post([this, epoch] {
+    if (!is_recovered_between(epoch, machine_.get_record().epoch)) {
+      executor_.dispatch([](RoleMachine& machine) { machine.handle_diverged_history(); });
+    }
+  });
+}
+
 void AccountController::handle_damage() {
   post([this] {
     // An idle feed would go on looking healthy, and the owner would publish this copy again.
@@ -165,6 +173,8 @@ Result<std::shared_ptr<txn::Account>> AccountController::create_copy(
           return make_error(ErrorCode::kAborted, "the copy is no longer expected: account={}",
                             name_);
         }
+        TDB_TRY(check_labels(context_.get_server(), context_.replication.identity.labels,
+                             machine_.get_record().required_labels));
         TDB_TRY(copies_.create_copy(machine_.get_record(), snapshot_head));
         account = copies_.get_named_copy();
         return {};
@@ -183,15 +193,30 @@ Result<void> AccountController::run_command(Command command) {
   return *std::exchange(command_result_, std::nullopt);
 }
 
-Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
-                                                      const CopyLocation& witness) {
+Result<std::shared_ptr<txn::Account>> AccountController::find_recovery_copy() {
+  std::shared_ptr<txn::Account> copy;
   TDB_TRY(call([&]() -> Result<void> {
+    if (const std::optional<CopyId> id = copies_.choose_recovery_copy(machine_.get_role())) {
+      copy = context_.replication.store.find_copy({machine_.get_record().id, *id});
+    }
+    return {};
+  }));
+  return copy;
+}
+
+Result<void> AccountController::add_restored_copy(const std::shared_ptr<txn::Account>& copy) {
+  return call([&]() -> Result<void> {
     if (is_finished_) {
       return context_.replication.store.delete_copy(copy->get_key());
     }
     copies_.add_retired_copy(copy);
     return {};
-  }));
+  });
+}
+
+Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
+                                                      const CopyLocation& witness) {
+  TDB_TRY(add_restored_copy(copy));
   return run_command({.kind = Command::Kind::kPromoteRestoredCopy,
                       .copy_id = copy->get_key().copy,
                       .witness = witness});
@@ -199,8 +224,10 @@ Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn:
 
 Result<void> AccountController::submit_command(Command command) {
   if (command.kind == Command::Kind::kRecover) {
-    const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());
-    if (!copy_id) {
+    const std::optional<CopyId> copy_id = command.copy_id != CopyId{}
+                                              ? command.copy_id
+                                              : copies_.choose_recovery_copy(machine_.get_role());
+    if (!copy_id || !context_.replication.store.find_copy({machine_.get_record().id, *copy_id})) {
       return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}",
                         name_, context_.get_server());
     }

@@ -48,6 +48,8 @@ class AccountController final : public Actor,
   void handle_rewrite_request(AccountRecord record);
   void handle_damage();
   void check_watermark(CommitWatermark watermark);
+  // The log lacks a commit that an owner has acknowledged in `epoch`.
+  void handle_diverged_history(Epoch epoch);
   void observe_drop();
 
   // Finishes the controller, and leaves its copies on the disk.
@@ -55,8 +57,12 @@ class AccountController final : public Actor,
   // See RetiredCopies.
   Result<void> delete_diverged_copies();
 
-  // Commands run one at a time. This fills in Command::copy_id.
+  // Commands run one at a time. This fills in Command::copy_id if it is empty.
   Result<void> run_command(Command command);
+  // The copy that Command::Kind::kRecover would choose, or nullptr.
+  Result<std::shared_ptr<txn::Account>> find_recovery_copy();
+  // Keeps `copy` as a retired one.
+  Result<void> add_restored_copy(const std::shared_ptr<txn::Account>& copy);
   // Takes over with `copy`, whose log `witness` continues. Otherwise `copy` stays as a retired one.
   Result<void> promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
                                      const CopyLocation& witness);

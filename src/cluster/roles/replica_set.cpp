@@ -30,6 +30,7 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
   if (is_serving) {
     std::ranges::copy(record.candidates, std::back_inserter(locations));
   }
+  announce_move_if_due(record);
   const bool has_become_current = !std::exchange(is_owner_current_, is_owner_current);
   TimePoint next_time = kNoDeadline;
   std::uint64_t rate_limit = 0;
@@ -60,6 +61,17 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
   return std::min(next_time, update_witness_feed(record, is_owner_current));
 }
 
+// The first probe announces the move too, but TLS handshakes may outlast the probes. Idle
+// connections close during a long copy, so this repeats.
+void ReplicaSet::announce_move_if_due(const AccountRecord& record) {
+  constexpr Duration kAnnouncementInterval = 2s;
+  if (record.move && get_role(record, record.move->destination) == CopyRole::kCandidate &&
+      context_.now() >= announcement_time_) {
+    announcement_time_ = context_.now() + kAnnouncementInterval;
+    context_.route_publisher.announce_move(record);
+  }
+}
+
 OutgoingFeed::Parameters ReplicaSet::make_feed_parameters(const CopyLocation& replica) const {
   return {.replica = replica,
           .base = base_,
@@ -82,7 +94,8 @@ TimePoint ReplicaSet::update_witness_feed(const AccountRecord& record, bool is_o
     return kNoDeadline;
   }
   if (!witness_tracker_) {
-    witness_tracker_.emplace(context_, actor_, make_feed_parameters(record.witness->location));
+    witness_tracker_ = std::make_unique<ReplicaTracker>(
+        context_, actor_, make_feed_parameters(record.witness->location));
   }
   return witness_tracker_->update(record, is_owner_current);
 }

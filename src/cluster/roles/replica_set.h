@@ -36,6 +36,7 @@ class ReplicaSet {
   void set_required_copies(const std::vector<CopyId>& copies, bool holds_commits);
 
  private:
+  void announce_move_if_due(const AccountRecord& record);
   OutgoingFeed::Parameters make_feed_parameters(const CopyLocation& replica) const;
   TimePoint update_witness_feed(const AccountRecord& record, bool is_owner_current);
 
@@ -44,12 +45,13 @@ class ReplicaSet {
   const std::shared_ptr<Quorum> quorum_;
   const changelog::Head base_;
   Actor& actor_;
+  TimePoint announcement_time_ = TimePoint::min();  // The earliest for the next one.
   bool follows_handover_;
   bool is_owner_current_ = false;
   Sequence quorum_sequence_{};  // Later commits wait for all required copies.
   std::uint64_t rate_limit_ = 0;
   std::map<std::string, ReplicaTracker> trackers_;  // By server.
-  std::optional<ReplicaTracker> witness_tracker_;
+  std::unique_ptr<ReplicaTracker> witness_tracker_;
 };
 
 }  // namespace tenantdb::cluster

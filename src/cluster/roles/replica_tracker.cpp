@@ -66,6 +66,7 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   const bool lacks_standby = !has_all_standbys(record, context_.get_options().copy_count);
   parameters_.progress->purpose =
       lacks_standby ? TransferPurpose::kRepair : TransferPurpose::kPlacement;
+  parameters_.progress->exposure = get_exposure(record);
   poll_feed();
   if (!feed_ && now >= retry_time_) {
     parameters_.is_owner_current = is_owner_current;
@@ -106,6 +107,8 @@ void ReplicaTracker::poll_feed() {
   }
   const TimePoint now = context_.now();
   const FeedStatus previous = std::exchange(status_, feed_->get_status());
+  status_.is_peer_draining |=
+      status_.peer_labels && !has_labels(*status_.peer_labels, parameters_.record.required_labels);
   const std::uint64_t copied_bytes = parameters_.progress->copied_bytes;
   supports_member_lists_ = status_.supports_member_lists.value_or(supports_member_lists_);
   witness_bytes_ = std::max(witness_bytes_, status_.witness_bytes);
@@ -210,7 +213,8 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
     if (!is_standby && status_.is_peer_draining) {
       return ReplicaState::kLost;
     }
-    return is_ready ? ReplicaState::kReady : ReplicaState::kJoining;
+    return is_ready && (is_standby || !is_on_probation()) ? ReplicaState::kReady
+                                                          : ReplicaState::kJoining;
   }
   // The owner gets some time to choose another server before it copies to this one again.
   if (!is_standby && has_failed_repeatedly() && get_stall_duration() <= options.rebuild_delay) {
@@ -233,6 +237,13 @@ std::string ReplicaTracker::describe_exclusion() const {
   return is_destination_
              ? ""
              : context_.replication.peer_classifier.describe_exclusion(get_location().server);
+}
+
+// An unstable second disk is better than none.
+bool ReplicaTracker::is_on_probation() const {
+  return !is_destination_ && get_exposure(parameters_.record) != Exposure::kOneDisk &&
+         context_.replication.peer_classifier.is_on_probation(get_location().server,
+                                                              context_.now());
 }
 
 bool ReplicaTracker::has_standby_failed() const {
@@ -269,7 +280,8 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .following_feed = feed != nullptr ? std::optional(feed->get_id()) : std::nullopt,
           .has_followed = has_followed_,
           .is_disk_degraded = context_.replication.disks.is_peer_degraded(get_location().server),
-          .is_excluded = !describe_exclusion().empty(),
+          // A slow standby delays no client of an idle account.
+          .is_excluded = !describe_exclusion().empty() && !actor_.defer_until_use(),
           .supports_member_lists = supports_member_lists_,
           .has_all_commits = status_.durable >= parameters_.account->get_progress().committed,
           .error = state == ReplicaState::kUnusable && !error_ ? corruption_ : error_,

@@ -51,6 +51,7 @@ class ReplicaTracker {
   // See PeerClassifier.
   std::string describe_exclusion() const;
   // Requires: the feed is not following.
+  bool is_on_probation() const;
   bool has_standby_failed() const;
   // Accounts for pinned bytes and feeds the throttle, while the replica is behind.
   void sample_lag(TimePoint now);

@@ -42,14 +42,37 @@ Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRec
   if (write.before.drop && write.after && !write.after->drop) {
     TDB_ASSIGN(name_claim, prepare_name_claim(context.replication.directory, *write.after));
   }
+  std::optional<TermCondition> term_condition;
+  if (write.after) {
+    TDB_ASSIGN(term_condition, context.rollback_check.verify_servers(
+                                   list_displaced_servers(write.before, *write.after)));
+  }
   auto outcome = context.replication.directory.write_account(
       write.before, write.after ? &*write.after : nullptr, name_claim ? &*name_claim : nullptr,
-      is_in_use);
+      is_in_use, std::move(term_condition));
   if (!outcome.ok()) {
     context.route_publisher.report_isolation();
     return outcome.error();
   }
   return DirectoryReply{outcome->applied, std::move(outcome->record)};
+}
+
+// Fails if the copies on the cordoned ones of `absent_servers` make up for the missing standbys.
+Result<void> check_cordons(NodeContext& context, const AccountRecord& record,
+                           const std::vector<std::string>& absent_servers) {
+  if (record.witness && find_predecessor(record) == nullptr) {
+    return {};  // The absent copy could no longer take over with the witness's log.
+  }
+  std::ptrdiff_t missing_count =
+      get_copy_count(record, context.get_options().copy_count) - 1 - std::ssize(record.standbys);
+  for (const std::string& server : absent_servers) {
+    TDB_ASSIGN(const bool is_cordoned, context.peers.is_cordoned(server));
+    if (is_cordoned && --missing_count == 0) {
+      return make_error(ErrorCode::kResourceExhausted,
+                        "waiting for the copy on a cordoned server: server={}", server);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -125,13 +148,18 @@ void RoleExecutor::observe() {
   if (replicas_) {
     const txn::Progress progress = get_account().get_progress();
     observation.is_synced = progress.durable == progress.sequenced.sequence;
+    observation.acknowledged = replicas_->get_quorum().get_acknowledged();
     observation.replicas = replicas_->list_views(record);
     observation.witness = replicas_->get_witness_view();
   }
   if (copies_.get_named_copy()) {
     const txn::Progress progress = get_account().get_progress();
     observation.sequenced = progress.sequenced.sequence;
+    observation.durable = progress.durable;
     observation.committed = progress.committed;
+  }
+  if (machine_.get_state() == RoleState::kRetired) {
+    observation.reusable_copy = copies_.find_reusable_copy(record);
   }
   // This comes last, so that a feed that fails because of local damage costs no standby.
   observation.health = copies_.get_health();
@@ -156,9 +184,11 @@ Departure RoleExecutor::find_departure() {
   if (replicas_ && copies_.get_replacement_reason() && !get_account().get_statistics().is_open) {
     return Departure::kByFailover;
   }
-  const bool is_draining = context_.replication.is_draining;
-  const bool is_urgent =
-      has_worse_disk || context_.replication.is_handing_over || copies_.get_replacement_reason();
+  const bool is_draining =
+      context_.replication.is_draining ||
+      !has_labels(context_.replication.identity.labels, machine_.get_record().required_labels);
+  const bool is_urgent = has_worse_disk || context_.replication.is_handing_over ||
+                         context_.replication.is_cordoned() || copies_.get_replacement_reason();
   if (!replicas_ || !(is_draining || is_urgent)) {
     departure_time_.reset();
     return Departure::kNone;
@@ -209,6 +239,11 @@ Result<void> RoleExecutor::attach_feed(std::shared_ptr<IncomingFeed> feed,
                       record.name);
   }
   attach_reply.set_is_current(machine_.is_current());
+  if (is_destination(record, context_.get_server())) {
+    std::vector<std::string> servers = get_copy_servers(record);
+    std::erase(servers, context_.get_server());
+    feed_->set_future_replicas(std::move(servers));
+  }
   feed_->accept(account, std::move(attach_reply));
   return {};
 }
@@ -302,19 +337,42 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
 void RoleExecutor::perform(const action::ChooseServer& action) {
   std::vector<std::string> excluded_servers = context_.replication.list_unfit_peers();
   std::ranges::copy(action.excluded_servers, std::back_inserter(excluded_servers));
-  start_request([&context = context_, excluded_servers, action]() -> Event {
-    return [server = context.peers.choose_peer(excluded_servers, action.requires_other_zone,
-                                               action.requires_member_lists)](
-               RoleMachine& machine) { machine.handle_server_choice(server); };
+  start_request([&context = context_, excluded_servers, action, record = machine_.get_record(),
+                 absent_servers = list_absent_servers()]() -> Event {
+    const auto choose_server = [&]() -> Result<std::string> {
+      TDB_TRY(check_cordons(context, record, absent_servers));
+      return context.peers.choose_peer(excluded_servers, action.requires_other_zone,
+                                       action.requires_member_lists, record.required_labels);
+    };
+    return
+        [server = choose_server()](RoleMachine& machine) { machine.handle_server_choice(server); };
   });
 }
 
+std::vector<std::string> RoleExecutor::list_absent_servers() {
+  std::vector<std::string> servers;
+  const AccountRecord& record = machine_.get_record();
+  if (replicas_ && find_departure() != Departure::kToAnyServer) {
+    for (const ReplicaView& replica : replicas_->list_views(record)) {
+      // A server that refuses the feed has no copy to continue.
+      if (!is_standby(record, replica.location) && !replica.feed.is_peer_draining &&
+          !(replica.error && replica.error->code == ErrorCode::kPermissionDenied)) {
+        servers.push_back(replica.location.server);
+      }
+    }
+  }
+  return servers;
+}
+
 void RoleExecutor::perform(const action::ChooseWitness& action) {
-  if (!action.failed_server.empty()) {
+  // A server that is down needs no back-off, since it is chosen only once it answers.
+  if (!action.failed_server.empty() &&
+      !context_.detector.is_peer_lost(action.failed_server, CopyRole::kStandby)) {
     context_.witness_servers.record_failure(action.failed_server);
   }
-  start_request([&context = context_]() -> Event {
-    return [server = context.witness_servers.choose_server()](RoleMachine& machine) {
+  start_request([&context = context_, action,
+                 labels = machine_.get_record().required_labels]() -> Event {
+    return [server = context.witness_servers.choose_server(action, labels)](RoleMachine& machine) {
       machine.handle_witness_choice(server);
     };
   });
@@ -333,12 +391,13 @@ void RoleExecutor::perform(const action::FetchWitnessLog& action) {
 }
 
 void RoleExecutor::perform(const action::ReviewStandby& action) {
-  start_request([&context = context_, action]() -> Event {
-    const Result<StandbyPlacement> result = context.peers.review_standby(
-        action.server, action.is_inherited ? context.links.get_link_count() : 0);
-    return [placement = result.ok() ? *result : StandbyPlacement::kProvisional](
-               RoleMachine& machine) { machine.handle_standby_review(placement); };
-  });
+  start_request(
+      [&context = context_, action, labels = machine_.get_record().required_labels]() -> Event {
+        const Result<StandbyPlacement> result = context.peers.review_standby(
+            action.server, action.is_inherited ? context.links.get_link_count() : 0, labels);
+        return [placement = result.ok() ? *result : StandbyPlacement::kProvisional](
+                   RoleMachine& machine) { machine.handle_standby_review(placement); };
+      });
 }
 
 void RoleExecutor::perform(const action::SendRecord& action) {
@@ -360,9 +419,18 @@ void RoleExecutor::perform(const action::AvoidServer& action) {
 }
 
 void RoleExecutor::perform(const action::CloseFeed& /*action*/) {
-  if (feed_) {
-    std::exchange(feed_, nullptr)->close();
+  if (!feed_) {
+    return;
   }
+  // The former owner has attached while the takeover's write was pending. It reads no record while
+  // its feed seems to follow, and a hint may be lost.
+  const AccountRecord& record = machine_.get_record();
+  if (machine_.get_role() == CopyRole::kOwner && !received_handover_ && !feed_->is_closed()) {
+    feed_->reject(make_error(ErrorCode::kStaleEpoch,
+                             "the standby has taken over: account={} current_epoch={}", record.name,
+                             to_number(record.epoch)));
+  }
+  std::exchange(feed_, nullptr)->close();
 }
 
 void RoleExecutor::perform(const action::BeginOwnership& action) {
@@ -370,7 +438,8 @@ void RoleExecutor::perform(const action::BeginOwnership& action) {
     acknowledge_handover();
   }
   TDB_CHECK(!feed_ && !replicas_, "account={}", machine_.get_record().name);
-  replicas_.emplace(context_, copies_.get_named_copy(), action.follows_handover, actor_);
+  replicas_ = std::make_unique<ReplicaSet>(context_, copies_.get_named_copy(),
+                                           action.follows_handover, actor_);
   replicas_->update_feeds(machine_.get_record(), machine_.is_current(), /*is_serving=*/false);
 }
 
@@ -378,6 +447,7 @@ void RoleExecutor::perform(const action::SetQuorum& action) {
   get_account().set_epoch(action.epoch);
   get_account().set_redundancy(action.redundancy);
   replicas_->set_required_copies(action.required_copies, action.holds_commits);
+  replicas_->get_quorum().set_paused(action.is_paused);
 }
 
 void RoleExecutor::perform(const action::StartServing& /*action*/) {

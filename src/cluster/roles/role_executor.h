@@ -57,6 +57,8 @@ class RoleExecutor {
   CommitWatermark get_inherited_log() const;
   bool are_standbys_degraded() const;
   Departure find_departure();
+  // The servers of the candidates whose copies an owner may wait for instead of making new ones.
+  std::vector<std::string> list_absent_servers();
   // Runs `request` in the background, and dispatches the event that it returns.
   void start_request(std::function<Event()> request);
   txn::Account& get_account() const { return *copies_.get_named_copy(); }
@@ -95,7 +97,7 @@ class RoleExecutor {
   LocalCopies& copies_;
   std::shared_ptr<RouteEntry> route_;
   std::shared_ptr<IncomingFeed> feed_;
-  std::optional<ReplicaSet> replicas_;
+  std::unique_ptr<ReplicaSet> replicas_;             // Only an owner has one.
   std::shared_ptr<ReadConfirmer> handed_over_term_;  // Until the next owner attaches.
   TimePoint observation_time_ = kNoDeadline;  // When the observation changes without a wake-up.
   std::optional<TimePoint> detach_time_;      // Since when the standby has had no feed.

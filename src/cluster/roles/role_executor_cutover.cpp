@@ -25,7 +25,8 @@ Result<bool> RoleExecutor::send_probe(bool is_first) {
   TDB_ASSIGN(const auto transactions, get_account().get_transactions());
   probed_transactions_ = transactions;
   txn::AdvanceExport exported = transactions->export_ahead(is_first);
-  replicas_->get_following_feed(record.move->destination).send_probe(std::move(exported.bytes));
+  replicas_->get_following_feed(record.move->destination)
+      .send_probe(std::move(exported.bytes), /*warms_replica=*/is_first);
   return !exported.is_complete;
 }
 

@@ -16,8 +16,8 @@ namespace tenantdb::cluster {
 // Why an owner should move its account away.
 enum class Departure : std::uint8_t {
   kNone,
-  kToStandby,    // Its server is stopping, its disk is degraded, or its copy must be rebuilt.
-  kToAnyServer,  // Its server is draining.
+  kToStandby,    // Its server is stopping, cordoned or degraded, or its copy must be rebuilt.
+  kToAnyServer,  // Its server is draining, or lacks a required label.
   kByFailover,   // Its disk is too slow for a cutover.
 };
 
@@ -29,7 +29,10 @@ struct Observation {
   CopyHealth health = CopyHealth::kIntact;  // Of the copy that the record names.
   bool is_synced = true;                    // Its whole log is durable.
   Sequence sequenced{};
+  Sequence durable{};
   Sequence committed{};
+  Sequence acknowledged{};  // By an owner's required copies. Commits through it will complete.
+  std::optional<CopyId> reusable_copy;  // See LocalCopies; only while the copy is retired.
   bool is_disk_hung = false;
   bool has_unconfirmed_disk = false;  // See Registration.
   Departure departure = Departure::kNone;
@@ -56,7 +59,7 @@ struct Command {
     kPurge,
     kRecover,
     kRename,
-    kSetCopyCount,
+    kSetPlacement,
     kPromoteRestoredCopy
   };
 
@@ -67,7 +70,7 @@ struct Command {
   std::optional<DropState> expected_drop;
   std::string name;               // For kRename.
   std::optional<DropState> drop;  // For kRename.
-  int copy_count = 0;             // For kSetCopyCount; as in AccountRecord.
+  PlacementChange placement;      // For kSetPlacement.
   CopyLocation witness;           // For kPromoteRestoredCopy.
 };
 
@@ -99,6 +102,9 @@ struct ChooseServer {  // handle_server_choice()
 };
 struct ChooseWitness {        // handle_witness_choice()
   std::string failed_server;  // It has just failed as a member. May be empty.
+  // Those that have failed as members since the account's last commit.
+  std::vector<std::string> tried_servers;
+  bool commits_alone = false;  // No commit waits for the result.
 };
 struct FetchWitnessLog {  // handle_witness_fetch()
   WitnessFetch purpose = WitnessFetch::kCheck;
@@ -130,6 +136,7 @@ struct SetQuorum {
   Epoch epoch{};
   std::vector<CopyId> required_copies;
   bool holds_commits = false;  // They wait although no copy is required.
+  bool is_paused = false;      // Further acknowledgements complete no commit.
   txn::Redundancy redundancy;
 
   bool operator==(const SetQuorum&) const = default;

@@ -62,6 +62,7 @@ RoleMachine::RoleMachine(const ClusterOptions& options, std::string server, Acco
       poll_time_(now + options.standby_timeout),
       poll_interval_(options.retry_interval) {
   if (get_role() == CopyRole::kRetired) {
+    may_rejoin_ = restart_health == CopyHealth::kIntact;
     enter_state(kRetired);
   }
 }
@@ -109,6 +110,7 @@ void RoleMachine::enter_state(RoleState next) {
   if (!is_active_owner(next)) {
     ownership_.reset();
   }
+  has_diverged_ = false;
   takeover_time_ = kNoDeadline;
   poll_interval_ = options_.retry_interval;
   poll_time_ =
@@ -182,6 +184,7 @@ TimePoint RoleMachine::advance() {
     case kAttaching:
     case kServing:
       advance_owner();
+      resume_commits();
       break;
     case kFenced:
       break;
@@ -244,13 +247,16 @@ void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool 
     return;
   }
   const bool was_owner = get_role() == CopyRole::kOwner;
+  const bool was_candidate = get_role() == CopyRole::kCandidate;
   const bool has_same_copy =
       exists && find_copy_id(*record, server_) == find_copy_id(record_, server_);
   const bool has_other_owner = exists && record->owner != record_.owner;
   is_dropped_ = !exists;
   if (exists) {
     // The witness's predecessor has missed the commits since its removal.
-    is_current_ &= !(record->is_owner_incomplete && record->owner.server == server_ && !was_owner);
+    const bool may_lack_commits =
+        (record->is_owner_incomplete && !was_owner) || (record->witness && was_candidate);
+    is_current_ &= !(may_lack_commits && record->owner.server == server_);
     record_ = *record;
   }
   if (!has_same_copy) {
@@ -260,6 +266,7 @@ void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool 
     }
   }
   const CopyRole role = get_role();
+  may_rejoin_ &= role == CopyRole::kRetired;
   if (role == CopyRole::kRetired) {
     enter_state(kRetired);
   } else if (role != CopyRole::kOwner && state_ != kConfirming) {
@@ -386,6 +393,13 @@ void RoleMachine::require_confirmation(CopyHealth health) {
   enter_state(kConfirming);
 }
 
+void RoleMachine::handle_diverged_history() {
+  if (state_ == kServing) {
+    require_confirmation(CopyHealth::kIntact);
+    has_diverged_ = true;
+  }
+}
+
 void RoleMachine::advance_confirming() {
   const CopyHealth health = std::max(unconfirmed_health_, input_.health);
   const CopyRole role = get_role();
@@ -393,6 +407,10 @@ void RoleMachine::advance_confirming() {
   if (role == CopyRole::kCandidate && allows_handover(record_) && health != CopyHealth::kMissing) {
     end_confirmation();
     return advance_following();
+  }
+  // After a takeover, the new owner repeats the comparison.
+  if (has_diverged_ && role == CopyRole::kOwner && health == CopyHealth::kIntact && is_current_) {
+    return write_record(require_recovery(record_), RecordChange::kConfirmation);
   }
   const AccountRecord next = confirm_record(record_, server_, health, successor_);
   std::string message;
@@ -502,6 +520,11 @@ void RoleMachine::take_over() {
 
 // No feed brings a retired copy newer records.
 void RoleMachine::advance_retired() {
+  may_rejoin_ &= input_.reusable_copy && can_rejoin(record_, options_.copy_count);
+  if (may_rejoin_) {
+    write_record(add_candidate(record_, {server_, *input_.reusable_copy}), RecordChange::kOther,
+                 fmt::format("reusing a retired copy: account={}", record_.name));
+  }
   if (check_timer(poll_time_) && can_send_request()) {
     poll_time_ = input_.now + options_.placement_interval;
     read_record();
@@ -548,9 +571,10 @@ std::optional<Result<void>> RoleMachine::advance_command() {
                         record_.name);
     }
     write_record(cancel_move(record_), RecordChange::kCommand);
-  } else if (command_->kind == kSetCopyCount) {
+  } else if (command_->kind == kSetPlacement) {
     AccountRecord next = record_;
-    next.copy_count = command_->copy_count;
+    next.copy_count = command_->placement.copy_count.value_or(next.copy_count);
+    next.required_labels = command_->placement.required_labels.value_or(next.required_labels);
     write_record(std::move(next), RecordChange::kCommand);
   } else if (!ownership_) {
     return make_error(ErrorCode::kUnavailable, "the owner does not serve yet: account={}",

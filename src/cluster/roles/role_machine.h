@@ -94,6 +94,9 @@ class RoleMachine {
   void handle_command(Command command);
   // The serving copy lacks acknowledged commits. The standby takes over, or an operator must act.
   void handle_missing_commits() { require_confirmation(CopyHealth::kOutdated); }
+  // So do all other copies: the account stops until an operator recovers it. Ignored unless this
+  // copy is in kServing.
+  void handle_diverged_history();
   void handle_stop();
 
   void handle_directory_reply(const Result<DirectoryReply>& reply);
@@ -121,6 +124,9 @@ class RoleMachine {
   struct WitnessResults {
     std::optional<std::string> chosen_server;
     TimePoint choice_expiry_time = TimePoint::min();
+    // The servers that have failed as members while the committed sequence was `tried_sequence`.
+    std::vector<std::string> tried_servers;
+    Sequence tried_sequence{};
     // The rest describe the latest fetch.
     WitnessFetch purpose = WitnessFetch::kCheck;
     Revision revision = kAbsent;
@@ -148,6 +154,9 @@ class RoleMachine {
     TimePoint witness_time = TimePoint::min();    // Likewise, for an account without a witness.
     TimePoint exclusion_time = TimePoint::min();  // An excluded standby stays until then.
     bool has_found_no_witness = false;
+    bool is_paused = false;  // See pause_commits().
+    bool is_awaiting_pause = false;
+    TimePoint pause_end_time;  // A directory that accepts no writes must not stop the account.
     TimePoint begin_time;
     TimePoint protection_time = TimePoint::min();  // Until then, commits wait for a first standby.
     TimePoint start_time = TimePoint::min();       // Serving is not attempted before it.
@@ -220,9 +229,14 @@ class RoleMachine {
   bool is_unprotected() const;
   // Whether it will stay so until another server is available.
   bool refuses_commits() const;
+  bool is_committing_alone() const;
   // Adds a witness to `next` if that needs one, with the log after the committed records, which
   // `predecessor` holds. Returns false until a server has been chosen.
   bool add_witness(AccountRecord& next, CopyId predecessor, const std::string& failed_server);
+  // Returns true once no commit can complete until the next write has its result, or is overdue.
+  bool pause_commits();
+  void resume_commits();
+  void choose_witness(const std::string& failed_server);
   void replace_witness();
   // These return whether the copy may go on to take over, to own the account, or to be recovered.
   bool check_witness_log();
@@ -252,7 +266,10 @@ class RoleMachine {
   bool is_dropped_ = false;
   bool is_stopped_ = false;
   bool is_current_ = false;
+  // This process has found its intact copy retired, and has yet to make it a candidate again.
+  bool may_rejoin_ = false;
   CopyHealth unconfirmed_health_;  // In kConfirming.
+  bool has_diverged_ = false;      // In kConfirming.
   std::string successor_;  // In kConfirming: the standby whose log is ahead, if one is known.
   std::optional<Ownership> ownership_;           // In kAttaching, kServing and kFenced.
   TimePoint takeover_time_ = kNoDeadline;        // In kFollowing, after an unanswered hand-over.

@@ -45,6 +45,7 @@ void RoleMachine::update_quorum() {
     quorum.required_copies.push_back(ownership_->promoted_candidate->copy_id);
   }
   quorum.holds_commits = is_unprotected();
+  quorum.is_paused = ownership_->is_paused;
   quorum.redundancy = {.is_last_full_copy = quorum.required_copies.empty(),
                        .refuses_commits = refuses_commits()};
   if (record_.witness) {
@@ -127,7 +128,7 @@ void RoleMachine::advance_owner() {
     next.commits_alone &= view.witness != WitnessState::kReady;
     write_record(std::move(next));
   }
-  if (state_ == RoleState::kServing) {
+  if (state_ == RoleState::kServing && !ownership_->is_awaiting_pause) {
     review_standby();
     advance_move();
   }
@@ -200,7 +201,8 @@ OwnerView RoleMachine::make_owner_view() {
 
 void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView& view) {
   const std::string& server = decision.server;
-  if (decision.action == OwnerAction::kStartServing && check_timer(ownership_->start_time)) {
+  if (decision.action == OwnerAction::kStartServing && !ownership_->is_paused &&
+      check_timer(ownership_->start_time)) {
     return emit(action::StartServing{});
   }
   if (decision.action == OwnerAction::kCancelPromotion && !has_unanswered_write()) {
@@ -295,7 +297,8 @@ void RoleMachine::renew_candidate(const std::string& server) {
 void RoleMachine::move_away() {
   ownership_->choice_time = input_.now + options_.placement_interval;
   for (const ReplicaView& replica : input_.replicas) {
-    if (replica.following_feed && !replica.feed.is_peer_draining) {
+    if (replica.following_feed && !replica.feed.is_peer_draining &&
+        !replica.feed.is_peer_cordoned) {
       return write_move(replica.location.server, RecordChange::kOther);
     }
   }

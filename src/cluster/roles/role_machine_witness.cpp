@@ -27,6 +27,10 @@ bool RoleMachine::is_unprotected() const {
          !(record_.commits_alone && options_.allows_commits_alone);
 }
 
+bool RoleMachine::is_committing_alone() const {
+  return ownership_ && record_.commits_alone && !record_.witness && !is_unprotected();
+}
+
 bool RoleMachine::refuses_commits() const {
   return is_unprotected() && !options_.allows_commits_alone && ownership_->has_found_no_witness;
 }
@@ -79,8 +83,10 @@ bool RoleMachine::add_witness(AccountRecord& next, CopyId predecessor,
   }
   if (input_.now >= witness_results_.choice_expiry_time ||
       witness_results_.chosen_server == failed_server) {
-    request_ = Request{};
-    emit(action::ChooseWitness{failed_server});
+    choose_witness(failed_server);
+    return false;
+  }
+  if (witness_results_.chosen_server && !pause_commits()) {
     return false;
   }
   std::optional<Witness> witness;
@@ -93,11 +99,48 @@ bool RoleMachine::add_witness(AccountRecord& next, CopyId predecessor,
         witness ? TimePoint::min() : input_.now + options_.placement_interval;
   }
   if (witness || !next.commits_alone) {
-    next.min_owner_sequence = input_.committed;
+    // Until it serves, a copy does not know which of its last records an owner has committed.
+    next.min_owner_sequence = is_serving() ? input_.committed : input_.durable;
   }
   next = assign_witness(std::move(next), std::move(witness), options_.allows_commits_alone);
   witness_results_.choice_expiry_time = TimePoint::min();
   return true;
+}
+
+// A later commit through the leaving member would be neither within the record's
+// `min_owner_sequence` nor on the new witness, so a restart from an old image could miss it.
+bool RoleMachine::pause_commits() {
+  if (!ownership_ || ownership_->quorum.required_copies.empty()) {
+    return true;
+  }
+  if (std::exchange(ownership_->is_paused, true) && input_.committed >= input_.acknowledged) {
+    ownership_->pause_end_time = input_.now + options_.standby_timeout;
+    return true;
+  }
+  ownership_->is_awaiting_pause = true;
+  update_quorum();
+  check_timer(input_.now + 1ms);
+  return false;
+}
+
+void RoleMachine::resume_commits() {
+  if (ownership_ && ownership_->is_paused && !std::exchange(ownership_->is_awaiting_pause, false) &&
+      (!has_unanswered_write() || check_timer(ownership_->pause_end_time))) {
+    ownership_->is_paused = false;
+    update_quorum();
+  }
+}
+
+void RoleMachine::choose_witness(const std::string& failed_server) {
+  std::vector<std::string>& tried_servers = witness_results_.tried_servers;
+  if (std::exchange(witness_results_.tried_sequence, input_.committed) != input_.committed) {
+    tried_servers.clear();
+  }
+  if (!failed_server.empty() && std::ranges::count(tried_servers, failed_server) == 0) {
+    tried_servers.push_back(failed_server);
+  }
+  request_ = Request{};
+  emit(action::ChooseWitness{failed_server, tried_servers, is_committing_alone()});
 }
 
 void RoleMachine::handle_witness_choice(const Result<std::optional<std::string>>& server) {
@@ -105,7 +148,7 @@ void RoleMachine::handle_witness_choice(const Result<std::optional<std::string>>
   if (server.ok()) {
     witness_results_.chosen_server = *server;
     witness_results_.choice_expiry_time = input_.now + kResultLifetime;
-  } else if (ownership_ && record_.commits_alone && !record_.witness && !is_unprotected()) {
+  } else if (is_committing_alone()) {
     ownership_->witness_time = input_.now + options_.placement_interval;
   } else {
     retry_time_ = input_.now + options_.retry_interval;
@@ -212,8 +255,12 @@ bool RoleMachine::check_restarted_log() {
     require_confirmation(CopyHealth::kOutdated);
     return false;
   }
-  // Without the witness, it knows as much as an owner that has committed alone.
-  if (!record_.witness || (has_result && (result.ok() || result.has_error(ErrorCode::kNotFound)))) {
+  // A witness without a log has acknowledged nothing, or has lost its disk. A silent one may hold
+  // commits that this copy lacks, and only a standby can answer in its place.
+  const bool is_conclusive =
+      result.ok() || result.has_error(ErrorCode::kNotFound) ||
+      (result.has_error(ErrorCode::kUnavailable) && !record_.standbys.empty());
+  if (!record_.witness || (has_result && is_conclusive)) {
     return true;
   }
   if (can_send_request() && check_timer(witness_results_.fetch_time)) {

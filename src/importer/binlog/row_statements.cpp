@@ -8,17 +8,19 @@ namespace tenantdb::importer {
 namespace {
 
 // Without a key, any one of the rows that are identical to `row` will do.
-void append_condition(std::string& output, const Table& table, const RowImage& row) {
+void append_condition(std::string& output, const Table& table, const RowImage& row,
+                      bool includes_generated = false) {
   const bool has_key = std::ranges::any_of(table.columns, &Column::is_key);
   std::string_view separator = " WHERE ";
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
     const Column& column = table.columns[index];
-    if (has_key ? !column.is_key : column.is_generated) {
+    const bool is_checked = includes_generated && column.is_generated && !column.is_virtual;
+    if (!is_checked && (has_key ? !column.is_key : column.is_generated)) {
       continue;
     }
     output.append(std::exchange(separator, " AND ")).append(column.quoted_name);
     append_literal(output += row[index] ? "=" : "<=>", column, row[index]);
-    if (!has_key && column.format == ValueFormat::kText) {
+    if ((!has_key || is_checked) && column.format == ValueFormat::kText) {
       // The first comparison can use an index, but also matches other spellings.
       output.append(" AND BINARY ").append(column.quoted_name);
       append_literal(output += "<=>", {.format = ValueFormat::kBinary}, row[index]);
@@ -58,6 +60,12 @@ void append_update(std::string& output, const Table& table, const RowImage& befo
     }
   }
   append_condition(output, table, before);
+}
+
+void append_generated_check(std::string& output, const Table& table, const RowImage& row) {
+  const auto column = std::ranges::find(table.columns, false, &Column::is_generated);
+  output += fmt::format("UPDATE {0} SET {1}={1}", table.quoted_name, column->quoted_name);
+  append_condition(output, table, row, /*includes_generated=*/true);
 }
 
 void append_delete(std::string& output, const Table& table, const RowImage& row) {

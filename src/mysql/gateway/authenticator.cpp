@@ -3,7 +3,9 @@
 #include <limits>
 #include <optional>
 
+#include "mysql/gateway/connection_state.pb.h"
 #include "mysql/protocol/constants.h"
+#include "sql/access/login_namespace.h"
 #include "sql/parser/dialect.h"
 
 namespace tenantdb::mysql {
@@ -28,12 +30,33 @@ std::unique_ptr<RoutedSession> Authenticator::perform_handshake() {
   if (context_.options.require_tls && !channel_.is_private()) {
     return refuse_login(kTlsRequired, "Connections using insecure transport are prohibited");
   }
-  return authenticate(parse_handshake_response(*payload), deadline);
+  std::unique_ptr<RoutedSession> session =
+      authenticate(parse_handshake_response(*payload), deadline);
+  if (session != nullptr && login_.requests_compression) {
+    if (!channel_.flush()) return nullptr;
+    channel_.start_compression();
+  }
+  return session;
 }
 
 std::unique_ptr<RoutedSession> Authenticator::change_user(std::string_view arguments) {
   return authenticate(parse_change_user(arguments, login_),
                       context_.runtime.now() + context_.options.handshake_timeout);
+}
+
+void Authenticator::export_state(wire::ConnectionState& state) const {
+  state.set_challenge(challenge_.data(), challenge_.size());
+  state.set_login_revocation_count(revocation_count_);
+}
+
+void Authenticator::import_state(const wire::ConnectionState& state, const SessionHeader& header) {
+  state.challenge().copy(challenge_.data(), challenge_.size());
+  revocation_count_ = state.login_revocation_count();
+  session_id_ = to_number(header.identity.session_id);
+  account_id_ = header.account_id;
+  login_ = {.capabilities = header.capabilities,
+            .collation_id = header.identity.collation_id,
+            .user = header.identity.login_name};
 }
 
 // The greeting precedes the login, so the id cannot come from the account's owner. It is random to
@@ -52,6 +75,8 @@ Result<std::string_view> Authenticator::exchange_greeting(TimePoint deadline) {
   const bool offers_tls = context_.options.tls_context != nullptr;
   write_greeting(channel_.get_writer(),
                  {sql::kServerVersion, get_connection_id(), get_challenge(), offers_tls});
+  TDB_TRY(channel_.flush());
+  TDB_TRY(channel_.read_proxy_header(deadline));
   TDB_ASSIGN(const std::string_view payload, read_next_packet(deadline));
   if (!offers_tls || !is_tls_request(payload)) {
     return payload;
@@ -65,12 +90,7 @@ std::unique_ptr<RoutedSession> Authenticator::authenticate(Result<LoginPacket> l
   if (!login) {
     return refuse_login(kBadHandshake, "Bad handshake: " + login.error().message);
   }
-  // PHP's mysqlnd would compress its commands although the greeting does not offer that.
-  if (login->requests_compression) {
-    return refuse_login(
-        kNotSupported,
-        "Protocol compression is not supported; connect without the client's compression option");
-  }
+
   login_ = std::move(*login);
   // The owner enforces REQUIRE SSL by this flag, so it must not be the client's claim.
   login_.capabilities &= ~kClientSsl;
@@ -85,7 +105,8 @@ std::unique_ptr<RoutedSession> Authenticator::authenticate(Result<LoginPacket> l
                         fmt::format("Bad handshake: auth_response_bytes={} expected_bytes={}",
                                     login_.auth_response.size(), kChallengeBytes));
   }
-  if (login_.user.empty() || login_.user.size() > kMaxLoginNameBytes) {
+  if (login_.user.empty() || login_.user.size() > kMaxLoginNameBytes ||
+      login_.user.find(sql::kNamespaceSeparator) != std::string::npos) {
     return deny_access();
   }
   return open_session();
@@ -100,11 +121,13 @@ Result<void> Authenticator::switch_auth_plugin(TimePoint deadline) {
 std::unique_ptr<RoutedSession> Authenticator::open_session() {
   const std::string credentials = std::string(get_challenge()) + login_.auth_response;
   const PacketWriter::Mark reply_start = channel_.get_writer().get_mark();
+  const std::string directory_name =
+      sql::make_directory_name(context_.options.login_namespace, login_.user);
   std::optional<AccountId> refusing_account;
   // A cached login may since have passed to another account, so a refusal is checked once.
   for (const auto lookup : {cluster::LoginLookup::kCached, cluster::LoginLookup::kRefreshed}) {
     auto account = context_.router.resolve_login(
-        login_.user, lookup, context_.runtime.now() + context_.options.routing_timeout);
+        directory_name, lookup, context_.runtime.now() + context_.options.routing_timeout);
     if (account.has_error(ErrorCode::kNotFound) ||
         (account && (*account)->get_account_id() == refusing_account)) {
       break;

@@ -2,7 +2,9 @@
 
 #include "base/resources/session_meter.h"
 #include "base/task.h"
+#include "mysql/protocol/compressed_stream.h"
 #include "mysql/protocol/constants.h"
+#include "net/proxy_protocol.h"
 #include "net/tls.h"
 
 namespace tenantdb::mysql {
@@ -16,13 +18,55 @@ ClientChannel::ClientChannel(const Context& context, net::Stream& socket)
   if (is_unix_socket_) {
     client_host_ = "localhost";
   } else if (auto parts = net::split_address(address)) {
-    client_host_ = std::move(parts->host);
-    // A dual-stack listener shows an IPv4 client with an IPv6 address.
-    constexpr std::string_view kMappedPrefix = "::ffff:";
-    if (client_host_.starts_with(kMappedPrefix) && client_host_.find('.') != std::string::npos) {
-      client_host_.erase(0, kMappedPrefix.size());
-    }
+    set_client_host(std::move(parts->host));
   }
+}
+
+void ClientChannel::set_client_host(std::string host) {
+  client_host_ = std::move(host);
+  // A dual-stack listener shows an IPv4 client with an IPv6 address.
+  constexpr std::string_view kMappedPrefix = "::ffff:";
+  if (client_host_.starts_with(kMappedPrefix) && client_host_.find('.') != std::string::npos) {
+    client_host_.erase(0, kMappedPrefix.size());
+  }
+}
+
+Result<void> ClientChannel::read_proxy_header(TimePoint deadline) {
+  TDB_TRY(reader_.fill_buffer(kFrameHeaderBytes, deadline));
+  if (!net::starts_with_proxy_header(reader_.get_buffered_bytes())) [[likely]]
+    return {};
+  const auto refuse_header = [this](ErrorNumber number,
+                                    const std::string& message) -> Result<void> {
+    get_writer().set_sequence_id(get_writer().get_sequence_id() + 1);  // The login packet follows.
+    write_error(get_writer(), number, message);
+    TDB_TRY(flush());
+    return Error{ErrorCode::kPermissionDenied, message};
+  };
+  if (!net::is_in_networks(client_host_, context_.options.proxy_protocol_networks)) {
+    return refuse_header(kHostNotAllowed,
+                         fmt::format("Proxy header is not accepted from {}", client_host_));
+  }
+  while (true) {
+    const std::string_view bytes = reader_.get_buffered_bytes();
+    auto header = net::parse_proxy_header(bytes);
+    if (!header) return refuse_header(kBadHandshake, "Bad handshake: " + header.error().message);
+    if (header->byte_count > bytes.size()) {
+      TDB_TRY(reader_.fill_buffer(header->byte_count, deadline));
+      continue;
+    }
+    reader_.consume_bytes(header->byte_count);
+    if (!header->client_host.empty()) {
+      set_client_host(std::move(header->client_host));
+      is_unix_socket_ = false;
+    }
+    return {};
+  }
+}
+
+void ClientChannel::start_compression() {
+  compressed_stream_ = make_compressed_stream(get_outermost_stream(), reader_.get_buffered_bytes());
+  reader_.switch_stream(*compressed_stream_);
+  reader_.ignore_sequence_ids();
 }
 
 Result<std::string_view> ClientChannel::read_packet(std::uint8_t sequence_id, std::size_t max_bytes,
@@ -74,7 +118,8 @@ Result<void> ClientChannel::reserve_command(std::size_t byte_count,
 }
 
 Result<std::optional<std::string>> ClientChannel::read_file(std::size_t max_bytes,
-                                                            BufferReservation& reservation) {
+                                                            BufferReservation& reservation,
+                                                            SpooledFile& large_file) {
   TDB_TRY(flush());
   std::optional<std::string> contents(std::in_place);
   std::uint64_t file_bytes = 0;
@@ -86,18 +131,26 @@ Result<std::optional<std::string>> ClientChannel::read_file(std::size_t max_byte
       break;
     }
     file_bytes += part.size();
-    if (contents && file_bytes <= max_bytes && reservation.try_resize(file_bytes) &&
-        SessionMeter::get_current()->admit_request(file_bytes)) {
+    if (contents && file_bytes > max_bytes) {
+      large_file.append_bytes(std::exchange(*contents, {}).append(part));
+      reservation.try_resize(0);
+    } else if (contents && reservation.try_resize(file_bytes) &&
+               SessionMeter::get_current()->admit_request(file_bytes)) {
       contents->append(part);
     } else {
       contents.reset();
     }
   }
   if (!contents) {
-    write_error(get_writer(), file_bytes > max_bytes ? kPacketTooLarge : kOutOfResources,
-                fmt::format("The file of LOAD DATA exceeds 'max_allowed_packet' or the account's "
-                            "buffers: file_bytes={} max_bytes={} max_account_bytes={}",
-                            file_bytes, max_bytes, context_.buffer_budget.get_max_account_bytes()));
+    write_error(get_writer(), kOutOfResources,
+                fmt::format("The file of LOAD DATA exceeds the account's buffers: file_bytes={} "
+                            "max_account_bytes={}",
+                            file_bytes, context_.buffer_budget.get_max_account_bytes()));
+  } else if (!large_file.get_status()) {
+    write_error(get_writer(), kOutOfResources,
+                fmt::format("Cannot store the file of LOAD DATA: file_bytes={}: {}", file_bytes,
+                            large_file.get_status().error().message));
+    contents.reset();
   }
   return contents;
 }
@@ -107,7 +160,7 @@ Result<void> ClientChannel::flush() {
   if (writer.get_bytes().empty()) {
     return {};
   }
-  net::Stream& stream = tls_stream_ != nullptr ? *tls_stream_ : socket_;
+  net::Stream& stream = get_outermost_stream();
   // The timeout applies to each piece, so that it does not limit the time for a large row.
   constexpr std::size_t kPieceBytes = 2 * kFlushThresholdBytes;
   const std::string_view bytes = writer.get_bytes();

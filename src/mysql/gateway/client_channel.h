@@ -9,6 +9,7 @@
 
 #include "mysql/backend.h"
 #include "mysql/context.h"
+#include "mysql/gateway/spooled_file.h"
 #include "mysql/protocol/packet_reader.h"
 #include "mysql/protocol/replies.h"
 #include "net/network.h"
@@ -28,12 +29,21 @@ class ClientChannel final : public ReplyChannel {
   // The next two require a SessionMeter::Request.
   // Reads the packet that starts a command, having reserved its memory.
   Result<std::string_view> read_command(BufferReservation& reservation);
-  // Sends the pending request for a file, and reads the file. If it exceeds `max_bytes` or the
-  // account's budget, discards it, writes the error packet and returns nothing.
+  // Sends the pending request for a file, and returns the file. One above `max_bytes` goes into
+  // `large_file` instead. If it exceeds the account's budget, discards it, writes the error packet
+  // and returns nothing.
   Result<std::optional<std::string>> read_file(std::size_t max_bytes,
-                                               BufferReservation& reservation);
+                                               BufferReservation& reservation,
+                                               SpooledFile& large_file);
   Result<void> flush() override;
 
+  // Consumes a header of the PROXY protocol, if one is next, and adopts its client's address. For
+  // an invalid one, or one from another network than those configured, it also sends the error
+  // packet.
+  Result<void> read_proxy_header(TimePoint deadline);
+  // Requires: nothing is left to flush.
+  void start_compression();
+  bool uses_compression() const { return compressed_stream_ != nullptr; }
   // Requires: the server has a TLS context.
   void start_tls();
   // Whether nobody else can read the traffic.
@@ -43,8 +53,21 @@ class ClientChannel final : public ReplyChannel {
   net::Stream& get_socket() const { return socket_; }
   // An IP address, or "localhost" for a Unix socket.
   const std::string& get_client_host() const { return client_host_; }
+  // For a transferred connection, whose PROXY header another process has read.
+  void restore_client_host(std::string host) {
+    is_unix_socket_ = is_unix_socket_ && host == client_host_;
+    client_host_ = std::move(host);
+  }
+  // Whether the socket alone continues the connection, in any process.
+  bool can_transfer() const {
+    return !uses_compression() && !uses_tls() && reader_.get_buffered_bytes().empty();
+  }
 
  private:
+  void set_client_host(std::string host);
+  net::Stream& get_outermost_stream() const {
+    return uses_compression() ? *compressed_stream_ : uses_tls() ? *tls_stream_ : socket_;
+  }
   Result<void> reserve_command(std::size_t byte_count, BufferReservation& reservation);
   // Discards the packet that the reader has refused, and answers it.
   Error refuse_packet(ErrorNumber number, std::string message, TimePoint deadline);
@@ -54,6 +77,7 @@ class ClientChannel final : public ReplyChannel {
   std::string client_host_;
   bool is_unix_socket_ = false;
   std::unique_ptr<net::Stream> tls_stream_;
+  std::unique_ptr<net::Stream> compressed_stream_;
   PacketReader reader_;
 };
 

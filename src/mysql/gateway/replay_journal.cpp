@@ -44,7 +44,7 @@ void ReplayJournal::append_request(Request request, const Response& response) {
   request.trace = response.trace;
   request.is_outcome_only = false;
   const std::size_t statement_bytes = request.get_statement_text().size();
-  if (request.trace.empty()) {
+  if (request.trace.empty() || request.file_parts != nullptr) {
     discard_requests();
   } else if (try_reserve(statement_bytes + request.data.size() + request.trace.size())) {
     encode_request({request}, message_);
@@ -71,6 +71,16 @@ std::string ReplayJournal::encode() const {
   fields.set_progress(progress_);
   fields.set_requests(requests_);
   return fields.SerializeAsString();
+}
+
+void ReplayJournal::import_journal(TransactionId id, const std::string& bytes) {
+  transaction_id_ = id;
+  if (wire::Journal fields; fields.ParseFromString(bytes)) {
+    settings_ = fields.has_settings() ? std::optional(fields.settings()) : std::nullopt;
+    progress_ = fields.progress();
+    requests_ = fields.requests();
+    try_reserve(0);
+  }
 }
 
 bool ReplayJournal::try_reserve(std::size_t added_bytes) {

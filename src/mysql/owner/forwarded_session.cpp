@@ -5,6 +5,7 @@
 #include "base/resources/session_meter.h"
 #include "base/task_group.h"
 #include "mysql/forwarding.h"
+#include "mysql/gateway/spooled_file.h"
 #include "mysql/owner/hosted_session.h"
 #include "mysql/owner/reply_trace.h"
 #include "mysql/split_messages.h"
@@ -14,7 +15,7 @@ namespace {
 
 constexpr Duration kStreamPollInterval = 50ms;
 
-class ForwardedSession final : private ReplyChannel {
+class ForwardedSession final : private ReplyChannel, private GatewayStream {
  public:
   ForwardedSession(Context& context, net::RpcStream& stream, SessionHeader header,
                    net::PeerRole caller)
@@ -27,7 +28,7 @@ class ForwardedSession final : private ReplyChannel {
                  context_.registry.apply_kill(header_.account_id, {header_.identity.session_id});
                }),
         session_(
-            context, header_, [&stream] { stream.close(); }, caller) {
+            context, header_, [&stream] { stream.close(); }, caller, this) {
     ++context_.forwarded_session_count;
   }
   ~ForwardedSession() {
@@ -47,6 +48,27 @@ class ForwardedSession final : private ReplyChannel {
   }
 
  private:
+  // The connections of one outage recover one by one. For a further timeout, the first therefore
+  // reports a silence at which end_silent_sessions() neither ends it nor ends others for it.
+  Duration probe_gateway() override {
+    const Duration timeout = context_.options.gateway_timeout;
+    const Duration silence = stream_.probe_peer();
+    const TimePoint now = context_.runtime.now();
+    if (silence >= timeout / 2) {
+      recovery_time_ = now + timeout;
+    }
+    return now < recovery_time_ ? std::max(silence, timeout / 2) : silence;
+  }
+
+  // A running statement may finish and release its locks, which is better than starting it again.
+  bool time_out(bool is_waiting) override {
+    if ((is_executing_ && !is_waiting && !is_sending_rows_) || stream_.is_closed()) {
+      return false;
+    }
+    stream_.time_out();
+    return true;
+  }
+
   Result<void> serve_requests() {
     // Only kCancel or the end of the stream can arrive while a statement runs.
     stream_.set_idle_callback([this] {
@@ -72,6 +94,13 @@ class ForwardedSession final : private ReplyChannel {
         }
         continue;
       }
+      if (forwarded.request.kind == RequestKind::kFilePart) [[unlikely]] {
+        if (!file_) file_ = std::make_unique<SpooledFile>(context_, header_.account_id);
+        file_->append_bytes(forwarded.request.data);
+        continue;
+      }
+      const std::unique_ptr<SpooledFile> file = std::move(file_);
+      forwarded.request.file_parts = file.get();
       begin_request(forwarded);
       if (exceeds_session_limit(forwarded.request.kind)) {
         context_.counters.increment(&ServerStatistics::refused_connection_count);
@@ -145,7 +174,11 @@ class ForwardedSession final : private ReplyChannel {
   // A large row is split, so that the gateway need not hold all of it.
   Result<void> flush() override {
     std::string_view packets = get_writer().get_bytes();
-    const absl::Cleanup clear_writer = [this] { get_writer().clear(); };
+    is_sending_rows_ = true;
+    const absl::Cleanup end_flush = [this] {
+      is_sending_rows_ = false;
+      get_writer().clear();
+    };
     for (const std::string& trace : session_.get_traces()) {
       const std::string_view piece = packets.substr(0, ReplyTrace::kPieceBytes);
       packets.remove_prefix(piece.size());
@@ -192,12 +225,15 @@ class ForwardedSession final : private ReplyChannel {
 
   Context& context_;
   net::RpcStream& stream_;
+  TimePoint recovery_time_ = TimePoint::min();  // Used under the registry's lock.
   const SessionHeader header_;
   SessionMeter meter_;
-  HostedSession session_;
   std::atomic<bool> is_executing_ = false;
+  std::atomic<bool> is_sending_rows_ = false;
+  HostedSession session_;
   sql::PreparedStatement statement_;
   std::uint64_t sent_settings_version_ = 0;
+  std::unique_ptr<SpooledFile> file_;  // For the next request.
   std::string query_text_;
   std::string_view remaining_text_;  // The part of `query_text_` that has not run.
   SessionState state_;               // Its settings are empty between replies.

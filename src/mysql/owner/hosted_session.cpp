@@ -1,6 +1,7 @@
 #include "mysql/owner/hosted_session.h"
 
 #include "base/log.h"
+#include "base/resources/session_meter.h"
 #include "cluster/router.h"
 #include "mysql/owner/confirmed_reply.h"
 #include "mysql/owner/reply_trace.h"
@@ -183,9 +184,10 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
   TracedReply reply(request, *session_, confirmed_reply, traces_);
   Response response{.completion = Completion::kNotOwner};
   if (confirmed_reply.begin_request(request, session_.get(), make_summary())) [[likely]] {
-    response = confirmed_reply.finish_request(runs_statement(request.kind)
-                                                  ? run_statement(request, reply)
-                                                  : runner_->run_request(request, reply));
+    response = confirmed_reply.finish_request(
+        runs_statement(request.kind)               ? run_statement(request, reply)
+        : request.kind == RequestKind::kReadBinlog ? read_binlog(request, reply)
+                                                   : runner_->run_request(request, reply));
   }
   channel.raise_requested_timeout(session_->get_write_timeout());
   if (response.error_code != 0 && !handle_.wait_for_kill_commit(request.statement_number))
@@ -200,11 +202,16 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
   } else if (confirmed_reply.has_failed()) [[unlikely]] {
     runner_.reset();
   }
+  if (response.error_code != 0 && !is_cancelled_by_gateway_.exchange(false)) [[unlikely]] {
+    transactions_->clear_replacement_expiry(header_.identity.session_id);
+  }
   // A statement that may run again can still be killed. Any reply to a remote gateway can be lost.
   if (response.completion != Completion::kSuspended) [[likely]] {
     handle_.get_activity().set_statement(
         {}, context_.runtime.now(),
         has_reply(response.completion) && !handle_.is_forwarded() ? 0 : request.statement_number);
+  } else {
+    handle_.get_activity().copy_statement();  // The statement outlives `request`.
   }
   if (has_reply(response.completion)) {
     if (session_->get_transaction_id() == TransactionId{} || !session_->is_statement_replayable()) {
@@ -246,7 +253,8 @@ Result<Response> HostedSession::log_in(const Request& request, ReplyChannel& cha
 
 Result<Response> HostedSession::admit_login(const Request& request, ReplyChannel& channel) {
   TDB_ASSIGN(const LoginVerdict verdict,
-             authenticate_login(*transactions_, context_.runtime, header_, request.data));
+             authenticate_login(*transactions_, context_.runtime, context_.host_names, header_,
+                                request.data));
   if (const auto* refusal = std::get_if<LoginRefusal>(&verdict)) {
     return reply_with_error(channel, refusal->number, refusal->message);
   }
@@ -256,6 +264,11 @@ Result<Response> HostedSession::admit_login(const Request& request, ReplyChannel
   TDB_ASSIGN(resume_token_, compute_required_token());
   const std::size_t max_count =
       limits.max_connections.value_or(context_.sql_options.max_connections);
+  TDB_ASSIGN(const std::optional<LoginRefusal> refusal,
+             check_login_connections(*transactions_, context_.registry, header_));
+  if (refusal) {
+    return reply_with_error(channel, refusal->number, refusal->message);
+  }
   const Result<void> created = create_session({.max_count = max_count});
   if (created.has_error(ErrorCode::kResourceExhausted)) {
     context_.counters.increment(&ServerStatistics::refused_connection_count);
@@ -350,6 +363,11 @@ Response HostedSession::run_statement(const Request& request, ReplyChannel& chan
   const TimePoint start_time = context_.runtime.now();
   handle_.get_activity().set_statement(statement, start_time - session_->get_interrupted_duration(),
                                        request.statement_number);
+  if (SessionMeter* meter = SessionMeter::get_current()) [[likely]] {
+    meter->admit_statement(session_->get_status().is_in_transaction, [this] {
+      return handle_.is_connection_closed() || handle_.is_statement_killed();
+    });
+  }
   const Response response = runner_->run_request(request, channel);
   const TimePoint end_time = context_.runtime.now();
 
@@ -361,6 +379,17 @@ Response HostedSession::run_statement(const Request& request, ReplyChannel& chan
     report_slow_query(statement, end_time - start_time);
   }
   return response;
+}
+
+Response HostedSession::read_binlog(const Request& request, ReplyChannel& channel) {
+  if (binlog_sender_ == nullptr) {
+    binlog_sender_ = std::make_unique<BinlogSender>(context_, header_);
+  }
+  handle_.get_activity().set_statement(request.get_statement_text(), context_.runtime.now(),
+                                       request.statement_number);
+  return binlog_sender_->send_batch(
+      request, *session_, {services_.get_binlog_source(), transactions_->get_visible_sequence()},
+      channel);
 }
 
 Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transactions(
@@ -414,7 +443,7 @@ void HostedSession::report_slow_query(std::string_view statement, Duration durat
     context_.options.slow_query_hook(
         {header_.account_name, header_.identity.login_name, session_->get_database(),
          redact_statement(statement, session_->get_status(), session_->get_client_charset()),
-         duration});
+         duration, header_.identity.client_host, header_.identity.connection_id});
   }
 }
 

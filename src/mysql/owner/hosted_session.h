@@ -8,6 +8,7 @@
 
 #include "mysql/backend.h"
 #include "mysql/context.h"
+#include "mysql/owner/binlog_sender.h"
 #include "mysql/owner/owner_services.h"
 #include "mysql/owner/request_runner.h"
 #include "mysql/owner/session_admission.h"
@@ -28,10 +29,11 @@ class HostedSession final : public Backend {
             context.runtime, header, [&client] { client.shut_down(); }, &client) {}
   // For a gateway. KILL calls `close_connection` from another task.
   HostedSession(Context& context, const SessionHeader& header,
-                std::function<void()> close_connection, net::PeerRole caller)
+                std::function<void()> close_connection, net::PeerRole caller,
+                GatewayStream* gateway = nullptr)
       : context_(context),
         header_(header),
-        handle_(context.runtime, header, std::move(close_connection), nullptr),
+        handle_(context.runtime, header, std::move(close_connection), nullptr, gateway),
         caller_(caller) {}
   ~HostedSession() override;
 
@@ -50,7 +52,9 @@ class HostedSession final : public Backend {
   void cancel_statement(std::uint64_t statement_number) override {
     handle_.cancel_statement(statement_number);
   }
+  // For a forwarded session whose stream has ended, or whose client has.
   void cancel_running_statement() {
+    is_cancelled_by_gateway_ = true;
     cancel_statement(handle_.get_activity().get_statement_number());
   }
   void close_connection() { handle_.close_connection(); }
@@ -70,6 +74,7 @@ class HostedSession final : public Backend {
   // Calls admit_session(), and cancels a killed statement.
   Result<Admission> apply_admission(std::uint64_t revocation_count);
   Response run_statement(const Request& request, ReplyChannel& channel);
+  Response read_binlog(const Request& request, ReplyChannel& channel);
   // See Request::pipelining_epoch.
   Result<std::shared_ptr<txn::TransactionManager>> find_transactions(Epoch pipelining_epoch = {});
   // Empty if none is required.
@@ -87,6 +92,7 @@ class HostedSession final : public Backend {
   SessionHandle handle_;
   const std::optional<net::PeerRole> caller_;
   bool expects_resumption_ = false;
+  std::atomic<bool> is_cancelled_by_gateway_ = false;
   std::string resume_token_;
   std::shared_ptr<txn::TransactionManager> transactions_;
   // See SessionSummary for these three.
@@ -95,12 +101,13 @@ class HostedSession final : public Backend {
   Epoch takeover_epoch_{};
   std::vector<std::string> traces_;
   std::optional<std::uint64_t> exported_settings_version_;
-  OwnerServices services_{context_, header_, handle_, transactions_};
+  OwnerServices services_{context_, header_, handle_, transactions_, owner_epoch_};
   std::unique_ptr<sql::Session> session_;
   // After release_account(), these replace `session_`, `runner_` and `transactions_`.
   std::optional<SessionState> released_state_;
   TimePoint released_ownership_start_;
   std::optional<RequestRunner> runner_;  // Set once the session is established.
+  std::unique_ptr<BinlogSender> binlog_sender_;
 };
 
 }  // namespace tenantdb::mysql

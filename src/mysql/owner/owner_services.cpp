@@ -1,7 +1,10 @@
 #include "mysql/owner/owner_services.h"
 
+#include "cluster/epoch.h"
 #include "cluster/node.h"
 #include "mysql/owner/session_killer.h"
+#include "mysql/owner/silent_sessions.h"
+#include "sql/access/login_namespace.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -12,14 +15,27 @@ constexpr Duration kDirectoryTimeout = 10s;
 
 Result<void> OwnerServices::claim_login_name(std::string_view name) {
   TDB_TRY(transactions_->confirm_serving());  // Withdrawing the reply would not undo the claim.
-  return context_.node->claim_login(header_.account_id, std::string(name),
+  TDB_ASSIGN(const std::string login_namespace, sql::get_login_namespace(*transactions_));
+  return context_.node->claim_login(header_.account_id,
+                                    sql::make_directory_name(login_namespace, name),
                                     context_.runtime.now() + kDirectoryTimeout);
 }
 
 Result<void> OwnerServices::release_login_name(std::string_view name) {
-  return context_.node->release_login(header_.account_id, std::string(name),
+  TDB_ASSIGN(const std::string login_namespace, sql::get_login_namespace(*transactions_));
+  return context_.node->release_login(header_.account_id,
+                                      sql::make_directory_name(login_namespace, name),
                                       context_.runtime.now() + kDirectoryTimeout,
                                       [this] { return transactions_->confirm_serving(); });
+}
+
+sql::BinlogSource OwnerServices::get_binlog_source() const {
+  return sql::BinlogSource::for_account(header_.account_id,
+                                        cluster::split_epoch(owner_epoch_).recovery_count);
+}
+
+void OwnerServices::handle_lock_conflicts(const std::vector<txn::LockConflict>& conflicts) {
+  end_silent_sessions(context_, header_.account_id, *transactions_, conflicts);
 }
 
 std::vector<sql::ProcessInfo> OwnerServices::list_processes() {

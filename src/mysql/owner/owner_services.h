@@ -10,19 +10,32 @@ namespace tenantdb::mysql {
 // What a hosted session's statements need from the server: the directory and the other sessions.
 class OwnerServices final : public sql::SessionHost {
  public:
-  // All arguments must outlive it. `transactions` may change between statements.
+  // All arguments must outlive it. The last two may change between statements.
   OwnerServices(Context& context, const SessionHeader& header, SessionHandle& handle,
-                const std::shared_ptr<txn::TransactionManager>& transactions)
-      : context_(context), header_(header), handle_(handle), transactions_(transactions) {}
+                const std::shared_ptr<txn::TransactionManager>& transactions,
+                const Epoch& owner_epoch)
+      : context_(context),
+        header_(header),
+        handle_(handle),
+        transactions_(transactions),
+        owner_epoch_(owner_epoch) {}
 
   Result<void> claim_login_name(std::string_view name) override;
   Result<void> release_login_name(std::string_view name) override;
   std::vector<sql::ProcessInfo> list_processes() override;
   Result<void> kill_connection(const sql::KillRequest& request,
                                absl::FunctionRef<bool()> is_interrupted) override;
+  void handle_lock_conflicts(const std::vector<txn::LockConflict>& conflicts) override;
   bool is_statement_killed() const override { return handle_.is_statement_killed(); }
   sql::StatementId get_statement_id() const override {
     return {header_.identity.session_id, handle_.get_activity().get_statement_number()};
+  }
+  sql::BinlogSource get_binlog_source() const override;
+
+  std::shared_ptr<sql::TableMigration> start_migration(std::string_view database,
+                                                       std::string_view table) override {
+    return context_.table_migrator.start_migration(header_.account_id, transactions_, database,
+                                                   table);
   }
 
  private:
@@ -30,6 +43,7 @@ class OwnerServices final : public sql::SessionHost {
   const SessionHeader& header_;
   SessionHandle& handle_;
   const std::shared_ptr<txn::TransactionManager>& transactions_;
+  const Epoch& owner_epoch_;
 };
 
 }  // namespace tenantdb::mysql

@@ -41,13 +41,37 @@ LoginVerdict check_login(const sql::Login* login, Runtime& runtime, const Sessio
 }  // namespace
 
 Result<LoginVerdict> authenticate_login(txn::TransactionManager& transactions, Runtime& runtime,
-                                        const SessionHeader& header,
+                                        net::HostNameCache& host_names, const SessionHeader& header,
                                         std::string_view request_data) {
   const auto catalog = sql::CatalogCache::get_current(transactions);
   return sql::catch_errors([&] {
-    const sql::Login* const login =
-        sql::find_cached_login(*catalog, header.identity.login_name, header.identity.client_host);
+    const sql::Login* const login = sql::find_cached_login(
+        *catalog, header.identity.login_name, header.identity.client_host,
+        [&] { return host_names.find_host_name(header.identity.client_host); });
     return check_login(login, runtime, header, ByteReader(request_data));
+  });
+}
+
+Result<std::optional<LoginRefusal>> check_login_connections(txn::TransactionManager& transactions,
+                                                            SessionRegistry& registry,
+                                                            const SessionHeader& header) {
+  const auto catalog = sql::CatalogCache::get_current(transactions);
+  const std::string& name = header.identity.login_name;
+  return sql::catch_errors([&]() -> std::optional<LoginRefusal> {
+    const sql::Login* const login =
+        sql::find_cached_login(*catalog, name, header.identity.client_host);
+    if (login == nullptr || login->max_connections == 0) return std::nullopt;
+    const auto is_other_session = [&](const sql::ProcessInfo& process) {
+      return process.login_name == name && process.connection_id != header.identity.connection_id;
+    };
+    if (std::ranges::count_if(registry.list_processes(header.account_id), is_other_session) <
+        login->max_connections)
+      return std::nullopt;
+    return LoginRefusal{
+        kLoginLimitReached,
+        fmt::format(
+            "User '{}' has exceeded the 'max_user_connections' resource (current value: {})", name,
+            login->max_connections)};
   });
 }
 
@@ -58,7 +82,7 @@ Result<Admission> admit_session(KillTable& kills, AccountId account,
   if (order == KillOrder::kConnection) {
     return Admission::kSessionKilled;
   }
-  TDB_ASSIGN(const bool is_suspended, sql::is_account_suspended(transactions));
+  TDB_ASSIGN(const bool is_suspended, sql::is_account_suspended(transactions, subject.login_name));
   if (is_suspended) {
     return Admission::kAccountSuspended;
   }

@@ -6,7 +6,9 @@
 
 #include "mysql/backend.h"
 #include "mysql/owner/kill_table.h"
+#include "mysql/owner/session_registry.h"
 #include "mysql/protocol/replies.h"
+#include "net/host_name_cache.h"
 
 // Decides whether a session may run on its account's owner.
 namespace tenantdb::mysql {
@@ -19,7 +21,8 @@ using LoginVerdict = std::variant<sql::LoginIdentity, LoginRefusal>;
 
 // `request_data` is that of RequestKind::kLogIn.
 Result<LoginVerdict> authenticate_login(txn::TransactionManager& transactions, Runtime& runtime,
-                                        const SessionHeader& header, std::string_view request_data);
+                                        net::HostNameCache& host_names, const SessionHeader& header,
+                                        std::string_view request_data);
 
 enum class Admission : std::uint8_t {
   kAdmitted,
@@ -33,5 +36,10 @@ enum class Admission : std::uint8_t {
 Result<Admission> admit_session(KillTable& kills, AccountId account,
                                 txn::TransactionManager& transactions,
                                 const sql::KillSubject& subject);
+
+// Refuses a new session if its login has reached its own MAX_USER_CONNECTIONS.
+Result<std::optional<LoginRefusal>> check_login_connections(txn::TransactionManager& transactions,
+                                                            SessionRegistry& registry,
+                                                            const SessionHeader& header);
 
 }  // namespace tenantdb::mysql

@@ -49,11 +49,15 @@ class PacketReader {
   // Continues on `stream`, discarding the buffered bytes.
   void switch_stream(net::Stream& stream);
 
- private:
-  Result<std::size_t> read_some(std::span<char> buffer, TimePoint deadline);
-  // Requires: `byte_count` <= buffer_.size().
+  // A compressed connection numbers its compressed frames instead.
+  void ignore_sequence_ids() { checks_sequence_ids_ = false; }
+  // Waits until get_buffered_bytes() has `byte_count` bytes, which must be at most 16 KiB.
   Result<void> fill_buffer(std::size_t byte_count, TimePoint deadline);
   std::string_view consume_bytes(std::size_t byte_count);
+
+ private:
+  Result<std::size_t> read_some(std::span<char> buffer, TimePoint deadline);
+
   Result<void> read_frame_header(TimePoint deadline);
   Result<void> append_frame_payload(TimePoint deadline);
 
@@ -61,6 +65,7 @@ class PacketReader {
   net::Stream* stream_;
   const Duration read_timeout_;
   std::uint8_t sequence_id_ = 0;
+  bool checks_sequence_ids_ = true;
   std::size_t frame_bytes_ = 0;  // Of the last frame whose header was read.
   std::string large_payload_;
   std::size_t begin_ = 0;

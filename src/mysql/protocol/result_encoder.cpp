@@ -30,8 +30,8 @@ std::uint16_t get_table_flags(const sql::ResultColumn& column) {
 
 // An attribute is its kind (0 for the type's name, 1 for its format) and a length-encoded string.
 std::string get_extended_metadata(const sql::ResultColumn& column) {
-  const sql::Type& type = column.type;
-  if (type.is_uuid() || (type.is_geometry() && type.geometry != sql::GeometryKind::kAny)) {
+  const sql::ExpressionType& type = column.type;
+  if (type.is_fixed_binary() || (type.is_geometry() && type.geometry != sql::GeometryKind::kAny)) {
     const std::string_view name = sql::get_type_name(type);
     return std::string{'\0', static_cast<char>(name.size())}.append(name);
   }
@@ -161,7 +161,7 @@ void ResultEncoder::append_converted(std::string& output, std::string_view text,
 }
 
 void ResultEncoder::append_text_value(std::string& output, sql::Value value,
-                                      const sql::Type& type) {
+                                      const sql::ExpressionType& type) {
   if (value.kind() == sql::ValueKind::kString) {
     append_converted(output, value.as_string(), type.get_charset());
     return;
@@ -173,7 +173,7 @@ void ResultEncoder::append_text_value(std::string& output, sql::Value value,
 
 void ResultEncoder::append_binary_value(std::string& output, sql::Value value,
                                         std::size_t column_index) {
-  const sql::Type& type = columns_[column_index].type;
+  const sql::ExpressionType& type = columns_[column_index].type;
   switch (static_cast<FieldType>(metadata_[column_index].protocol_type)) {
     case FieldType::kTiny:
       return append_fixed(output, static_cast<std::uint8_t>(value.as_unsigned()));

@@ -30,7 +30,7 @@ class ResultEncoder {
 
  private:
   void append_converted(std::string& output, std::string_view text, sql::Charset charset);
-  void append_text_value(std::string& output, sql::Value value, const sql::Type& type);
+  void append_text_value(std::string& output, sql::Value value, const sql::ExpressionType& type);
   void append_binary_value(std::string& output, sql::Value value, std::size_t column_index);
 
   bool has_extended_metadata_;

@@ -1,8 +1,11 @@
 #include <algorithm>
 
+#include "cluster/directory/registry.h"
 #include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
+#include "server/admin/placement_rule.h"
 #include "server/units.h"
+#include "sql/access/login_namespace.h"
 #include "sql/access/reserved_names.h"
 #include "sql/inspect.h"
 #include "sql/inspect/account_control.h"
@@ -37,13 +40,36 @@ json::object update_limits(const json::object& parameters, sql::AccountLimits& l
                                    {"statement_time_ms", &statement_time_ms},
                                    {"query_memory_bytes", &limits.max_query_memory_bytes},
                                    {"storage_bytes", &limits.max_storage_bytes},
-                                   {"commits_per_second", &limits.max_commits_per_second}}) {
+                                   {"commits_per_second", &limits.max_commits_per_second},
+                                   {"cpu_percent", &limits.max_cpu_percent}}) {
     update_limit(parameters, key, *limit);
     result[key] = *limit == UINT64_MAX ? json::value("unlimited") : encode_optional(*limit);
   }
   limits.max_statement_time =
       statement_time_ms ? std::optional(convert_to_time_limit(*statement_time_ms)) : std::nullopt;
   return result;
+}
+
+Result<void> check_namespace(const ServerParts& server, const std::string& login_namespace,
+                             const std::string& account_name) {
+  TDB_TRY(cluster::validate_name("namespace", login_namespace));
+  // As the owner, an earlier release would claim the logins in the default namespace.
+  const Result<void> upgraded =
+      server.node.require_upgraded_servers(server.runtime.now() + kOperationTimeout);
+  if (upgraded.has_error(ErrorCode::kFailedPrecondition)) {
+    return Error{ErrorCode::kFailedPrecondition, "a namespace needs release 0.4 on every server"};
+  }
+  TDB_TRY(upgraded);
+  TDB_ASSIGN(const auto holder,
+             cluster::Registry(*server.directory)
+                 .find_login_holder(sql::make_directory_name(login_namespace, account_name),
+                                    server.runtime.now() + kOperationTimeout));
+  if (holder && holder != account_name) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the name is taken by a login: namespace={} login={} holder_account={}",
+                      login_namespace, account_name, *holder);
+  }
+  return {};
 }
 
 }  // namespace
@@ -76,11 +102,21 @@ OperationResult create_account(const ServerParts& server, Request& request) {
                       name);
   }
   const auto password_hash = sql::hash_password(get_text(request.get_parameters(), "password"));
+  const std::string login_namespace = find_text(request.get_parameters(), "namespace").value_or("");
+  TDB_TRY(login_namespace.empty() ? Result<void>()
+                                  : check_namespace(server, login_namespace, name));
   const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
     TDB_ASSIGN(const auto transactions, account->get_transactions());
-    return sql::initialize_account(*transactions, name, password_hash, server.account_defaults);
+    return sql::initialize_account(*transactions, name, password_hash, server.account_defaults,
+                                   login_namespace);
   };
-  TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + kOperationTimeout));
+  TDB_TRY(check_directory_initialized(server));
+  TDB_ASSIGN(const cluster::PlacementChange placement, parse_placement(request.get_parameters()));
+  TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + kOperationTimeout,
+                                     {.placement = placement}));
+  if (!login_namespace.empty()) {
+    TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
+  }
   return json::object();
 }
 
@@ -93,7 +129,9 @@ OperationResult show_account(const ServerParts& server, Request& request) {
   const txn::AccountStatistics statistics = copy.account->get_statistics();
   TDB_ASSIGN(const bool is_suspended, sql::is_account_suspended(snapshot));
   TDB_ASSIGN(const bool is_importing, is_being_imported(snapshot));
-  return json::object{{"state", is_suspended   ? "suspended"
+  TDB_ASSIGN(const std::string login_namespace, sql::read_login_namespace(snapshot));
+  return json::object{{"namespace", login_namespace},
+                      {"state", is_suspended   ? "suspended"
                                 : is_importing ? "importing"
                                                : "active"},
                       {"sequence", to_number(contents.head.sequence)},
@@ -102,11 +140,22 @@ OperationResult show_account(const ServerParts& server, Request& request) {
                       {"databases", std::move(databases)}};
 }
 
+bool changes_limits(const json::object& parameters) {
+  sql::AccountLimits limits;
+  return std::ranges::any_of(update_limits({}, limits),
+                             [&](const auto& limit) { return parameters.contains(limit.key()); });
+}
+
 OperationResult update_account_limits(const ServerParts& server, Request& request) {
   const json::object& parameters = request.get_parameters();
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
-  if (parameters.size() == 1) {
+  if (const json::value* percent = parameters.if_contains("cpu_percent");
+      percent != nullptr && *percent == 0) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "a CPU limit must be at least 1%; `account suspend` stops an account"};
+  }
+  if (!changes_limits(parameters)) {
     TDB_ASSIGN(sql::AccountLimits limits, sql::get_account_limits(*transactions));
     TDB_TRY(transactions->confirm_ownership());
     return update_limits(parameters, limits);
@@ -138,7 +187,12 @@ OperationResult repair_account(const ServerParts& server, Request& request) {
 
 OperationResult recover_account(const ServerParts& server, Request& request) {
   const std::string name = get_text(request.get_parameters(), "account");
-  TDB_TRY(server.node.recover_account(name, server.runtime.now() + kOperationTimeout));
+  const bool reads_archive = get_flag(request.get_parameters(), "from_archive");
+  const auto check_connected = [&] { return request.check_connected(); };
+  TDB_ASSIGN(const CopyId restored_copy,
+             reads_archive ? server.node.restore_recovery_copy(name, check_connected) : CopyId{});
+  TDB_TRY(
+      server.node.recover_account(name, server.runtime.now() + kOperationTimeout, restored_copy));
   const Result<void> claim = claim_logins(server, name, server.runtime.now() + kOperationTimeout);
   json::object result;
   if (claim.has_error(ErrorCode::kAlreadyExists)) {

@@ -16,6 +16,8 @@ OperationResult undrop_account(const ServerParts& server, Request& request);
 OperationResult purge_account(const ServerParts& server, Request& request);
 OperationResult show_account(const ServerParts& server, Request& request);
 OperationResult update_account_limits(const ServerParts& server, Request& request);
+// Otherwise that request only reads them.
+bool changes_limits(const json::object& parameters);
 OperationResult recover_account(const ServerParts& server, Request& request);
 OperationResult repair_account(const ServerParts& server, Request& request);
 OperationResult exchange_import_record(const ServerParts& server, Request& request);
@@ -32,11 +34,25 @@ OperationResult wait_for_move(const ServerParts& server, Request& request);
 OperationResult cancel_move(const ServerParts& server, Request& request);
 OperationResult list_moves(const ServerParts& server, Request& request);
 OperationResult move_standby(const ServerParts& server, Request& request);
-OperationResult set_copy_count(const ServerParts& server, Request& request);
+OperationResult set_placement(const ServerParts& server, Request& request);
 OperationResult list_peers(const ServerParts& server, Request& request);
 OperationResult set_draining(const ServerParts& server, Request& request);
+OperationResult pause_admission(const ServerParts& server, Request& request);
+OperationResult cordon_server(const ServerParts& server, Request& request);
+OperationResult uncordon_server(const ServerParts& server, Request& request);
+OperationResult forget_cordoned_accounts(const ServerParts& server, Request& request);
 OperationResult log_server_removal(const ServerParts& server, Request& request);
 OperationResult list_copies(const ServerParts& server, Request& request);
+OperationResult set_automatic_balancing(const ServerParts& server, Request& request);
+
+OperationResult list_changes(const ServerParts& server, Request& request);
+OperationResult list_usage(const ServerParts& server, Request& request);
+OperationResult list_slow_queries(const ServerParts& server, Request& request);
+
+// These are safe to repeat.
+OperationResult put_database(const ServerParts& server, Request& request);
+OperationResult put_login(const ServerParts& server, Request& request);
+OperationResult list_account_logins(const ServerParts& server, Request& request);
 
 OperationResult survey_disk(const ServerParts& server, Request& request);
 OperationResult rejoin_cluster(const ServerParts& server, Request& request);

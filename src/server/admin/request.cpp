@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "cluster/directory/registry.h"
 #include "cluster/ownership.h"
+#include "server/admin/operations.h"
 
 namespace tenantdb::server {
 namespace {
@@ -37,6 +39,20 @@ Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& a
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
   TDB_TRY(transactions->confirm_ownership());
   return copy;
+}
+
+Result<void> check_directory_initialized(const ServerParts& server) {
+  TDB_ASSIGN(const bool is_initialized,
+             cluster::Registry(*server.directory)
+                 .is_initialized(server.runtime.now() + kOperationTimeout));
+  if (!is_initialized) {
+    return Error{
+        ErrorCode::kFailedPrecondition,
+        "the directory has never had an account, so etcd may have lost its data; start all "
+        "servers, and run `tenantdb directory rebuild --servers N`, which also initializes "
+        "a new cluster"};
+  }
+  return {};
 }
 
 Result<Request> Request::read(net::HttpExchange& exchange) {
@@ -85,7 +101,7 @@ Result<Permit> Request::acquire_permit(Runtime& runtime, Semaphore& permits) con
 }
 
 Result<void> Request::check_connected() const {
-  if (exchange_->is_abandoned()) {
+  if (exchange_ != nullptr && exchange_->is_abandoned()) {
     return make_error(ErrorCode::kCancelled, "the admin connection has closed");
   }
   return {};

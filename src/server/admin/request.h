@@ -22,10 +22,13 @@ struct ArchiveOptions;
 }  // namespace tenantdb::archive
 
 namespace tenantdb::mysql {
+class Server;
 class SessionRegistry;
-}
+}  // namespace tenantdb::mysql
 
 namespace tenantdb::server {
+
+class SupportLogs;
 
 // The parts of a running server that admin operations use.
 struct ServerParts {
@@ -41,8 +44,11 @@ struct ServerParts {
   std::unique_ptr<Semaphore> large_row_output_permits;
   sql::NewAccountDefaults account_defaults;
   // These are set before the first request.
+  std::string data_directory;
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;
+  mysql::Server* mysql_server = nullptr;
+  SupportLogs* logs = nullptr;
   sql::SqlOptions sql_options;
   cluster::Directory* directory = nullptr;
   const archive::ArchiveOptions* archive_options = nullptr;
@@ -64,6 +70,9 @@ Result<LocalCopy> get_local_copy(const ServerParts& server, const std::string& a
 // copy has applied every commit acknowledged before the call, and is confirmed as the owner.
 Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& account_name);
 
+// Precedes the creation of an account, after which an emptied directory would deny valid logins.
+Result<void> check_directory_initialized(const ServerParts& server);
+
 struct PermitReleaser {
   void operator()(Semaphore* semaphore) const { semaphore->release(); }
 };
@@ -74,8 +83,11 @@ class Request {
  public:
   // Reads the parameters from the start of the body.
   static Result<Request> read(net::HttpExchange& exchange);
+  // One that another server has forwarded. Its operation may use nothing but the parameters.
+  explicit Request(json::object parameters) : parameters_(std::move(parameters)) {}
 
   const json::object& get_parameters() const { return parameters_; }
+  const net::HttpExchange& get_exchange() const { return *exchange_; }
   // Returns "" at the end of the attachment.
   Result<std::string> read_attachment_part();
   // Streams a part of the response. The operation's result is then not sent, but its error is.
@@ -89,7 +101,7 @@ class Request {
  private:
   explicit Request(net::HttpExchange& exchange) : exchange_(&exchange) {}
 
-  net::HttpExchange* exchange_;
+  net::HttpExchange* exchange_ = nullptr;
   json::object parameters_;
   std::string attachment_start_;
 };

@@ -1,5 +1,6 @@
 #include "archive/archiver.h"
 #include "archive/commit_batch.h"
+#include "archive/placement.h"
 #include "archive/restore.h"
 #include "base/hash.h"
 #include "cluster/directory/registry.h"
@@ -17,6 +18,7 @@ constexpr std::size_t kRestoreConcurrency = 8;
 OperationResult restore_archived_account(const ServerParts& server, const Request& request,
                                          archive::Repository& repository, const std::string& name,
                                          const archive::ArchivedAccount& source, WallTime time,
+                                         const cluster::PlacementChange& placement,
                                          bool is_assigned) {
   const auto existing = cluster::Registry(*server.directory)
                             .get_account(name, server.runtime.now() + kOperationTimeout);
@@ -42,10 +44,11 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
     }};
     if (source.base) {
       seed.snapshot_head = source.base->head;
-      if (name != archive::remove_drop_suffix(name)) {
-        seed.drop_time = source.base->upload_time;
-      }
     }
+    if (name != archive::remove_drop_suffix(name)) {
+      seed.drop_time = source.base ? source.base->upload_time : source.name_time;
+    }
+    seed.placement = placement;
     TDB_TRY(server.node.create_account(
         name, [](const auto&) { return Result<void>(); }, server.runtime.now() + 24h, seed));
   }
@@ -56,6 +59,20 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
                       {"state", existing.ok()                               ? "already_restored"
                                 : name != archive::remove_drop_suffix(name) ? "restored_as_dropped"
                                                                             : "restored"}};
+}
+
+// Which server restores an account that requires labels. Without a server that has them, the first
+// one fails, and so reports the account.
+std::string choose_labeled_server(const std::vector<cluster::ServerRecord>& servers,
+                                  const std::string& account_name, const cluster::Labels& labels) {
+  std::vector<std::string> names;
+  for (const cluster::ServerRecord& server : servers) {
+    if (cluster::has_labels(server.identity.labels, labels)) {
+      names.push_back(server.identity.name);
+    }
+  }
+  return names.empty() ? servers.at(0).identity.name
+                       : names[compute_hash64(account_name) % names.size()];
 }
 
 }  // namespace
@@ -116,6 +133,12 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
              archive::Repository::open(server.runtime, server.file_system, options,
                                        server.archive_options->encryption_key_file));
   TDB_ASSIGN(const archive::RestorePlan plan, archive::plan_restore(*repository, time));
+  const cluster::Registry registry(*server.directory);
+  if (!plan.accounts.empty()) {
+    // The archive supplies the accounts that an emptied directory has lost.
+    TDB_TRY(registry.initialize_directory(server.runtime.now() + kOperationTimeout));
+  }
+  TDB_ASSIGN(const auto servers, registry.list_servers(server.runtime.now() + kOperationTimeout));
   std::vector<std::string> names;
   names.reserve(plan.accounts.size());
   for (const auto& [name, source] : plan.accounts) {
@@ -124,9 +147,29 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
   std::vector<OperationResult> results(names.size(), json::object());
   run_in_parallel(server.runtime, names.size(), kRestoreConcurrency, [&](std::size_t index) {
     const std::string& name = names[index];
-    results[index] =
-        restore_archived_account(server, request, *repository, name, plan.accounts.at(name), time,
-                                 compute_hash64(name) % shard_count == shard_index);
+    const archive::ArchivedAccount& source = plan.accounts.at(name);
+    auto placement = archive::read_placement(*repository, source.placement_key);
+    bool is_assigned = compute_hash64(name) % shard_count == shard_index;
+    if (archive::is_object_lost(placement)) {
+      if (!is_assigned) {
+        return;
+      }
+      placement = get_flag(parameters, "ignores_damaged_placement")
+                      ? Result<cluster::PlacementChange>(cluster::PlacementChange())
+                      : make_error(ErrorCode::kCorruption,
+                                   "its archived placement is damaged; --ignore-damaged-placement "
+                                   "restores it on any server: {}",
+                                   placement.error().message);
+    }
+    if (!placement.ok()) {
+      results[index] = placement.error();
+      return;
+    }
+    if (const auto& labels = placement->required_labels; labels && !labels->empty()) {
+      is_assigned = choose_labeled_server(servers, name, *labels) == server.name;
+    }
+    results[index] = restore_archived_account(server, request, *repository, name, source, time,
+                                              *placement, is_assigned);
   });
   json::array accounts;
   json::array problems;

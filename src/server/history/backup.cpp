@@ -1,4 +1,5 @@
 #include "archive/restore.h"
+#include "server/admin/placement_rule.h"
 #include "server/history/commit_feed.h"
 #include "server/history/damaged_copy.h"
 #include "server/history/operations.h"
@@ -49,7 +50,8 @@ SnapshotManifest make_manifest(const LocalCopy& copy, const VerifiedSnapshot& sn
           .head = contents.head,
           .time = contents.time,
           .files = snapshot.files->get_files(),
-          .log_damage = snapshot.log_damage};
+          .log_damage = snapshot.log_damage,
+          .required_labels = copy.status.record.required_labels};
 }
 
 class Restore {
@@ -66,6 +68,7 @@ class Restore {
       return make_error(ErrorCode::kInvalidArgument,
                         "`restore` needs a command that is as new as server={}", server_.name);
     }
+    TDB_TRY(check_directory_initialized(server_));
     if (get_flag(parameters_, "has_source")) {
       TDB_ASSIGN(source_, get_source_copy(server_, get_text(parameters_, "source")));
       history_.emplace(server::open_history(server_, source_));
@@ -80,6 +83,7 @@ class Restore {
     } else if (archived_snapshot_) {
       seed.snapshot_head = archived_snapshot_->head;
     }
+    TDB_ASSIGN(seed.placement, parse_placement(parameters_));
     TDB_TRY(server_.node.create_account(
         get_text(parameters_, "account"),
         [this](const auto& account) { return replace_logins(*account); },

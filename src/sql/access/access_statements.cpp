@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/access/object_grants.h"
 #include "sql/access/patterns.h"
 #include "sql/access/reserved_names.h"
 #include "sql/catalog/annotation.h"
@@ -20,6 +21,7 @@ constexpr std::size_t kMaxLoginNameBytes = 80;
 constexpr std::size_t kMaxHostBytes = 60;
 constexpr std::size_t kMaxPatternBytes = 256;
 constexpr std::size_t kMaxLoginCount = 1000;
+constexpr double kMaxStatementSeconds = 31'536'000;
 constexpr std::size_t kMaxGrantsPerLogin = 4096;
 
 ast::UserName resolve_user(SessionContext& context, const ast::UserName& user) {
@@ -47,6 +49,17 @@ std::string format_authentication_clauses(const Login& login) {
   return format_password_clause(login) + (login.credentials.requires_tls ? " REQUIRE SSL" : "");
 }
 
+// Empty if there is no option.
+std::string format_with_clause(const Login& login, Privileges privileges) {
+  std::string options = (privileges & kGrantPrivilege) != 0 ? " GRANT OPTION" : "";
+  if (login.max_connections != 0)
+    options += fmt::format(" MAX_USER_CONNECTIONS {}", login.max_connections);
+  if (login.max_statement_time != Duration())
+    options += fmt::format(" MAX_STATEMENT_TIME {:.6f}",
+                           std::chrono::duration<double>(login.max_statement_time).count());
+  return options.empty() ? "" : " WITH" + options;
+}
+
 void validate_user(const ast::UserName& user) {
   if (user.name.size() > kMaxLoginNameBytes || user.host.size() > kMaxHostBytes) {
     throw_error(ErrorNumber::kStringTooLong,
@@ -61,7 +74,7 @@ void validate_user(const ast::UserName& user) {
                 "The user name '{}' is reserved, because clients use it by default", user.name);
   }
   if (!is_supported_host(user.host)) {
-    throw_not_supported("host names in logins; use an IP address, a pattern or a netmask");
+    throw_not_supported("a host that is no name, IP address, pattern or IPv4 netmask");
   }
 }
 
@@ -141,8 +154,15 @@ class LoginChange {
     context_.get_session_login().require_account_privilege(kCreateUserPrivilege);
     if (login.is_main &&
         (!context_.get_session_login().get_login().is_main || options.is_locked == true ||
-         options.expires_password || options.password_lifetime_days > 0)) {
+         options.expires_password || options.password_lifetime_days > 0 ||
+         options.max_statement_seconds > 0)) {
       throw_failure({login.name, login.host}, ": the account's main login cannot be locked out");
+    }
+    login.max_connections = options.max_connections.value_or(login.max_connections);
+    if (options.max_statement_seconds) {
+      login.max_statement_time =
+          std::chrono::round<std::chrono::microseconds>(std::chrono::duration<double>(
+              std::min(*options.max_statement_seconds, kMaxStatementSeconds)));
     }
     Credentials& credentials = login.credentials;
     credentials.requires_tls = options.requires_tls.value_or(credentials.requires_tls);
@@ -270,6 +290,7 @@ void revoke_privileges(Login& login, const ast::Grant& statement, std::string_vi
   if (statement.level == ast::Grant::Level::kEverywhere) {
     login.account_privileges = 0;
     login.database_privileges.clear();
+    login.object_grants.clear();
   } else if (statement.level == ast::Grant::Level::kAccount) {
     login.account_privileges &= ~privileges;
   } else if (const auto grant = login.database_privileges.find(pattern);
@@ -374,13 +395,45 @@ void drop_users(SessionContext& context, const ast::DropUser& statement) {
   release_unused_login_names(context, change.list_names());
 }
 
+void rename_users(SessionContext& context, const ast::RenameUser& statement) {
+  context.get_session_login().require_account_privilege(kCreateUserPrivilege);
+  LoginChange change(context, "RENAME USER");
+  for (const ast::RenameUser::Pair& pair : statement.pairs) {
+    const ast::UserName old_name = resolve_user(context, pair.old_name);
+    const ast::UserName new_name = resolve_user(context, pair.new_name);
+    if (change.find_login(new_name) != nullptr || change.find_login(old_name) == nullptr) {
+      change.throw_failure(old_name);
+    }
+    Login renamed = *change.find_login(old_name);
+    change.drop_login(old_name);
+    Login& login = change.create_login(new_name);
+    renamed.name = login.name;
+    renamed.host = login.host;
+    renamed.id = login.id;
+    login = std::move(renamed);
+  }
+  context.get_commit_description().dropped_login_names = change.list_names();
+  change.commit();
+  release_unused_login_names(context, change.list_names());
+}
+
 void change_grants(SessionContext& context, const ast::Grant& statement) {
+  if (!statement.column_privileges.empty() && statement.level != ast::Grant::Level::kTable) {
+    throw_error(ErrorNumber::kWrongPrivilegeLevel,
+                "Illegal GRANT/REVOKE command: only a table has columns");
+  }
   const bool is_for_database = statement.level == ast::Grant::Level::kDatabase;
   const std::string_view pattern =
       is_for_database ? context.resolve_database(statement.database) : "";
-  const Privileges privileges = parse_privileges(
-      statement.privileges, is_for_database ? kDatabasePrivileges : kAccountPrivileges);
-  require_grant_option(context, statement, pattern, privileges);
+  std::optional<ObjectGrant> object_grant;
+  Privileges privileges = 0;
+  if (statement.level >= ast::Grant::Level::kTable) {
+    object_grant = resolve_object_grant(context, statement);
+  } else {
+    privileges = parse_privileges(statement.privileges,
+                                  is_for_database ? kDatabasePrivileges : kAccountPrivileges);
+    require_grant_option(context, statement, pattern, privileges);
+  }
   LoginChange change(context, statement.is_revoke ? "REVOKE" : "GRANT");
   for (const ast::UserSpecification& specification : statement.users) {
     const ast::UserName user = resolve_user(context, specification.user);
@@ -395,10 +448,12 @@ void change_grants(SessionContext& context, const ast::Grant& statement) {
       change.set_password(*login, specification);
     }
     change.set_options(*login, statement.options);
-    if (!statement.is_revoke) {
-      grant_privileges(*login, statement, pattern, privileges);
-    } else if (login->is_main) {
+    if (statement.is_revoke && login->is_main) {
       change.throw_failure(user, ": the account's main login keeps every privilege");
+    } else if (object_grant) {
+      (statement.is_revoke ? remove_object_grant : add_object_grant)(*login, *object_grant);
+    } else if (!statement.is_revoke) {
+      grant_privileges(*login, statement, pattern, privileges);
     } else {
       revoke_privileges(*login, statement, pattern, privileges);
     }
@@ -430,8 +485,8 @@ Login get_visible_login(SessionContext& context, const ast::UserName& user) {
 
 std::string format_create_user(const Login& login) {
   const Credentials& credentials = login.credentials;
-  std::string text =
-      "CREATE USER " + quote_user(login.name, login.host) + format_authentication_clauses(login);
+  std::string text = "CREATE USER " + quote_user(login.name, login.host) +
+                     format_authentication_clauses(login) + format_with_clause(login, 0);
   if (credentials.is_locked) {
     text += " ACCOUNT LOCK";
   }
@@ -445,16 +500,22 @@ std::string format_create_user(const Login& login) {
 }
 
 std::vector<std::string> format_grants(const Login& login) {
-  std::vector<std::string> lines;
-  const auto add_line = [&](Privileges privileges, Privileges all, std::string_view database,
-                            std::string_view authentication) {
-    lines.push_back(fmt::format("GRANT {} ON {}.* TO {}{}{}", format_privileges(privileges, all),
-                                database, quote_user(login.name, login.host), authentication,
+  const std::string user = quote_user(login.name, login.host);
+  std::vector<std::string> lines{fmt::format(
+      "GRANT {} ON *.* TO {}{}{}", format_privileges(login.account_privileges, kAccountPrivileges),
+      user, format_authentication_clauses(login),
+      format_with_clause(login, login.account_privileges))};
+  const auto add_line = [&](std::string_view subject, Privileges privileges) {
+    lines.push_back(fmt::format("GRANT {} TO {}{}", subject, user,
                                 (privileges & kGrantPrivilege) != 0 ? " WITH GRANT OPTION" : ""));
   };
-  add_line(login.account_privileges, kAccountPrivileges, "*", format_authentication_clauses(login));
   for (const auto& [pattern, privileges] : login.database_privileges) {
-    add_line(privileges, kDatabasePrivileges, quote_identifier(pattern), "");
+    add_line(fmt::format("{} ON {}.*", format_privileges(privileges, kDatabasePrivileges),
+                         quote_identifier(pattern)),
+             privileges);
+  }
+  for (const ObjectGrant& grant : login.object_grants) {
+    add_line(format_object_grant(grant), grant.privileges);
   }
   return lines;
 }

@@ -30,6 +30,8 @@ constexpr auto kPrivilegeNames = std::to_array<PrivilegeName>({
     {kTemporaryTablesPrivilege, "CREATE TEMPORARY TABLES"},
     {kLockTablesPrivilege, "LOCK TABLES"},
     {kExecutePrivilege, "EXECUTE"},
+    {kReplicationPrivilege, "REPLICATION SLAVE"},
+    {kBinlogMonitorPrivilege, "BINLOG MONITOR"},
     {kCreateViewPrivilege, "CREATE VIEW"},
     {kShowViewPrivilege, "SHOW VIEW"},
     {kCreateRoutinePrivilege, "CREATE ROUTINE"},
@@ -51,11 +53,20 @@ Privileges parse_privileges(std::span<const std::string_view> names, Privileges 
       privileges |= match->privilege;
     } else if (name == "ALL") {
       privileges |= all;
-    } else if (name != "USAGE") {
+    } else if (name == "REPLICATION REPLICA") {
+      privileges |= kReplicationPrivilege;
+    } else if (name == "REPLICATION CLIENT") {
+      privileges |= kBinlogMonitorPrivilege;
+    } else if (name != "USAGE" && name != "DELETE HISTORY") {  // No table can have a history.
       throw_not_supported(fmt::format("the {} privilege", name));
     }
   }
   if ((privileges & ~(all | kGrantPrivilege)) != 0) {
+    if (all == kTablePrivileges || all == kRoutinePrivileges) {
+      throw_error(ErrorNumber::kWrongPrivilegeLevel,
+                  "Illegal GRANT/REVOKE command: a table or routine cannot have the {} privilege",
+                  list_privilege_names(privileges & ~all).front());
+    }
     throw_error(ErrorNumber::kWrongUsage, "Incorrect usage of DB GRANT and GLOBAL PRIVILEGES");
   }
   return privileges;

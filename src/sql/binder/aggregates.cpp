@@ -66,7 +66,8 @@ AggregatePtr make_scoped_aggregate(const ExpressionFactory& factory, AggregateCa
   return make_aggregate(factory, std::move(bound));
 }
 
-ExpressionPtr make_result_node(const ast::Call& call, const Scope& scope, Slot slot, Type type) {
+ExpressionPtr make_result_node(const ast::Call& call, const Scope& scope, Slot slot,
+                               ExpressionType type) {
   type.traits.is_temporal_text = false;
   if (!is_unrounded_aggregate(call, scope)) type.traits.extended_scale = 0;
   const ExpressionPtr node = std::make_shared<SlotNode>(slot, type);
@@ -154,7 +155,7 @@ ExpressionPtr AggregateBinder::bind_aggregate(const ast::Call& call, Scope& scop
   const Slot slot = state_.allocate_slots(1, owner->block);
   owner->block->is_grouped = true;
   owner->block->aggregates.push_back({aggregate, slot});
-  Type type = aggregate->type();
+  ExpressionType type = aggregate->type();
   type.traits.prints_value_digits = type.id == TypeId::kBit && owner->has_implicit_grouping;
   if (owner->has_implicit_grouping && type.id == TypeId::kTinyInt) {
     type = type.with_full_width();
@@ -172,7 +173,7 @@ ExpressionPtr AggregateBinder::bind_window_call(const ast::Call& call, Scope& sc
   }
   WindowFunction function;
   const ScopedValue in_window(scope.is_in_window, true);
-  const Type type = bind_window_arguments(call, scope, function);
+  const ExpressionType type = bind_window_arguments(call, scope, function);
   bind_window(*call.window, scope, function);
   if (scope.current_item != nullptr) scope.current_item->has_window = true;
   function.slot = state_.allocate_slots(1, scope.block);
@@ -181,8 +182,8 @@ ExpressionPtr AggregateBinder::bind_window_call(const ast::Call& call, Scope& sc
   return call.name == "avg" ? result : factory_.make_result(result);
 }
 
-Type AggregateBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
-                                            WindowFunction& function) {
+ExpressionType AggregateBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
+                                                      WindowFunction& function) {
   if (is_aggregate_name(call.name)) {
     if (call.is_distinct || call.name == "group_concat") {
       throw_not_supported("GROUP_CONCAT or DISTINCT as a window function");
@@ -204,7 +205,7 @@ Type AggregateBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
   function.arguments = binders_.expressions.bind_list(call.arguments, scope);
   if (function.kind == WindowKind::kPercentRank ||
       function.kind == WindowKind::kCumulativeDistribution) {
-    Type type = make_floating_type();
+    ExpressionType type = make_floating_type();
     type.scale = kRankFractionScale;
     type.length = kRankFractionLength;
     return type;
@@ -213,7 +214,7 @@ Type AggregateBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
 
   ExpressionList& arguments = function.arguments;
   if (arguments.size() == 3) {
-    const Type type =
+    const ExpressionType type =
         unify_types(std::array{arguments[0]->type(), arguments[2]->type()}, call.name);
     arguments[0] = factory_.make_conversion(arguments[0], type);
     arguments[2] = factory_.make_conversion(arguments[2], type);

@@ -16,7 +16,8 @@ class AggregateBinder : public ClauseBinder {
   AggregateCall bind_aggregate_call(const ast::Call& call, Scope& scope);
   void bind_window(const ast::Window& window, Scope& scope, WindowFunction& function);
   ExpressionPtr bind_window_key(const ast::Expression& key, Scope& scope);
-  Type bind_window_arguments(const ast::Call& call, Scope& scope, WindowFunction& function);
+  ExpressionType bind_window_arguments(const ast::Call& call, Scope& scope,
+                                       WindowFunction& function);
 };
 
 }  // namespace tenantdb::sql

@@ -21,8 +21,8 @@ struct Recursion {
   Slot iteration_slot = 0;
 };
 
-inline Type make_boolean_type(bool is_nullable) {
-  Type type = make_integer_type(TypeId::kInt, false, 1).with_nullable(is_nullable);
+inline ExpressionType make_boolean_type(bool is_nullable) {
+  ExpressionType type = make_integer_type(TypeId::kInt, false, 1).with_nullable(is_nullable);
   type.traits.is_boolean = true;
   return type;
 }
@@ -58,7 +58,8 @@ struct JoinContext {
   txn::LockWait wait = txn::LockWait::kWait;
   std::uint8_t access = kAccessSelect;
   bool may_be_target = false;  // Listed by INSERT, UPDATE or DELETE itself, or by such a view.
-  bool is_whole_inner_side = false;  // Of an outer join.
+  bool is_whole_inner_side = false;            // Of an outer join.
+  const Relation* preceding_tables = nullptr;  // Those that a JSON_TABLE may read.
 };
 
 // A query takes as much stack as this many levels of an expression.

@@ -10,14 +10,14 @@ StatementHost& get_host(EvaluationContext& context) {
   return static_cast<PlanContext&>(context).get_host();
 }
 
-Type keep_decimal_digits(Type type) {
+ExpressionType keep_decimal_digits(ExpressionType type) {
   type.traits.prints_value_digits = type.id == TypeId::kDecimal || type.id == TypeId::kBit;
   return type;
 }
 
 class UserVariableNode final : public Expression {
  public:
-  UserVariableNode(std::string_view name, Type type, Volatility volatility)
+  UserVariableNode(std::string_view name, ExpressionType type, Volatility volatility)
       : Expression(ExpressionKind::kUserVariable, std::move(type), {}, volatility), name_(name) {}
 
   Value evaluate(EvaluationContext& context) const override {
@@ -53,7 +53,7 @@ class UserVariableAssignmentNode final : public Expression {
   }
 
  private:
-  static Type add_variable_traits(Type type) {
+  static ExpressionType add_variable_traits(ExpressionType type) {
     if (type.is_floating() || type.has_collation()) type.coercibility = Coercibility::kImplicit;
     type.traits.is_variable_text |= type.id == TypeId::kDouble;
     type.traits.is_temporal_text = false;
@@ -61,9 +61,9 @@ class UserVariableAssignmentNode final : public Expression {
   }
 
   // Like a variable, the result is an integer, a decimal, a double or a string.
-  static Type get_result_type(const Expression& value) {
-    const Type& operand = value.type();
-    Type type = operand;
+  static ExpressionType get_result_type(const Expression& value) {
+    const ExpressionType& operand = value.type();
+    ExpressionType type = operand;
     if (operand.is_floating()) {
       type.id = TypeId::kDouble;
     } else if (operand.is_numeric() && operand.id != TypeId::kDecimal) {
@@ -86,13 +86,13 @@ class UserVariableAssignmentNode final : public Expression {
     return add_variable_traits(type.with_nullable(operand.is_nullable));
   }
 
-  Type assigned_type_;
+  ExpressionType assigned_type_;
   std::string name_;
 };
 
 class SystemVariableNode final : public Expression {
  public:
-  SystemVariableNode(const ast::SystemVariable& variable, Type type)
+  SystemVariableNode(const ast::SystemVariable& variable, ExpressionType type)
       : Expression(ExpressionKind::kOther, std::move(type)),
         name_(variable.name),
         scope_(variable.scope) {}
@@ -107,7 +107,7 @@ class SystemVariableNode final : public Expression {
 };
 
 // The type that a user variable has after a value of `type` is assigned to it.
-Type make_variable_type(const Type& type) {
+ExpressionType make_variable_type(const ExpressionType& type) {
   if (type.is_floating()) return make_floating_type();
   if (type.id == TypeId::kDecimal) {
     return keep_decimal_digits(make_decimal_type(Decimal::kMaxPrecision, Decimal::kMaxScale));
@@ -117,7 +117,7 @@ Type make_variable_type(const Type& type) {
                           type.collation ? *type.collation : get_bin_collation(Charset::kBinary));
 }
 
-Type make_literal_string_type(std::string_view text, const Collation& collation) {
+ExpressionType make_literal_string_type(std::string_view text, const Collation& collation) {
   return get_literal_type(Value::from_string(text), collation);
 }
 
@@ -176,7 +176,7 @@ ExpressionPtr ConstantBinder::bind_string_literal(const ast::Literal& literal) {
     collation = context_.typing.connection_collation;
     text = convert_client_text(text, context_, state_.arena);
   }
-  Type type = make_literal_string_type(text, *collation);
+  ExpressionType type = make_literal_string_type(text, *collation);
   type.traits.is_hex_literal =
       literal.character_set.empty() &&
       (literal.type == ast::LiteralType::kHexNumber || literal.type == ast::LiteralType::kBit);
@@ -197,20 +197,20 @@ ExpressionPtr ConstantBinder::bind_parameter(std::size_t index) {
                                          rule);
 }
 
-Type ConstantBinder::get_parameter_type(Value value, bool is_marker) const {
+ExpressionType ConstantBinder::get_parameter_type(Value value, bool is_marker) const {
   return get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
                                  : is_marker     ? *context_.parameter_collation
                                                  : *context_.typing.connection_collation);
 }
 
-Type ConstantBinder::make_general_type(Value value, bool is_marker) const {
-  const Type exact = get_parameter_type(value, is_marker);
-  Type type = exact;
+ExpressionType ConstantBinder::make_general_type(Value value, bool is_marker) const {
+  const ExpressionType exact = get_parameter_type(value, is_marker);
+  ExpressionType type = exact;
   if (value.is_integral()) {
     type = make_integer_type(TypeId::kBigInt, exact.is_unsigned);
   } else if (value.kind() == ValueKind::kDecimal) {
     type = make_decimal_type(Decimal::kMaxPrecision, exact.scale);
-  } else if (value.kind() == ValueKind::kString && !exact.is_uuid()) {
+  } else if (value.kind() == ValueKind::kString && !exact.is_fixed_binary()) {
     type = make_string_type(TypeId::kLongText, *exact.collation);
   }
   type.is_nullable = exact.is_nullable;
@@ -225,7 +225,7 @@ ExpressionPtr ConstantBinder::bind_user_variable(const ast::UserVariable& variab
     if (is_window_call(*variable.assigned_value)) value = factory_.make_result(std::move(value));
     if (value->type().id != TypeId::kNull) {
       assigned_collations_[ascii::to_lower(variable.name)] =
-          value->type().is_uuid() ? nullptr : value->type().collation;
+          value->type().is_fixed_binary() ? nullptr : value->type().collation;
     }
     return std::make_shared<UserVariableAssignmentNode>(variable.name, value);
   }
@@ -238,7 +238,7 @@ ExpressionPtr ConstantBinder::bind_user_variable(const ast::UserVariable& variab
   }
   const TypedValue current = context_.host.get_user_variable(variable.name);
   const bool may_change = input_.text.find(":=") != std::string_view::npos;
-  Type result = make_variable_type(current.type);
+  ExpressionType result = make_variable_type(current.type);
   const auto assigned = assigned_collations_.find(ascii::to_lower(variable.name));
   if (result.is_string() && assigned != assigned_collations_.end()) {
     result.collation = assigned->second ? assigned->second : context_.typing.connection_collation;
@@ -259,7 +259,7 @@ ExpressionPtr ConstantBinder::bind_system_variable(const ast::SystemVariable& va
       context_.host.get_system_variable(variable.name, variable.scope, state_.arena).type);
 }
 
-Type ConstantBinder::make_cast_type(const ast::DataType& type) const {
+ExpressionType ConstantBinder::make_cast_type(const ast::DataType& type) const {
   constexpr std::uint32_t kDefaultPrecision = 10;
   constexpr std::uint32_t kMaxDigitCount = 255;
   const auto get_digits = [&](std::optional<std::uint32_t> count, std::uint32_t default_count) {
@@ -269,7 +269,7 @@ Type ConstantBinder::make_cast_type(const ast::DataType& type) const {
     return make_string_type(type.length ? TypeId::kChar : TypeId::kVarchar, collation,
                             type.length.value_or(0));
   };
-  const auto validate = [](Type result) {
+  const auto validate = [](ExpressionType result) {
     validate_column_type(result, "CAST");
     return result;
   };
@@ -297,7 +297,11 @@ Type ConstantBinder::make_cast_type(const ast::DataType& type) const {
     case ast::TypeName::kJson:
       return make_json_type();
     case ast::TypeName::kUuid:
-      return make_uuid_type();
+      return make_fixed_binary_type(kUuidType);
+    case ast::TypeName::kInet4:
+      return make_fixed_binary_type(kInet4Type);
+    case ast::TypeName::kInet6:
+      return make_fixed_binary_type(kInet6Type);
     case ast::TypeName::kBinary:
     case ast::TypeName::kVarBinary:
       return make_string(get_bin_collation(Charset::kBinary));

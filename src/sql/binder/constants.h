@@ -15,15 +15,15 @@ class ConstantBinder : public ClauseBinder {
   ExpressionPtr bind_literal(const ast::Literal& literal);
   ExpressionPtr bind_parameter(std::size_t index);
   // A type that fits every value of the same kind and scale.
-  Type make_general_type(Value value, bool is_marker = false) const;
+  ExpressionType make_general_type(Value value, bool is_marker = false) const;
   ExpressionPtr bind_user_variable(const ast::UserVariable& variable, Scope& scope);
   ExpressionPtr bind_system_variable(const ast::SystemVariable& variable);
-  Type make_cast_type(const ast::DataType& type) const;
+  ExpressionType make_cast_type(const ast::DataType& type) const;
   std::string convert_to_utf8(std::string_view client_text);
 
  private:
   ExpressionPtr bind_string_literal(const ast::Literal& literal);
-  Type get_parameter_type(Value value, bool is_marker = false) const;
+  ExpressionType get_parameter_type(Value value, bool is_marker = false) const;
 
   // The collation of the latest bound assignment to each user variable, by lower-case name.
   std::map<std::string, const Collation*> assigned_collations_;

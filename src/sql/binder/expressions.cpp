@@ -4,6 +4,7 @@
 #include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
 #include "sql/executor/program_host.h"
+#include "sql/executor/sequence_node.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -213,6 +214,17 @@ ExpressionList ExpressionBinder::bind_row(const ast::Expression& expression, Sco
 }
 
 ExpressionPtr ExpressionBinder::bind_call(const ast::Call& call, Scope& scope) {
+  if (call.sequence != nullptr) {
+    using enum SequenceNode::Operation;
+    plan_.changes_sequences |= call.name != "lastval";
+    return std::make_shared<SequenceNode>(
+        call.name == "nextval"   ? kNext
+        : call.name == "lastval" ? kLast
+                                 : kSet,
+        QualifiedName{binders_.tables.get_plan_database(call.sequence->database),
+                      std::string(call.sequence->name)},
+        state_.text.view_scope, state_.allocate_state(), bind_list(call.arguments, scope));
+  }
   if (is_stored_call(call)) return bind_stored_call(call, scope);
   if (call.window != nullptr) return binders_.aggregates.bind_window_call(call, scope);
   if (is_aggregate_name(call.name)) return binders_.aggregates.bind_aggregate(call, scope);
@@ -349,7 +361,7 @@ ExpressionPtr ExpressionBinder::bind_null_test(const ast::Expression& operand, S
   const Type& declared_type =
       column->origin
           ? plan_.tables[column->origin->table].definition->columns[column->origin->column].type
-          : value->type();
+          : static_cast<const Type&>(value->type());
   if (declared_type.is_nullable && !column->is_declared_not_null) return test;
   const ExpressionPtr zero = std::make_shared<ZeroDateNode>(value->type());
   return factory_.make_call("or", {std::move(test), factory_.make_call("=", {value, zero})});
@@ -447,6 +459,7 @@ ExpressionPtr ExpressionBinder::bind_match(const ast::Match& match, Scope& scope
       .row_key_slot = origins.front().first_slot + static_cast<Slot>(definition.columns.size()),
       .pattern = factory_.make_cast(pattern, make_string_type(TypeId::kVarchar, collation)),
       .is_boolean_mode = match.is_boolean_mode,
+      .expands_query = match.expands_query,
       .unindexed_columns = std::move(unindexed_columns)});
 }
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binders.h"
+#include "sql/binder/partitions.h"
 #include "sql/planner/analyzer.h"
 
 namespace tenantdb::sql {
@@ -39,7 +40,7 @@ ResultColumn describe_column(const TableReference& table, std::uint32_t column_i
   const TableDefinition& definition = *table.definition;
   const ColumnDefinition& column = definition.columns[column_index];
   ResultColumn description{.name = column.name,
-                           .type = column.type,
+                           .type = ExpressionType(column.type),
                            .database = table.database,
                            .table = table.alias,
                            .original_table = table.name,
@@ -96,6 +97,9 @@ Relation FromBinder::bind_from(const ast::TableReference& reference, const JoinC
     DerivedTableBinder::name_derived_columns(table, derived->column_names);
     return make_relation(table);
   }
+  if (const auto* json_table = reference.try_as<ast::JsonTable>()) {
+    return make_relation(binders_.derived_tables.bind_json_table(*json_table, join));
+  }
   return bind_join(reference.as<ast::Join>(), join);
 }
 
@@ -106,11 +110,17 @@ Relation FromBinder::bind_join(const ast::Join& syntax, const JoinContext& join)
 
   JoinNest inner_nest;
   JoinNest& condition_nest = is_outer ? inner_nest : join.nest;
-  const JoinContext inner_side{join.scope, condition_nest, join.is_nullable || is_outer, join.lock,
-                               join.wait,  join.access,    join.may_be_target,           is_outer};
+  JoinContext inner_side{join.scope, condition_nest, join.is_nullable || is_outer, join.lock,
+                         join.wait,  join.access,    join.may_be_target,           is_outer};
   JoinContext outer_side = join;
   outer_side.is_whole_inner_side = false;
+  inner_side.preceding_tables = join.preceding_tables;
   const Relation left = bind_from(*syntax.left, is_right ? inner_side : outer_side);
+  Relation preceding = join.preceding_tables != nullptr ? *join.preceding_tables : Relation();
+  if (!is_right) {
+    preceding.append(left);
+    inner_side.preceding_tables = &preceding;
+  }
   const Relation right = bind_from(*syntax.right, is_right ? outer_side : inner_side);
   check_unique_aliases(left, right);
 
@@ -159,6 +169,8 @@ Relation FromBinder::bind_using(const ast::Join& syntax, const Relation& outer,
     }
     result.columns.push_back(find_join_column(outer, name));
     std::erase(inner_columns, partner);
+    binders_.names.record_access(*column, kAccessSelect);
+    binders_.names.record_access(*partner, kAccessSelect);
     if (names != nullptr) {
       names->join_columns[&syntax].emplace_back(binders_.names.qualify_column(*column, operands),
                                                 binders_.names.qualify_column(*partner, operands));
@@ -189,10 +201,16 @@ NamedTable& FromBinder::bind_named_table(const ast::NamedTable& syntax, const Jo
   if (NamedTable* common_table = binders_.derived_tables.bind_common_table(syntax, join))
     return *common_table;
   const std::uint32_t reference = add_table_reference(syntax.name, syntax.alias, join.access);
+  if (!syntax.partition_names.empty())
+    plan_.tables[reference].selected_leaves =
+        select_partitions(*plan_.tables[reference].definition, syntax.partition_names);
   NamedTable& table = plan_.tables[reference].definition->kind == TableKind::kView
                           ? binders_.derived_tables.bind_view(reference, join)
                           : bind_base_table(reference, syntax.index_hints, join);
   table.reference = reference;
+  plan_.tables[reference].column_accesses.resize(table.columns.size());
+  for (std::uint32_t column = 0; column < table.columns.size(); ++column)
+    table.columns[column].granted_column = {reference, column};
   return table;
 }
 
@@ -227,7 +245,7 @@ std::uint32_t FromBinder::add_table_reference(const ast::TableName& name, std::s
 NamedTable& FromBinder::bind_base_table(std::uint32_t reference, ast::List<ast::IndexHint> hints,
                                         const JoinContext& join) {
   TableReference& table = plan_.tables[reference];
-  const bool is_base = table.definition->kind == TableKind::kBase;
+  const bool is_base = table.definition->kind == TableKind::kBase && !table.definition->sequence;
   if (is_base) {
     table.lock = join.lock;
     table.wait = join.wait;
@@ -244,7 +262,20 @@ NamedTable& FromBinder::bind_base_table(std::uint32_t reference, ast::List<ast::
   binders_.table_expressions.recompute_virtual_columns(named, source, join.is_nullable);
   named.sources = make_source_set(join.scope.block->join.sources.size() - 1);
   named.is_updatable = is_base;
+  if (!table.selected_leaves.empty())
+    add_conditions(join.nest,
+                   make_partition_filter(bind_partition_leaf(reference, source.first_slot),
+                                         table.selected_leaves));
   return named;
+}
+
+ExpressionPtr FromBinder::bind_partition_leaf(std::uint32_t reference, Slot first_slot) {
+  const TableDefinitionPtr definition = plan_.tables[reference].definition;
+  const NamedTable& table = name_table_columns(reference, first_slot, true);
+  return make_partition_leaf(definition, table.columns, [&](const std::string& text) {
+    return binders_.table_expressions.bind_table_expression(text, *definition,
+                                                            make_relation(table));
+  });
 }
 
 NamedTable& FromBinder::name_table_columns(std::uint32_t reference, Slot first_slot,

@@ -75,14 +75,14 @@ void ExpressionBinder::use_indexed_expression(const ast::Expression& syntax, Exp
             list_slots(*bound),
             [&](Slot slot) { return slot - origin.first_slot < table.columns.size(); }) &&
         scope.block != nullptr && scope.block->join.nest.outer_joins.empty();
-    const Type& type = bound->type();
+    const ExpressionType& type = bound->type();
     const bool is_exact = !type.is_numeric() || type.is_integer();  // Storing rounds a fraction.
     if (is_own_row && is_exact && type.collation == definition.type.collation &&
         print_for_comparison(syntax) ==
             print_for_comparison(parse_expression(definition.generated_expression, state_.arena))) {
       const ScopedValue pins_literals(state_.pins_literals, true);
       bind(syntax, scope);  // The plan now depends on the expression's literals.
-      Type stored_type = binders_.names.use_column(*column, scope)->type();
+      ExpressionType stored_type = binders_.names.use_column(*column, scope)->type();
       stored_type.coercibility = type.coercibility;
       bound = std::make_shared<SlotNode>(origin.first_slot + origin.column, stored_type);
       return;

@@ -74,6 +74,7 @@ const NamedTable& InsertBinder::bind_insert_table(const ast::InsertStatement& st
   Scope scope{.block = &block};
   ast::NamedTable name;
   name.name = statement.table;
+  name.partition_names = statement.partition_names;
   const NamedTable& table = binders_.tables.bind_named_table(name, {.scope = scope,
                                                                     .nest = block.join.nest,
                                                                     .lock = state_.default_lock,
@@ -108,7 +109,7 @@ void InsertBinder::bind_insert_columns(const ast::InsertStatement& statement,
     insert.columns.push_back(get_stored_column(column));
   };
   for (const ast::Column* name : statement.columns)
-    add(binders_.names.get_column(*name, relation, Clause::kInsert));
+    add(binders_.names.get_column(*name, relation, Clause::kInsert, kAccessInsert));
   if (statement.columns.empty() &&
       (statement.query != nullptr || !statement.rows.front().empty())) {
     for (const NamedColumn* column : relation.columns) {
@@ -135,7 +136,7 @@ void InsertBinder::bind_local_file(const ast::LocalFile& syntax, const Relation&
   for (const ast::Expression* field : syntax.fields) {
     if (const auto* name = field->try_as<ast::Column>()) {
       file.fields.push_back(
-          {add_column(binders_.names.get_column(*name, relation, Clause::kInsert))});
+          {add_column(binders_.names.get_column(*name, relation, Clause::kInsert, kAccessInsert))});
     } else {
       file.fields.push_back({.variable = field->as<ast::UserVariable>().name});
     }
@@ -144,7 +145,8 @@ void InsertBinder::bind_local_file(const ast::LocalFile& syntax, const Relation&
   Scope scope{.relation = &relation};
   for (const ast::Assignment& assignment : syntax.assignments) {
     file.assignments.push_back(
-        {add_column(binders_.names.get_column(*assignment.column, relation, Clause::kAssignment)),
+        {add_column(binders_.names.get_column(*assignment.column, relation, Clause::kAssignment,
+                                              kAccessInsert)),
          binders_.writes.bind_assigned_value(*assignment.value, scope)});
   }
   list_omitted_columns(*plan_.tables[insert.target.table].definition, insert);
@@ -202,7 +204,7 @@ void InsertBinder::bind_insert_query(const ast::InsertStatement& statement,
     }
     sort_and_deduplicate(insert.carried_slots);
     for (const Slot slot : insert.carried_slots) {
-      block.outputs.push_back(std::make_shared<SlotNode>(slot, Type()));
+      block.outputs.push_back(std::make_shared<SlotNode>(slot, ExpressionType()));
     }
   };
   insert.query = binders_.queries.bind_query(*statement.query, nullptr, "PRIMARY", bind_update);
@@ -231,7 +233,7 @@ void InsertBinder::bind_on_duplicate_key(const ast::InsertStatement& statement,
   Scope scope{.relation = &visible};
   for (const ast::Assignment& assignment : statement.on_duplicate_key) {
     const NamedColumn& column =
-        binders_.names.get_column(*assignment.column, target, Clause::kAssignment);
+        binders_.names.get_column(*assignment.column, target, Clause::kAssignment, kAccessUpdate);
     insert.on_duplicate_key.push_back(
         {get_stored_column(column), binders_.writes.bind_assigned_value(*assignment.value, scope)});
   }

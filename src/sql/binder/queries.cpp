@@ -68,9 +68,9 @@ Value format_exact_decimal(const Arguments& arguments) {
 
 // Values that print alike as DOUBLE(M,D) must also be duplicates of each other.
 ExpressionPtr convert_operand_column(const ExpressionFactory& factory, ExpressionPtr column,
-                                     const Type& type) {
+                                     const ExpressionType& type) {
   if (column->type().id == TypeId::kDecimal && !column->type().is_zerofill && type.is_string() &&
-      !type.is_uuid())
+      !type.is_fixed_binary())
     return make_function(type, {std::move(column)}, format_exact_decimal);
   column = factory.make_conversion(std::move(column), type);
   if (type.id != TypeId::kDouble || type.scale == kFloatingScale) return column;
@@ -159,9 +159,9 @@ void QueryBinder::unify_set_operation(Query& root) {
   collect_operands(root, operands);
   std::vector<ResultColumn> columns;
   for (std::size_t column = 0; column < root.columns.size(); ++column) {
-    std::vector<Type> types;
+    std::vector<ExpressionType> types;
     for (const Query* operand : operands) types.push_back(operand->columns[column].type);
-    Type type = unify_types(types, "UNION");
+    ExpressionType type = unify_types(types, "UNION");
     if (type.id == TypeId::kNull) {
       type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary));
       type.coercibility = Coercibility::kIgnorable;
@@ -208,7 +208,7 @@ QueryPtr QueryBinder::bind_values(const ast::Values& syntax, Scope* outer) {
   sort_and_deduplicate(values->outer_slots);
   std::vector<ResultColumn> columns;
   for (std::size_t column = 0; column < syntax.rows.front().size(); ++column) {
-    std::vector<Type> types;
+    std::vector<ExpressionType> types;
     for (const ExpressionList& row : values->rows) types.push_back(row[column]->type());
     columns.push_back({.name = binders_.selects.make_item_name(*syntax.rows.front()[column]),
                        .type = unify_types(types, "VALUES")});

@@ -122,6 +122,7 @@ void SelectBinder::expand_star(const ast::Star& star, Scope& scope) {
   if (names != nullptr) names->stars[&star].clear();  // A common table is bound at each use.
   const auto add = [&](const NamedColumn& column) {
     if (column.is_invisible) return;
+    binders_.names.record_access(column, kAccessSelect);
     if (names != nullptr)
       names->stars[&star].push_back(binders_.names.qualify_column(column, *scope.relation));
     scope.items.push_back(
@@ -289,8 +290,9 @@ void SelectBinder::check_full_grouping(const Scope& scope) const {
 }
 
 void SelectBinder::bind_where(const ast::Expression* condition, Scope& scope, JoinNest& nest) {
-  if (condition != nullptr)
-    add_conditions(nest, binders_.expressions.bind_clause(*condition, scope, Clause::kWhere));
+  if (condition == nullptr) return;
+  add_conditions(nest, binders_.expressions.bind_clause(*condition, scope, Clause::kWhere));
+  add_collated_equalities(*condition, scope, nest);
 }
 
 void SelectBinder::bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope) {

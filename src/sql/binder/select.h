@@ -22,6 +22,7 @@ class SelectBinder : public ClauseBinder {
                                            Clause clause);
   SelectItem* find_key_item(const ast::Expression& key, Scope& scope);
   void bind_where(const ast::Expression* condition, Scope& scope, JoinNest& nest);
+  void add_collated_equalities(const ast::Expression& condition, Scope& scope, JoinNest& nest);
   void bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope);
   void bind_limit(const ast::Limit& limit, QueryBlock& block);
   void set_outputs(Scope& scope);

@@ -82,7 +82,7 @@ ExpressionPtr SubqueryBinder::bind_subquery(const ast::Subquery& syntax, Scope& 
     ExpressionPtr& output = static_cast<QueryBlock&>(*subquery.query).outputs.front();
     output = keep_invalid_dates(factory_, output);
   }
-  sql::Type type = subquery.query->columns.front().type.with_nullable(true).with_full_width();
+  ExpressionType type = subquery.query->columns.front().type.with_nullable(true).with_full_width();
   type.traits.is_temporal_text &= item != nullptr;
   type.traits.prints_value_digits = type.id == TypeId::kBit;
   type.traits.is_variable_text = true;  // MariaDB converts the cached text without warnings too.
@@ -102,33 +102,45 @@ ExpressionPtr SubqueryBinder::bind_subquery_comparison(Subquery::Kind kind,
 }
 
 // Rewrites EXISTS (... WHERE inner = outer AND rest) as outer IN (SELECT inner ... WHERE rest),
-// which can be materialized and can drive the outer query. Returns null for any other form.
+// which can be materialized and can drive the outer query. Several such equalities give a row
+// comparison, unless the statement locks rows. Returns null for any other form.
 ExpressionPtr SubqueryBinder::decorrelate_exists(const QueryPtr& query) {
-  if (query->kind != Query::Kind::kBlock || query->outer_slots.size() != 1) return nullptr;
+  if (query->kind != Query::Kind::kBlock || query->outer_slots.empty()) return nullptr;
   const auto& original = static_cast<const QueryBlock&>(*query);
-  const auto is_correlated = [](const JoinCondition& condition) { return condition.is_correlated; };
-  const std::vector<JoinCondition>& conditions = original.join.nest.conditions;
-  const auto link = std::ranges::find_if(conditions, is_correlated);
-  if (!is_plain_block(original) || link == conditions.end() ||
-      link->expression->kind() != ExpressionKind::kEqual) {
-    return nullptr;
-  }
-  ExpressionList sides = link->expression->arguments();
-  if (get_slot(*sides[0]) != query->outer_slots.front()) std::swap(sides[0], sides[1]);
-  if (get_slot(*sides[0]) != query->outer_slots.front() || !get_slot(*sides[1])) return nullptr;
-
+  if (!is_plain_block(original)) return nullptr;
+  const auto is_outer_column = [&](const ExpressionPtr& side) {
+    const std::optional<Slot> slot = get_slot(*side);
+    return slot && std::ranges::binary_search(query->outer_slots, *slot);
+  };
   auto block = std::make_shared<QueryBlock>();
+  std::vector<JoinCondition> remaining;
+  ExpressionList operands;
+  for (const JoinCondition& condition : original.join.nest.conditions) {
+    if (!condition.is_correlated) {
+      remaining.push_back(condition);
+      continue;
+    }
+    if (condition.expression->kind() != ExpressionKind::kEqual) return nullptr;
+    ExpressionList sides = condition.expression->arguments();
+    if (!is_outer_column(sides[0])) std::swap(sides[0], sides[1]);
+    if (!is_outer_column(sides[0]) || !get_slot(*sides[1]) || is_outer_column(sides[1]))
+      return nullptr;
+    operands.push_back(sides[0]);
+    block->outputs.push_back(sides[1]);
+    block->columns.push_back({.type = sides[1]->type()});
+  }
+  const auto is_locked = [](const TableReference& table) { return table.lock != ReadLock::kNone; };
+  if (operands.empty() || (operands.size() > 1 && std::ranges::any_of(plan_.tables, is_locked)))
+    return nullptr;
+
   block->role = original.role;
   block->join = copy_join(original.join, state_.allocate_state());
-  std::vector<JoinCondition>& remaining = block->join.nest.conditions;
-  remaining.erase(remaining.begin() + (link - conditions.begin()));
-  block->outputs = {sides[1]};
-  block->columns = {{.type = sides[1]->type()}};
+  block->join.nest.conditions = std::move(remaining);
   analyze_block(*block, factory_, plan_);
   if (block->is_correlated()) return nullptr;
   *std::ranges::find(plan_.blocks, query) = block;
   return make_subquery_comparison(
-      {.kind = Subquery::Kind::kAny, .is_null_false = true, .query = block}, "=", {sides[0]});
+      {.kind = Subquery::Kind::kAny, .is_null_false = true, .query = block}, "=", operands);
 }
 
 ExpressionPtr SubqueryBinder::make_subquery_comparison(Subquery subquery,
@@ -147,7 +159,7 @@ ExpressionPtr SubqueryBinder::make_subquery_comparison(Subquery subquery,
   ExpressionList right;
   bool is_nullable = kind == Subquery::Kind::kRow;
   for (std::size_t index = 0; index < operands.size(); ++index) {
-    const Type& result_type = subquery.query->columns[index].type;
+    const ExpressionType& result_type = subquery.query->columns[index].type;
     // As in "=", a constant's text is compared exactly with a decimal that is not constant.
     const bool is_decimal_text = operands[index]->type().id == TypeId::kDecimal &&
                                  !operands[index]->is_typed_as_constant() &&
@@ -195,7 +207,7 @@ void SubqueryBinder::add_probe_join(Subquery& subquery, const ExpressionList& op
   subquery.probe_join = std::move(join);
 }
 
-ExpressionPtr SubqueryBinder::make_subquery_node(Subquery subquery, Type type,
+ExpressionPtr SubqueryBinder::make_subquery_node(Subquery subquery, ExpressionType type,
                                                  const ExpressionList& operands) {
   bool is_volatile = subquery.query->is_volatile;
   std::size_t depth = subquery.query->depth;

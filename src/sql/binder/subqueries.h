@@ -20,7 +20,8 @@ class SubqueryBinder : public ClauseBinder {
   ExpressionPtr make_subquery_comparison(Subquery subquery, std::string_view comparison,
                                          const ExpressionList& operands);
   void add_probe_join(Subquery& subquery, const ExpressionList& operands);
-  ExpressionPtr make_subquery_node(Subquery subquery, Type type, const ExpressionList& operands);
+  ExpressionPtr make_subquery_node(Subquery subquery, ExpressionType type,
+                                   const ExpressionList& operands);
 };
 
 }  // namespace tenantdb::sql

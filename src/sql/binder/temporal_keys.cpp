@@ -38,7 +38,7 @@ bool collect_equalities(const ast::Expression& condition,
 }
 
 // Yields `text` if it is a valid key of `column`, and otherwise NULL.
-ExpressionPtr discard_invalid_key(const ExpressionPtr& text, const Type& column) {
+ExpressionPtr discard_invalid_key(const ExpressionPtr& text, const ExpressionType& column) {
   return make_function(
       make_nullable(text->type()), {text},
       [is_time = column.id == TypeId::kTime](const Arguments& arguments) {
@@ -65,7 +65,7 @@ void WriteBinder::exclude_invalid_temporal_keys(const ast::Expression& condition
     const NamedColumn* column =
         binders_.names.find_column(name->as<ast::Column>(), *scope.relation, Clause::kWhere);
     if (column == nullptr) return;
-    const Type& type = column->expression->type();
+    const ExpressionType& type = column->expression->type();
     if (!type.is_temporal() || !type.traits.is_indexed) return;
     ExpressionList operands = binders_.expressions.bind_list(equality->arguments, scope);
     ExpressionPtr validity;  // For <=>, which would match NULL with a discarded key.

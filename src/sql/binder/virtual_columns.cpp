@@ -119,7 +119,7 @@ void TableExpressionBinder::recompute_virtual_columns(NamedTable& table, const S
     // The key of a row that an outer join has added is NULL, which makes the function NULL.
     if (is_nullable) {
       arguments.insert(arguments.begin(),
-                       std::make_shared<SlotNode>(source.get_row_key_slot(), Type()));
+                       std::make_shared<SlotNode>(source.get_row_key_slot(), ExpressionType()));
     }
     NamedColumn& column = table.columns[index];
     column.expression = make_function(column.description.type, std::move(arguments),

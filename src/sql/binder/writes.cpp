@@ -72,6 +72,8 @@ WriteTarget WriteBinder::bind_write_target(std::uint32_t reference, Slot first_s
         target.early_default_columns.push_back(input);
     }
   }
+  if (definition->partitioning.is_partitioned())
+    target.partition_leaf = binders_.tables.bind_partition_leaf(reference, first_slot);
   target.generated_columns = plan_generated_columns(*definition, target);
   return target;
 }
@@ -88,7 +90,7 @@ ExpressionPtr WriteBinder::bind_default(const ast::Default& syntax, Scope& scope
   if (column.default_kind == DefaultKind::kExpression) {
     if (!is_constant_expression(column.default_expression, definition))
       throw_not_supported("DEFAULT() of a column whose default is not a constant");
-    return make_function(column.type,
+    return make_function(ExpressionType(column.type),
                          {binders_.table_expressions.bind_table_expression(
                              column.default_expression, definition, {}, false)},
                          [name = column.name](const Arguments& arguments) {
@@ -102,13 +104,13 @@ ExpressionPtr WriteBinder::bind_default(const ast::Default& syntax, Scope& scope
                               {factory_.make_literal(Value::from_integer(column.type.scale))});
   }
   if (column.is_auto_increment) {
-    return factory_.make_literal(get_implicit_default(column.type), column.type);
+    return factory_.make_literal(get_implicit_default(column.type), ExpressionType(column.type));
   }
   if (column.default_kind == DefaultKind::kNone && !column.type.is_nullable) {
     throw_error(ErrorNumber::kNoDefaultForColumn, "Field '{}' doesn't have a default value",
                 column.name);
   }
-  return factory_.make_literal(column.default_value.get(), column.type);
+  return factory_.make_literal(column.default_value.get(), ExpressionType(column.type));
 }
 
 // Returns null for DEFAULT.
@@ -228,7 +230,7 @@ ModifyPlan WriteBinder::bind_update(const ast::UpdateStatement& statement) {
 
   for (const ast::Assignment& assignment : statement.assignments) {
     const NamedColumn& column =
-        binders_.names.get_column(*assignment.column, relation, Clause::kAssignment);
+        binders_.names.get_column(*assignment.column, relation, Clause::kAssignment, kAccessUpdate);
     const NamedTable& table = find_owner(relation, column);
     check_updatable(table, "UPDATE");
     if (!column.origin) {
@@ -322,7 +324,7 @@ void WriteBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
   }
   sort_and_deduplicate(assignment_slots);
   for (const Slot slot : assignment_slots)
-    block.outputs.push_back(std::make_shared<SlotNode>(slot, Type()));
+    block.outputs.push_back(std::make_shared<SlotNode>(slot, ExpressionType()));
   block.join.is_modified = true;
   analyze_block(block, factory_, plan_);
 }

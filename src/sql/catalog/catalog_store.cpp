@@ -81,9 +81,11 @@ std::vector<TablePtr> CatalogStore::list_tables(const Database& database) {
 }
 
 void CatalogStore::visit_tables(const Database& database,
-                                absl::FunctionRef<void(const TablePtr&)> visit) {
+                                absl::FunctionRef<void(const TablePtr&)> visit,
+                                absl::FunctionRef<bool(std::string_view)> is_name_selected) {
   scan_prefix(transaction_, database.id, kTableKeyPrefix, read_options_,
               [&](const txn::Cursor& cursor) {
+                if (!is_name_selected(cursor.key().substr(kTableKeyPrefix.size()))) return;
                 admit_input(cursor.value().size());
                 visit(make_table(database, cursor.value()));
               });
@@ -222,6 +224,13 @@ std::optional<std::string> CatalogStore::find_trigger_table(DatabaseId database,
   std::string buffer;
   return std::optional<std::string>(get_or_throw(transaction_.get(
       get_catalog_space(database), make_key(kTriggerKeyPrefix, trigger), buffer, read_options_)));
+}
+
+std::set<std::string> CatalogStore::list_trigger_tables(DatabaseId database) {
+  std::set<std::string> names;
+  scan_prefix(transaction_, database, kTriggerKeyPrefix, read_options_,
+              [&](const txn::Cursor& cursor) { names.emplace(cursor.value()); });
+  return names;
 }
 
 std::vector<SpaceId> CatalogStore::list_pending_spaces(const Table& table) {

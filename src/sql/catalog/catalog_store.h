@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -32,7 +33,11 @@ class CatalogStore {
   std::vector<TablePtr> list_tables(const Database& database);           // Ordered by name.
   std::vector<std::string> list_table_names(const Database& database);
   // Holds one definition at a time. `visit` must not write through the transaction.
-  void visit_tables(const Database& database, absl::FunctionRef<void(const TablePtr&)> visit);
+  void visit_tables(
+      const Database& database, absl::FunctionRef<void(const TablePtr&)> visit,
+      absl::FunctionRef<bool(std::string_view)> is_name_selected = [](std::string_view) {
+        return true;
+      });
   // The retained versions of all tables, in stored form; nullopt if they exceed `max_bytes`.
   std::optional<std::vector<std::string>> list_table_versions(const Database& database,
                                                               std::size_t max_bytes);
@@ -63,6 +68,8 @@ class CatalogStore {
   void put_trigger_names(DatabaseId database, const Table& table);
   // Returns the name of the table that has the trigger.
   std::optional<std::string> find_trigger_table(DatabaseId database, std::string_view trigger);
+  // Returns the names of the tables that have a trigger, without reading any table.
+  std::set<std::string> list_trigger_tables(DatabaseId database);
 
  private:
   void write_entry(DatabaseId database, std::string_view key,

@@ -54,6 +54,10 @@ std::optional<std::uint32_t> TableDefinition::find_numbering_index() const {
   });
 }
 
+bool TableDefinition::has_generated_column() const {
+  return std::ranges::any_of(columns, &ColumnDefinition::is_generated);
+}
+
 bool TableDefinition::has_clustered_index() const {
   return has_primary_key() ||
          (!indexes.empty() && indexes.front().is_unique() &&

@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "sql/catalog/partitioning.h"
 #include "sql/catalog/program_definition.h"
+#include "sql/catalog/sequence.h"
 #include "sql/catalog/table_engine.h"
 #include "sql/types/type.h"
 #include "txn/space.h"
@@ -155,9 +157,16 @@ struct TableDefinition {
   bool has_legacy_expressions = false;
   // An expression may have another result in release 0.3.0, which must not open the table.
   bool requires_current_expressions = false;
+  // An earlier release has stored the generated columns, and they have not been compared with
+  // their expressions since; see mysql/owner/table_migrator.h.
+  bool has_unverified_values = false;
+
+  Partitioning partitioning;
+  std::optional<SequenceDefinition> sequence;
 
   // Whether stored rows may still hold the values of dropped columns.
   bool has_dropped_fields() const { return field_count > columns.size(); }
+  bool has_generated_column() const;
   bool has_primary_key() const {
     return !indexes.empty() && indexes.front().kind == IndexKind::kPrimary;
   }

@@ -65,7 +65,7 @@ bool are_types_compatible(const Type& child, const Type& parent) {
     return false;
   }
   if (child.is_string() && parent.is_string()) {
-    return child.collation == parent.collation;
+    return child.collation->id == parent.collation->id;
   }
   return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
          (child.id != TypeId::kDecimal || child.scale == parent.scale);

@@ -16,7 +16,8 @@ constexpr std::uint32_t kDatabaseFormatVersion = 1;
 // Version 1 is a subset, in which every table's engine is InnoDB.
 constexpr std::uint32_t kTableFormatVersion = 2;
 // Versions 3 and 4 have the same fields. 4 marks what an earlier reader would ignore: triggers,
-// spatial types and TableDefinition::requires_current_expressions.
+// partitions, sequences, spatial types, the current sjis and
+// TableDefinition::requires_current_expressions.
 constexpr std::uint32_t kLatestTableFormatVersion = 4;
 constexpr std::uint32_t kProgramFormatVersion = 1;
 
@@ -57,6 +58,19 @@ OwnedValue decode_value(std::string_view bytes) {
   return OwnedValue(read_value(bytes, arena));
 }
 
+bool has_current_sjis(const ColumnDefinition& column) {
+  return column.type.has_collation() && column.type.get_charset() == Charset::kSjis;
+}
+
+Type decode_column_type(const stored::Column& message) {
+  std::string_view bytes = message.type();
+  Type type = read_type(bytes).with_nullable(message.is_nullable());
+  if (type.has_collation() && !message.has_current_sjis()) {
+    type.collation = &get_legacy_collation(*type.collation);
+  }
+  return type;
+}
+
 void encode_column(const ColumnDefinition& column, stored::Column& message) {
   message.set_name(column.name);
   append_type(*message.mutable_type(), column.type);
@@ -73,12 +87,12 @@ void encode_column(const ColumnDefinition& column, stored::Column& message) {
   message.set_check_expression(column.check_expression);
   message.set_comment(column.comment);
   message.set_is_invisible(column.is_invisible);
+  message.set_has_current_sjis(has_current_sjis(column));
 }
 
 ColumnDefinition decode_column(const stored::Column& message) {
-  std::string_view type = message.type();
   return {.name = message.name(),
-          .type = read_type(type).with_nullable(message.is_nullable()),
+          .type = decode_column_type(message),
           .field_index = message.field_index(),
           .absent_value = decode_value(message.absent_value()),
           .default_kind = decode_enumeration(message.default_kind(), DefaultKind::kExpression),
@@ -150,6 +164,74 @@ ForeignKeyDefinition decode_foreign_key(const stored::ForeignKey& message,
           .on_update = decode_enumeration(message.on_update(), ReferentialAction::kSetNull)};
 }
 
+void encode_partition_function(const PartitionFunction& function,
+                               stored::PartitionFunction& message) {
+  message.set_method(to_number(function.method));
+  message.set_is_linear(function.is_linear);
+  message.set_expression(function.expression);
+  message.mutable_columns()->Assign(function.columns.begin(), function.columns.end());
+}
+
+PartitionFunction decode_partition_function(const stored::PartitionFunction& message) {
+  return {decode_enumeration(message.method(), PartitionMethod::kKey),
+          message.is_linear(),
+          message.expression(),
+          {message.columns().begin(), message.columns().end()}};
+}
+
+void encode_partitioning(const Partitioning& partitioning, stored::Partitioning& message) {
+  encode_partition_function(partitioning.function, *message.mutable_function());
+  encode_partition_function(partitioning.subfunction, *message.mutable_subfunction());
+  for (const Partition& partition : partitioning.partitions) {
+    stored::Partition& stored_partition = *message.add_partitions();
+    stored_partition.set_name(partition.name);
+    stored_partition.set_comment(partition.comment);
+    for (const PartitionTuple& tuple : partition.tuples) {
+      stored::PartitionTuple& stored_tuple = *stored_partition.add_tuples();
+      stored_tuple.mutable_literals()->Assign(tuple.literals.begin(), tuple.literals.end());
+      stored_tuple.set_key(tuple.key);
+    }
+    stored_partition.mutable_subpartition_names()->Assign(partition.subpartition_names.begin(),
+                                                          partition.subpartition_names.end());
+  }
+  message.set_lists_partitions(partitioning.lists_partitions);
+  message.set_lists_subpartitions(partitioning.lists_subpartitions);
+}
+
+Partitioning decode_partitioning(const stored::Partitioning& message) {
+  Partitioning partitioning{.function = decode_partition_function(message.function()),
+                            .subfunction = decode_partition_function(message.subfunction()),
+                            .lists_partitions = message.lists_partitions(),
+                            .lists_subpartitions = message.lists_subpartitions()};
+  require(partitioning.is_partitioned() != message.partitions().empty(), "partition count");
+  for (const stored::Partition& stored_partition : message.partitions()) {
+    Partition& partition = partitioning.partitions.emplace_back(
+        Partition{stored_partition.name(), stored_partition.comment()});
+    for (const stored::PartitionTuple& tuple : stored_partition.tuples()) {
+      partition.tuples.push_back({{tuple.literals().begin(), tuple.literals().end()}, tuple.key()});
+    }
+    partition.subpartition_names.assign(stored_partition.subpartition_names().begin(),
+                                        stored_partition.subpartition_names().end());
+  }
+  return partitioning;
+}
+
+void encode_sequence(const SequenceDefinition& sequence, stored::SequenceOptions& message) {
+  message.set_start(sequence.start);
+  message.set_minimum(sequence.minimum);
+  message.set_maximum(sequence.maximum);
+  message.set_increment(sequence.increment);
+  message.set_cache_size(sequence.cache_size);
+  message.set_cycles(sequence.cycles);
+  message.set_first_value(sequence.first_value);
+}
+
+SequenceDefinition decode_sequence(const stored::SequenceOptions& message) {
+  require(message.increment() != 0 && message.minimum() < message.maximum(), "sequence range");
+  return {message.start(),      message.minimum(), message.maximum(),    message.increment(),
+          message.cache_size(), message.cycles(),  message.first_value()};
+}
+
 std::string encode_definition(const TableDefinition& definition) {
   stored::Definition message;
   message.set_name(definition.name);
@@ -175,6 +257,12 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_comment(definition.comment);
   message.set_has_current_expressions(!definition.has_legacy_expressions);
   message.set_requires_current_expressions(definition.requires_current_expressions);
+  message.set_has_current_sjis(definition.collation->charset == Charset::kSjis);
+  message.set_has_verified_values(definition.has_generated_column() &&
+                                  !definition.has_unverified_values);
+  if (definition.partitioning.is_partitioned())
+    encode_partitioning(definition.partitioning, *message.mutable_partitioning());
+  if (definition.sequence) encode_sequence(*definition.sequence, *message.mutable_sequence());
   message.set_view_query_text(definition.view.query_text);
   message.set_view_has_qualified_columns(definition.view.has_qualified_columns);
   message.set_view_is_materialized(definition.view.is_materialized);
@@ -200,7 +288,8 @@ TableDefinition decode_definition(std::string_view bytes) {
                decode_enumeration(message.view_check_option(), CheckOption::kCascaded),
                message.view_has_qualified_columns(), message.view_is_materialized()},
       .has_legacy_expressions = !message.has_current_expressions(),
-      .requires_current_expressions = message.requires_current_expressions()};
+      .requires_current_expressions = message.requires_current_expressions(),
+      .partitioning = decode_partitioning(message.partitioning())};
   for (const stored::Column& column : message.columns()) {
     require(definition.kind != TableKind::kBase || column.field_index() < message.field_count(),
             "field index");
@@ -215,6 +304,11 @@ TableDefinition decode_definition(std::string_view bytes) {
   for (const stored::Check& check : message.checks()) {
     definition.checks.push_back({check.name(), check.expression()});
   }
+  if (message.has_sequence()) definition.sequence = decode_sequence(message.sequence());
+  if (!message.has_current_sjis())
+    definition.collation = &get_legacy_collation(*definition.collation);
+  definition.has_unverified_values =
+      definition.has_generated_column() && !message.has_verified_values();
   return definition;
 }
 
@@ -258,9 +352,13 @@ DefinitionPool& get_definition_pool() {
 }
 
 std::uint32_t select_format_version(const Table& table) {
-  const auto is_spatial = [](const ColumnDefinition& column) { return column.type.is_geometry(); };
+  const auto has_later_type = [](const ColumnDefinition& column) {
+    return column.type.is_geometry() || column.type.is_address();
+  };
   return table.definition->requires_current_expressions || !table.triggers.empty() ||
-                 std::ranges::any_of(table.definition->columns, is_spatial)
+                 table.definition->sequence || table.definition->partitioning.is_partitioned() ||
+                 std::ranges::any_of(table.definition->columns, has_later_type) ||
+                 std::ranges::any_of(table.definition->columns, has_current_sjis)
              ? kLatestTableFormatVersion
              : kTableFormatVersion;
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <exception>
 
+#include "sql/binder/column_dependencies.h"
 #include "sql/catalog/long_keys.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/foreign_keys.h"
@@ -11,9 +12,12 @@
 #include "sql/ddl/index_write_order.h"
 #include "sql/ddl/innodb_algorithm.h"
 #include "sql/ddl/names.h"
+#include "sql/ddl/partition_rows.h"
+#include "sql/ddl/partitioning.h"
 #include "sql/ddl/space_builder.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expressions.h"
+#include "sql/executor/row_editor.h"
 #include "sql/session/storage_exemption.h"
 #include "sql/storage_error.h"
 
@@ -54,7 +58,9 @@ class TableAlteration {
   // Returns the number of rows copied.
   std::uint64_t run() {
     edit_definition(claim_new_name());
+    delete_dropped_partitions();
     const bool copies_rows = is_repair_ || requires_copy();
+    draft_.definition.has_unverified_values &= !is_repair_;
     if (copies_rows) {
       draft_.definition.reset_fields();
     } else {
@@ -113,6 +119,8 @@ class TableAlteration {
     if (!table_.triggers.empty() && database.id != table_.database) {
       throw_error(ErrorNumber::kTriggerInWrongDatabase, "Trigger in wrong schema");
     }
+    if (old_definition_.sequence && database.id != table_.database)
+      throw_not_supported("moving a sequence to another database");
     table_.database_name = database.name;
     table_.database = table_.is_temporary() ? table_.database : database.id;
     return name;
@@ -125,6 +133,14 @@ class TableAlteration {
     draft_ = editor.apply_key_changes(statement_.changes);
     if (table_.is_temporary() && draft_.added_foreign_key_count != 0) {
       throw_not_supported("foreign keys of temporary tables");
+    }
+    draft_.has_new_expressions |=
+        update_partitioning(context_, draft_.definition, statement_.partition_change);
+    if (draft_.definition.partitioning.is_partitioned() &&
+        (table_.is_temporary() || !table_.child_tables.empty())) {
+      throw_error(table_.is_temporary() ? ErrorNumber::kUnsupportedWithPartitions
+                                        : ErrorNumber::kTableHasForeignKeys,
+                  "A temporary table, or one that a foreign key references, cannot be partitioned");
     }
     keep_recreated_indexes();
     // It must see which indexes are new, which the next call obscures.
@@ -140,6 +156,16 @@ class TableAlteration {
       validate_waiting_children(change_, {new_name.database, table_.database}, draft_.definition);
     }
     update_foreign_keys(change_, *old_table_, new_name, draft_);
+  }
+
+  void delete_dropped_partitions() {
+    const ast::PartitionChange* drop = statement_.partition_change;
+    if (drop == nullptr || drop->type != ast::PartitionChange::Type::kDrop) return;
+    std::vector<std::string_view> names;
+    std::ranges::copy_if(drop->names, std::back_inserter(names), [this](std::string_view name) {
+      return old_definition_.partitioning.find_partition(name).has_value();
+    });
+    if (!names.empty()) delete_partition_rows(change_, *old_table_, names);
   }
 
   bool changes_engine() const { return draft_.definition.engine != old_definition_.engine; }
@@ -202,7 +228,8 @@ class TableAlteration {
     const ColumnDefinition& column = draft_.definition.columns[index];
     if (!draft_.source_columns[index]) {
       return !column.is_auto_increment && (column.default_kind == DefaultKind::kNone ||
-                                           column.default_kind == DefaultKind::kValue);
+                                           column.default_kind == DefaultKind::kValue ||
+                                           column.default_kind == DefaultKind::kCurrentTimestamp);
     }
     const ColumnDefinition& old_column = old_definition_.columns[*draft_.source_columns[index]];
     return is_widening(old_column.type, column.type) &&
@@ -234,6 +261,10 @@ class TableAlteration {
   }
 
   bool requires_copy() const {
+    // A copy would read the rows that DROP PARTITION has deleted.
+    if (statement_.partition_change != nullptr &&
+        statement_.partition_change->type == ast::PartitionChange::Type::kDrop)
+      return false;
     const TableDefinition& definition = draft_.definition;
     for (std::size_t index = 0; index < definition.columns.size(); ++index) {
       if (!is_column_instant(index)) {
@@ -301,6 +332,11 @@ class TableAlteration {
         continue;
       }
       column.field_index = definition.field_count++;
+      if (column.default_kind == DefaultKind::kCurrentTimestamp) {
+        ConversionContext conversion = context_.make_conversion_context();
+        column.absent_value = OwnedValue(get_current_timestamp(column.type, conversion));
+        continue;
+      }
       column.absent_value = column.default_kind == DefaultKind::kValue || column.type.is_nullable
                                 ? column.default_value
                                 : OwnedValue(get_implicit_default(column.type));
@@ -394,6 +430,7 @@ class TableAlteration {
           ~(SqlMode::kStrictTransTables | SqlMode::kStrictAllTables);
     }
     builder.fill_spaces([&](SpaceBuilder::Progress& progress) {
+      progress.scan.keeps_unfit_generated_values = is_repair_;
       progress.copied_row_count += context_.get_executor().copy_rows(
           *old_table_, target, draft_.source_columns, null_replacements, ignores_duplicates,
           progress.scan, statement_context);
@@ -462,13 +499,50 @@ bool changes_nothing(const ast::AlterTable& statement, const TableDefinition& de
     return false;
   }
   const ast::TableOptions& options = statement.options;
-  return statement.changes.empty() && statement.new_name.name.empty() && options.engine.empty() &&
+  return statement.changes.empty() && statement.new_name.name.empty() &&
+         statement.partition_change == nullptr && options.engine.empty() &&
          options.defaults.character_set.empty() && options.defaults.collation.empty() &&
          !options.defaults.has_default_character_set && !options.defaults.has_default_collation &&
          !options.auto_increment && !options.comment && options.row_format.empty();
 }
 
+// Rows stay in the order of their keys, as in InnoDB.
+void check_order_columns(SessionContext& context, const ast::AlterTable& statement,
+                         const TableDefinition& definition) {
+  if (statement.order_columns.empty()) return;
+  if (definition.engine == TableEngine::kInnoDb && definition.has_clustered_index()) {
+    return context.get_diagnostics().add(
+        Severity::kWarning, ErrorNumber::kUnknownError,
+        fmt::format("ORDER BY ignored as there is a user-defined clustered index in the table '{}'",
+                    definition.name));
+  }
+  for (const std::string_view name : statement.order_columns) {
+    if (statement.changes.empty() && !definition.find_column(name))
+      throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in 'ORDER BY'", name);
+  }
+}
+
+// Returns whether the statement is one that changes only rows.
+bool change_partition_rows(SchemaChange& change, const ast::AlterTable& statement,
+                           const Table& table) {
+  using enum ast::PartitionChange::Type;
+  const ast::PartitionChange* clause = statement.partition_change;
+  if (clause == nullptr ||
+      (clause->type != kDrop && clause->type != kTruncate && clause->type != kExchange))
+    return false;
+  change.get_context().get_session_login().require_table_privileges(
+      table.database_name, table.definition->name, kDropPrivilege);
+  require_partitioned(*table.definition);
+  if (clause->type == kTruncate) delete_partition_rows(change, table, clause->names);
+  if (clause->type == kExchange) exchange_partition(change, table, *clause);
+  return clause->type != kDrop;
+}
+
 bool only_drops_or_renames(const ast::AlterTable& statement) {
+  if (const ast::PartitionChange* clause = statement.partition_change) {
+    return clause->type == ast::PartitionChange::Type::kDrop ||
+           clause->type == ast::PartitionChange::Type::kTruncate;
+  }
   using enum ast::TableChange::Type;
   constexpr std::array kTypes{kDropColumn,     kDropIndex,    kDropForeignKey,
                               kDropConstraint, kRenameColumn, kRenameIndex};
@@ -528,7 +602,9 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
     return {};
   }
   require_base_table(*table);
-  const std::uint64_t row_count = changes_nothing(statement, *table->definition)
+  check_order_columns(context, statement, *table->definition);
+  const std::uint64_t row_count = change_partition_rows(change, statement, *table) ||
+                                          changes_nothing(statement, *table->definition)
                                       ? 0
                                       : TableAlteration(change, statement, std::move(table)).run();
   ExecutionResult result{.affected_rows = row_count,
@@ -555,6 +631,23 @@ void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
     alteration.repair_table();
   }
   commit_alteration(change, statement, name);
+}
+
+void mark_values_verified(SessionContext& context, const ast::MaintainTable& statement,
+                          const QualifiedName& name) {
+  SchemaChange change(context, statement);
+  const TablePtr old_table = change.get_target(name, kSelectPrivilege | kInsertPrivilege);
+  if (!old_table->definition->has_unverified_values) return change.commit();
+  TableDefinition definition = *old_table->definition;
+  definition.has_unverified_values = false;
+  definition.requires_current_expressions = has_corrected_expressions(definition);
+  Table table = *old_table;
+  table.definition = intern_definition(definition);
+  ++table.version;
+  change.exclude_readers(*old_table);
+  change.erase_table(*old_table);
+  change.put_table(table);
+  change.commit();
 }
 
 void rename_tables(SessionContext& context, const ast::RenameTable& statement) {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/binder/column_dependencies.h"
+#include "sql/binder/scope.h"
 #include "sql/ddl/names.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
@@ -13,6 +14,11 @@
 
 namespace tenantdb::sql {
 namespace {
+
+bool is_sequence_call(const ast::Expression& node) {
+  const auto* call = node.try_as<ast::Call>();
+  return call != nullptr && call->sequence != nullptr;
+}
 
 using ast::TypeName;
 
@@ -117,7 +123,11 @@ Type make_type(const ast::DataType& syntax, const Collation& table_collation) {
     case TypeName::kJson:
       return make_json_type();
     case TypeName::kUuid:
-      return make_uuid_type();
+      return make_fixed_binary_type(kUuidType);
+    case TypeName::kInet4:
+      return make_fixed_binary_type(kInet4Type);
+    case TypeName::kInet6:
+      return make_fixed_binary_type(kInet6Type);
     default:
       break;
   }
@@ -299,7 +309,8 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
     }
     const bool has_side_effect =
         call->name.ends_with("_lock") || call->name == "release_all_locks" || call->name == "sleep";
-    if (has_side_effect || call->database || (must_be_deterministic && !is_deterministic(*call))) {
+    if (has_side_effect || call->database || (must_be_deterministic && call->sequence) ||
+        (must_be_deterministic && !is_deterministic(*call))) {
       throw_error(ErrorNumber::kExpressionNotAllowed,
                   "Function or expression '{}' cannot be used in a table's definition", node.text);
     }
@@ -311,6 +322,7 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
   return print_expression(
       expression,
       {.literal_charset = context.get_dialect().charset,
+       .default_database = context.get_default_database(),
        .map_column = [](const ast::Column& column) { return std::string(column.name); },
        .inspect = validate_node,
        .cast_charset =
@@ -378,6 +390,10 @@ ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinitio
   column.comment = syntax.comment;
   column.is_invisible = syntax.is_invisible;
   if (syntax.generated_value != nullptr) {
+    if (contains_node(*syntax.generated_value, is_sequence_call)) {
+      throw_error(ErrorNumber::kExpressionNotAllowed, "Generated column '{}' cannot use a sequence",
+                  column.name);
+    }
     column.generated_expression = print_table_expression(context, *syntax.generated_value, false);
     column.is_declared_stored = syntax.is_stored;
   }
@@ -422,7 +438,7 @@ ColumnDefinition make_column(SessionContext& context, const ResultColumn& result
     type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary), 0);
   } else if (type.id == TypeId::kBigInt && type.length <= kMaxIntWidth) {
     type.id = TypeId::kInt;
-  } else if ((type.id == TypeId::kChar || type.id == TypeId::kVarchar) && !type.is_uuid()) {
+  } else if ((type.id == TypeId::kChar || type.id == TypeId::kVarchar) && !type.is_fixed_binary()) {
     type =
         make_string_type_for_length(*type.collation, type.length).with_nullable(type.is_nullable);
   }
@@ -435,7 +451,7 @@ ColumnDefinition make_column(SessionContext& context, const ResultColumn& result
 void convert_column(SessionContext& context, ColumnDefinition& column, const Collation& collation) {
   const Type old_type = column.type;
   const Charset old_charset = old_type.get_charset();
-  if (old_charset == Charset::kBinary || old_type.is_uuid()) {
+  if (old_charset == Charset::kBinary || old_type.is_fixed_binary()) {
     return;
   }
   if (old_type.id == TypeId::kJson) {
@@ -457,7 +473,7 @@ void convert_column(SessionContext& context, ColumnDefinition& column, const Col
   column.type.is_nullable = old_type.is_nullable;
   validate_column_type(column.type, column.name);
   if (column.default_kind == DefaultKind::kValue && !old_type.has_members()) {
-    assign_default(context, column, {column.default_value.get(), old_type});
+    assign_default(context, column, {column.default_value.get(), ExpressionType(old_type)});
   }
 }
 
@@ -500,7 +516,7 @@ bool keeps_innodb_format(const ColumnDefinition& old_column, const ColumnDefinit
       old_type.id != type.id) {
     return false;
   }
-  if (type.is_string() && !type.is_uuid() &&
+  if (type.is_string() && !type.is_fixed_binary() &&
       (old_type.get_charset() == type.get_charset() ||
        (old_type.get_charset() == Charset::kUtf8mb3 && type.get_charset() == Charset::kUtf8mb4))) {
     old_type.collation = type.collation;

@@ -39,6 +39,9 @@ std::string find_defect(const TableDefinition& child, const ForeignKeyDefinition
   if (parent == nullptr) {
     return "";
   }
+  if (parent->partitioning.is_partitioned()) {
+    return fmt::format("table '{}' is partitioned", parent->name);
+  }
   const auto parent_columns = find_parent_columns(foreign_key, *parent);
   if (!find_foreign_key_index(*parent, parent_columns)) {
     return fmt::format("no index of '{}' starts with the referenced columns", parent->name);
@@ -196,8 +199,12 @@ class ForeignKeyUpdate {
     }
     require_usable_columns(foreign_key, columns, ErrorNumber::kReferencedColumnChange);
     for (std::size_t part = 0; part < columns.size(); ++part) {
-      if (!was_nullable(columns[part]) &&
-          !child.columns[foreign_key.column_indexes[part]].type.is_nullable &&
+      // As in MariaDB, it does not help if the same statement makes the child's column nullable.
+      const std::uint32_t child_column = foreign_key.column_indexes[part];
+      const bool is_child_nullable = &child == &draft_.definition
+                                         ? was_nullable(child_column)
+                                         : child.columns[child_column].type.is_nullable;
+      if (!was_nullable(columns[part]) && !is_child_nullable &&
           requires_nullable_child(change_, foreign_key, &draft_.definition, part)) {
         throw_error(ErrorNumber::kReferencedColumnChange,
                     "Cannot change column '{}': the foreign key constraint '{}' would cascade NULL "
@@ -217,7 +224,10 @@ class ForeignKeyUpdate {
     if (change_.get_context().get_variables().checks_foreign_keys &&
         !find_foreign_key_index(draft_.definition, columns) &&
         find_foreign_key_index(*old_table_.definition, old_columns)) {
-      throw_error(ErrorNumber::kDropIndexUsedByForeignKey,
+      // MariaDB copies a table that loses its clustered index, and notices only at the end.
+      const bool is_copied =
+          old_table_.definition->has_clustered_index() && !draft_.definition.has_clustered_index();
+      throw_error(is_copied ? ErrorNumber::kRenameFailed : ErrorNumber::kDropIndexUsedByForeignKey,
                   "Cannot drop the index: needed in the foreign key constraint '{}'",
                   foreign_key.name);
     }
@@ -309,7 +319,9 @@ void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, T
   for (ForeignKeyDefinition& foreign_key :
        std::span(draft.definition.foreign_keys).last(draft.added_foreign_key_count)) {
     const QualifiedName parent_name = get_parent_name(name.database, foreign_key);
-    if (parent_name.database != name.database) {
+    const Login& login = context.get_session_login().get_login();
+    if (parent_name.database != name.database ||
+        (parent_name != name && (login.get_privileges(name.database) & kTablePrivileges) == 0)) {
       context.get_session_login().require_table_privileges(parent_name.database, parent_name.name,
                                                            kReferencesPrivilege);
     }

@@ -58,6 +58,18 @@ class Maintenance {
       add_message("Error", fmt::format("Table '{}' doesn't exist", label));
       return add_message("status", "Operation failed");
     }
+    if (statement_.partition_names) {
+      const Partitioning& partitioning = table->definition->partitioning;
+      std::vector<bool> leaves;
+      if (!partitioning.is_partitioned())
+        return add_message("error",
+                           "Partition management on a not partitioned table is not possible");
+      for (const std::string_view partition_name : *statement_.partition_names) {
+        context_.get_timer().check_interrupt();
+        if (!partitioning.select_leaves(partition_name, leaves))
+          return add_message("error", "Wrong partition name or partition list");
+      }
+    }
     const bool checks =
         is_base_table && (operation_ == Operation::kCheck || operation_ == Operation::kRepair);
     std::vector<TableDefect> defects;
@@ -75,6 +87,8 @@ class Maintenance {
                              !has_initial_write_positions(*table->definition)));
     if (optimizes || (repairs && std::ranges::any_of(defects, &TableDefect::is_repairable))) {
       rebuild_table(context_, statement_, name);
+    } else if (repairs && is_base_table && table->definition->has_unverified_values) {
+      mark_values_verified(context_, statement_, name);
     }
     bool is_corrupt = false;
     for (const TableDefect& defect : defects) {
@@ -152,6 +166,14 @@ void describe_maintenance(SessionContext& context, const ast::MaintainTable& sta
 
 ExecutionResult maintain_tables(SessionContext& context, const ast::MaintainTable& statement,
                                 ResultSink& sink) {
+  if (statement.operation == Operation::kCheck) {
+    for (const ast::TableName& name : statement.names) {
+      const QualifiedName qualified = context.resolve_table(name);
+      const Table* table = context.get_catalog().find_table(qualified.database, qualified.name);
+      if (table != nullptr && table->definition->has_unverified_values)
+        context.get_statement_host().migrate_table(*table);
+    }
+  }
   if (statement.operation != Operation::kChecksum) {
     context.get_transactions().isolate_statement();
   }

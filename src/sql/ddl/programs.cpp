@@ -2,6 +2,8 @@
 
 #include "sql/ddl/programs.h"
 
+#include "sql/access/object_grants.h"
+
 #include "sql/ddl/columns.h"
 #include "sql/ddl/definers.h"
 #include "sql/ddl/names.h"
@@ -26,7 +28,7 @@ LockedRoutine lock_routine_to_change(SchemaChange& change, ProgramKind kind,
     routine.definition = change.get_store().find_program(routine.database->id, kind, name.name);
   }
   require_routine_privilege(context.get_catalog(), context.get_session_login().get_login(),
-                            kAlterRoutinePrivilege, name.database, name.name,
+                            kAlterRoutinePrivilege, kind, name.database, name.name,
                             routine.definition.get());
   if (!routine.definition) {
     context.report_failure(if_exists, ErrorNumber::kRoutineOrSavepointMissing,
@@ -62,7 +64,8 @@ void create_routine(SessionContext& context, const ast::DefineProgram& statement
                       name.name));
     }
     require_routine_privilege(context.get_catalog(), context.get_session_login().get_login(),
-                              kAlterRoutinePrivilege, name.database, name.name, existing.get());
+                              kAlterRoutinePrivilege, existing->kind, name.database, name.name,
+                              existing.get());
   }
   store_routine(change, database, routine);
 }
@@ -80,9 +83,10 @@ void alter_routine(SessionContext& context, const ast::DefineProgram& statement)
 void drop_routine(SessionContext& context, const ast::DropProgram& statement) {
   SchemaChange change(context, statement);
   const auto [database, routine] =
-      lock_routine_to_change(change, *statement.program_kind, statement.name, statement.if_exists);
+      lock_routine_to_change(change, statement.program_kind, statement.name, statement.if_exists);
   if (routine) {
     change.get_store().erase_program(database->id, routine->kind, routine->name);
+    remove_routine_grants(change.get_transaction(), routine->kind, {database->name, routine->name});
     change.annotate(database->id);
   }
   change.commit();
@@ -145,12 +149,7 @@ void define_program(SessionContext& context, const ast::DefineProgram& statement
 }
 
 void drop_program(SessionContext& context, const ast::DropProgram& statement) {
-  if (!statement.program_kind) {
-    const QualifiedName name = context.resolve_table(statement.name);
-    context.get_transactions().isolate_statement();
-    context.report_failure(statement.if_exists, ErrorNumber::kUnknownSequence,
-                           fmt::format("SEQUENCE {}.{} does not exist", name.database, name.name));
-  } else if (statement.program_kind == ProgramKind::kTrigger) {
+  if (statement.program_kind == ProgramKind::kTrigger) {
     drop_trigger(context, statement);
   } else if (statement.program_kind == ProgramKind::kEvent) {
     drop_event(context, statement);

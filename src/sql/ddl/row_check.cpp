@@ -51,7 +51,7 @@ std::vector<TableDefect> find_row_defects(const Table& table, SpaceScanner scan,
     const RowScope scope(standalone.get_execution());
     editor.begin_row();
     std::ranges::copy(row, editor.row().begin());
-    editor.compute_generated_columns();
+    editor.recompute_generated_columns();
     for (std::size_t index = 0; index < row.size(); ++index) {
       if (!are_identical(row[index], editor.row()[index]))
         stale_columns[columns[index].name].add_row(editor.writer(), row);

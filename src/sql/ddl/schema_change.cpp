@@ -6,6 +6,7 @@
 #include "sql/catalog/lock_space.h"
 #include "sql/catalog/stored_form.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/replicated_statement.h"
 #include "sql/executor/execution.h"
 #include "sql/scoped_value.h"
 #include "sql/storage_error.h"
@@ -61,6 +62,11 @@ void throw_repeated_table(const QualifiedName& name) {
 }
 
 void require_base_table(const Table& table) {
+  if (table.definition->sequence) {
+    throw_error(ErrorNumber::kUnsupportedByEngine,
+                "Storage engine SEQUENCE of the table `{}`.`{}` doesn't have this option",
+                table.database_name, table.definition->name);
+  }
   if (!is_base_table(&table)) {
     throw_error(ErrorNumber::kWrongObjectType, "'{}.{}' is not of type 'BASE TABLE'",
                 table.database_name, table.definition->name);
@@ -91,7 +97,7 @@ void assign_spaces(Table& table, std::vector<SpaceId> spaces) {
 
 SchemaChange::SchemaChange(SessionContext& context, const ast::Statement& statement)
     : context_(context),
-      statement_text_(statement.text),
+      statement_(statement),
       is_brief_(statement.kind == ast::StatementKind::kRenameTable ||
                 statement.kind == ast::StatementKind::kDropTable ||
                 statement.kind == ast::StatementKind::kTruncateTable),
@@ -349,7 +355,7 @@ void SchemaChange::commit(const ExecutionResult& result) {
   if (!annotations_.empty()) {
     const Charset charset = context_.get_dialect().charset;
     const std::string_view text =
-        convert_charset(statement_text_, is_code_page(charset) ? charset : Charset::kBinary,
+        convert_charset(statement_.text, is_code_page(charset) ? charset : Charset::kBinary,
                         Charset::kUtf8mb4, context_.get_arena())
             .text;
     if ((annotations_.size() - 1) * text.size() > kMaxRepeatedTextBytes) {
@@ -358,8 +364,14 @@ void SchemaChange::commit(const ExecutionResult& result) {
                   "statement_bytes={} database_count={} limit_bytes={}",
                   text.size(), annotations_.size(), kMaxRepeatedTextBytes);
     }
+    const ReplicationMethod method = get_replication_method(statement_);
+    if (method == ReplicationMethod::kStatement) {
+      annotations_.begin()->second.replicated_statement =
+          make_replicated_statement(context_, statement_);
+    }
     for (auto& [database, annotation] : annotations_) {
       annotation.statement = text;
+      annotation.replication_method = method;
       get_or_throw(get_transaction().set_annotation(database, encode_annotation(annotation)));
     }
     context_.get_transactions().note_base_table_write();

@@ -24,7 +24,7 @@ class SchemaChange {
   SchemaChange(SessionContext& context, const ast::Statement& statement);
 
   SessionContext& get_context() const { return context_; }
-  std::string_view get_statement_text() const { return statement_text_; }
+  std::string_view get_statement_text() const { return statement_.text; }
   // The first call commits the session's open transaction. Only CREATE and DROP TEMPORARY TABLE
   // make no call.
   txn::Transaction& get_transaction();
@@ -82,7 +82,7 @@ class SchemaChange {
   void lock_linked_names(const QualifiedName& name, std::set<QualifiedName> names);
 
   SessionContext& context_;
-  std::string_view statement_text_;
+  const ast::Statement& statement_;
   // Whether the statement reads no rows, and so excludes readers only briefly.
   const bool is_brief_;
   const bool is_replacement_;  // See txn::Transaction::begin_replacement().

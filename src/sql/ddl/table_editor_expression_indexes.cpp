@@ -20,7 +20,7 @@ void shift_key_columns(TableDefinition& definition, std::uint32_t erased) {
   }
 }
 
-Type make_key_type(SessionContext& context, const std::string& name, Type type) {
+Type make_key_type(SessionContext& context, const std::string& name, ExpressionType type) {
   if (type.is_large_object()) {
     throw_error(ErrorNumber::kExpressionIndexOnLargeObject,
                 "Cannot create an index on an expression that returns a BLOB or TEXT; use CAST");
@@ -72,7 +72,7 @@ void TableEditor::update_index_expressions() {
     }
   }
   if (std::ranges::none_of(definition_.columns, &ColumnDefinition::is_index_expression)) return;
-  const std::vector<Type> types =
+  const std::vector<ExpressionType> types =
       context_.get_executor().validate_expressions(definition_, context_.make_statement_context());
   for (std::size_t index = 0; index < types.size(); ++index) {
     ColumnDefinition& column = definition_.columns[index];

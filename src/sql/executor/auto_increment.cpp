@@ -38,14 +38,15 @@ std::uint64_t AutoIncrement::get_maximum() const {
 
 void AutoIncrement::skip_row_value() {
   const Value value = editor_.row()[column_index_];
-  const __int128 number = value.is_null() ? 0 : to_integer(value, column_.type, execution_);
+  const __int128 number =
+      value.is_null() ? 0 : to_integer(value, ExpressionType(column_.type), execution_);
   if (number > 0) next_ = std::max(next_, get_successor(static_cast<unsigned __int128>(number)));
 }
 
 bool AutoIncrement::needs_value(bool is_omitted) const {
   const Value value = editor_.row()[column_index_];
   return value.is_null() || is_omitted ||
-         (to_integer(value, column_.type, execution_) == 0 &&
+         (to_integer(value, ExpressionType(column_.type), execution_) == 0 &&
           !execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero));
 }
 

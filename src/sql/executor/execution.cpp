@@ -17,6 +17,17 @@ namespace {
 // The engine keeps no statistics of temporary tables.
 constexpr txn::SpaceStatistics kAssumedTemporaryStatistics{1000, 100'000};
 constexpr double kAssumedRangeCount = 10;
+constexpr double kAssumedSelectivity = 0.5;
+
+// A plain read finishes on its snapshot after a move, when no new transaction can sample.
+double sample_or_assume(double assumed_value, absl::FunctionRef<double()> sample) {
+  try {
+    return sample();
+  } catch (const StorageError& error) {
+    if (error.cause().code != ErrorCode::kNotOwner) throw;
+    return assumed_value;
+  }
+}
 
 }  // namespace
 
@@ -186,15 +197,20 @@ double Execution::estimate_rows_per_key(const Source& source, const IndexOption&
   if (index.unique_part_count != 0 && part_count >= index.unique_part_count) return 1;
   const Table& table = get_table(source.table);
   if (table.is_temporary()) return kAssumedRangeCount;
-  double row_count = kAssumedRangeCount;
-  try {
-    row_count = get_rows_per_key(resolver_.get_cache(), table, index, part_count,
-                                 get_table_statistics(source).key_count);
-  } catch (const StorageError& error) {
-    // A plain read finishes on its snapshot after a move, when no new transaction can sample.
-    if (error.cause().code != ErrorCode::kNotOwner) throw;
-  }
-  return get_host().record_estimate(row_count);
+  return get_host().record_estimate(sample_or_assume(kAssumedRangeCount, [&] {
+    return get_rows_per_key(resolver_.get_cache(), table, index, part_count,
+                            get_table_statistics(source).key_count);
+  }));
+}
+
+double Execution::estimate_selectivity(const Source& source, const KeyPart& part,
+                                       std::span<const txn::KeyRange> ranges) {
+  const Table& table = get_table(source.table);
+  if (table.is_temporary()) return kAssumedSelectivity;
+  return get_host().record_estimate(sample_or_assume(kAssumedSelectivity, [&] {
+    return get_selectivity(resolver_.get_cache(), table, part, ranges,
+                           get_table_statistics(source).key_count);
+  }));
 }
 
 }  // namespace tenantdb::sql

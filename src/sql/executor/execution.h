@@ -34,8 +34,7 @@ class Execution final : public PlanContext {
   const Table& get_table(std::uint32_t reference) const { return *tables_[reference]; }
   txn::Transaction& get_transaction(const Table& table);
   txn::ReadOptions get_read_options(std::uint32_t reference) const;
-  // True for every statement that writes.
-  bool has_locking_reads() const { return has_locking_reads_; }
+  bool has_locking_reads() const override { return has_locking_reads_; }
   // Whether this statement, or one that has invoked it, names `table`.
   bool uses_table(const Table& table) const;
   // Whether this statement, or one that has invoked it, changes rows.
@@ -51,8 +50,11 @@ class Execution final : public PlanContext {
     return *static_cast<State*>(states_[id]);
   }
 
+  bool has_state(StateId id) const { return states_[id] != nullptr; }
+
   // Accounts for buffered rows. Throws error 1037 beyond the statement's limit.
   void adjust_memory(std::ptrdiff_t byte_count);
+  std::uint64_t get_used_memory() const { return memory_bytes_; }
   // The number of join steps that are active, each of which takes stack space.
   std::size_t& get_loop_depth() { return loop_depth_; }
 
@@ -92,6 +94,8 @@ class Execution final : public PlanContext {
                             txn::KeyRange range) override;
   double estimate_rows_per_key(const Source& source, const IndexOption& index,
                                std::size_t part_count) override;
+  double estimate_selectivity(const Source& source, const KeyPart& part,
+                              std::span<const txn::KeyRange> ranges) override;
   std::uint64_t get_memory_limit() const override { return statement_.memory_limit.byte_count; }
 
  private:

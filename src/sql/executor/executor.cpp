@@ -10,6 +10,7 @@
 #include "sql/executor/open_tables.h"
 #include "sql/executor/plan_cache.h"
 #include "sql/executor/table_maintenance.h"
+#include "sql/executor/unevaluated_blocks.h"
 #include "sql/executor/write_runner.h"
 #include "sql/parser/parser.h"
 #include "sql/storage_error.h"
@@ -139,7 +140,7 @@ void select_into_variables(const SelectPlan& select, Execution& execution,
           throw_error(ErrorNumber::kTooManyRows, "Result consisted of more than one row");
         }
         for (std::size_t column = 0; column < row.size(); ++column) {
-          const Type& type = select.block->columns[column].type;
+          const ExpressionType& type = select.block->columns[column].type;
           execution.get_host().set_user_variable(
               select.into_variables[column], row[column],
               type.id == TypeId::kNull ? get_assigned_type(*select.block->outputs[column]) : type);
@@ -152,9 +153,10 @@ void select_into_variables(const SelectPlan& select, Execution& execution,
 }
 
 bool calls_function_with_effects(const Plan& plan, const StatementContext& context) {
-  return std::ranges::any_of(plan.functions, [&](const FunctionReference& function) {
-    return function.signature.has_side_effects || context.locks_plain_reads;
-  });
+  return plan.changes_sequences ||
+         std::ranges::any_of(plan.functions, [&](const FunctionReference& function) {
+           return function.signature.has_side_effects || context.locks_plain_reads;
+         });
 }
 
 bool is_assigned(const Plan& plan) {
@@ -175,6 +177,9 @@ void run_body(Execution& execution, RowConsumer consume, ExecutionResult& result
         run_block(*select.block, execution, consume, execution.statement().select_limit).found_rows;
   } else {
     select_into_variables(select, execution, result);
+  }
+  if (std::holds_alternative<SelectPlan>(plan.body)) {
+    acquire_snapshot_for_unevaluated_blocks(execution);
   }
 }
 
@@ -285,6 +290,13 @@ std::vector<ResultColumn> Executor::describe(const ast::Query& query,
   return copy_result_columns(plan);
 }
 
+void Executor::resolve_expression(const ast::Expression& expression,
+                                  const StatementContext& context) {
+  Preparation preparation(context, {});
+  Plan plan;
+  bind_expression(expression, preparation.make_bind_input(expression.text), plan);
+}
+
 std::vector<ResultColumn> Executor::open_insert_source(const ast::Query& query,
                                                        const StatementContext& context,
                                                        std::span<const Value> parameters,
@@ -314,15 +326,15 @@ TypedValue Executor::evaluate(const ast::Expression& expression, std::span<const
   return {value_.get(), get_assigned_type(*bound)};
 }
 
-std::vector<Type> Executor::validate_expressions(const TableDefinition& definition,
-                                                 const StatementContext& context) {
+std::vector<ExpressionType> Executor::validate_expressions(const TableDefinition& definition,
+                                                           const StatementContext& context) {
   Preparation preparation(context, {});
   Plan plan;
   const WriteTarget target = bind_write_target(std::make_shared<TableDefinition>(definition),
                                                preparation.make_bind_input({}), plan);
-  std::vector<Type> types(target.column_expressions.size());
+  std::vector<ExpressionType> types(target.column_expressions.size());
   std::ranges::transform(target.column_expressions, types.begin(), [](const ExpressionPtr& bound) {
-    return bound != nullptr ? bound->type() : Type();
+    return bound != nullptr ? bound->type() : ExpressionType();
   });
   return types;
 }

@@ -38,7 +38,8 @@ struct TableScan {
   std::string next_key;
   std::uint64_t row_count = 0;
   bool is_complete = false;
-  bool has_changed_generated_value = false;  // Set by a copy.
+  bool keeps_unfit_generated_values = false;  // See RowEditor::recompute_generated_columns().
+  bool has_changed_generated_value = false;   // Set by a copy.
 };
 
 // Runs one session's queries and data changes. It locks the tables that a statement uses, and
@@ -78,6 +79,8 @@ class Executor {
                                      std::span<const Value> parameters = {},
                                      std::string_view statement_text = {},
                                      ResolvedNames* resolved_names = nullptr);
+  // Throws the errors that evaluate() would find before it reads a row.
+  void resolve_expression(const ast::Expression& expression, const StatementContext& context);
   // Describes the query of an INSERT, and locks its tables so that the description stays true.
   std::vector<ResultColumn> open_insert_source(const ast::Query& query,
                                                const StatementContext& context,
@@ -92,8 +95,8 @@ class Executor {
 
   // Checks the default, generated and check expressions.
   // Returns the type of each column's expression, if it has one.
-  std::vector<Type> validate_expressions(const TableDefinition& definition,
-                                         const StatementContext& context);
+  std::vector<ExpressionType> validate_expressions(const TableDefinition& definition,
+                                                   const StatementContext& context);
   // Inserts the next rows of `source` into `target` in bounded memory, with the conversions
   // and checks of INSERT except foreign keys, and returns their number. Column i of `target` takes
   // column source_columns[i] of `source`, or else its default or implicit default. If it is NOT

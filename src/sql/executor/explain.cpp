@@ -94,7 +94,7 @@ std::uint64_t get_key_part_size(const Type& type, const KeyPart& part) {
     default:
       break;
   }
-  if (type.is_uuid()) return 16;
+  if (type.is_fixed_binary()) return type.collation->fixed_binary->byte_count;
   return part.prefix_length != 0
              ? std::uint64_t{part.prefix_length} * get_max_character_bytes(type.get_charset())
              : get_stored_size(type);
@@ -107,7 +107,7 @@ std::string format_key_length(const Source& source, const IndexOption& index,
   std::uint64_t byte_count = 0;
   for (const KeyPart& part : std::span(index.parts).first(part_count)) {
     const Type& type = source.definition->columns[part.column_index].type;
-    const bool is_text = type.is_string() && !type.is_uuid();
+    const bool is_text = type.is_string() && !type.is_fixed_binary();
     byte_count += get_key_part_size(type, part);
     byte_count +=
         (is_text && type.id != TypeId::kChar ? kLengthBytes : 0) + (type.is_nullable ? 1 : 0);
@@ -206,7 +206,8 @@ class Explainer {
     if (block.is_distinct || (!block.group_by.empty() && !has_ordered_groups(block, order))) {
       block_notes.emplace_back("Using temporary");
     }
-    if (needs_sort(block, order)) block_notes.emplace_back("Using filesort");
+    if (needs_sort(block, order) || std::ranges::any_of(order.steps, &JoinStep::sorts_rows))
+      block_notes.emplace_back("Using filesort");
     for (const JoinStep& step : order.steps) {
       if (step.source == nullptr) continue;
       begin_row(id, role);
@@ -269,7 +270,7 @@ class Explainer {
 const std::vector<ResultColumn>& get_explain_columns() {
   static const std::vector<ResultColumn> columns = [] {
     constexpr std::uint32_t kTextLength = 4096;
-    const Type text =
+    const ExpressionType text =
         make_string_type(TypeId::kVarchar, get_default_collation(Charset::kUtf8mb3), kTextLength);
     std::vector<ResultColumn> list = {{"id", make_integer_type(TypeId::kBigInt, true)}};
     for (const char* name : {"select_type", "table", "type", "possible_keys", "key", "key_len",

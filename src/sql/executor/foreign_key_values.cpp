@@ -26,11 +26,12 @@ std::optional<Value> convert_foreign_key_value(Value value, const Type& from, co
   context.are_warnings_errors = false;
   const bool is_compatible = are_types_compatible(from, to);
   // As in InnoDB, two ENUM or SET columns match by number.
-  const Type source_type =
-      is_compatible && from.has_members() ? make_integer_type(TypeId::kBigInt, true) : from;
+  const ExpressionType source_type(
+      is_compatible && from.has_members() ? make_integer_type(TypeId::kBigInt, true) : from);
   const Value converted = convert_for_assignment(value, source_type, to, {}, context);
   const Value restored =
-      is_compatible ? converted : convert_for_assignment(converted, to, from, {}, context);
+      is_compatible ? converted
+                    : convert_for_assignment(converted, ExpressionType(to), from, {}, context);
   return have_equal_keys(value, restored, from) ? std::optional(converted) : std::nullopt;
 }
 

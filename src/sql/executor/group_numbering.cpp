@@ -31,8 +31,8 @@ std::uint64_t lock_group_maximum(RowEditor& editor, std::uint32_t index, Executi
       definition.kind == IndexKind::kPrimary ? cursor->key() : get_entry_row_key(cursor->value()));
   const Value maximum = row ? row->values[part->column_index] : Value();
   if (maximum.is_null()) return 0;
-  return static_cast<std::uint64_t>(
-      std::max<__int128>(to_integer(maximum, columns[part->column_index].type, execution), 0));
+  return static_cast<std::uint64_t>(std::max<__int128>(
+      to_integer(maximum, ExpressionType(columns[part->column_index].type), execution), 0));
 }
 
 }  // namespace tenantdb::sql

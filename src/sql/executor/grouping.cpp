@@ -7,7 +7,9 @@
 #include "sql/executor/block_runner.h"
 #include "sql/executor/buffers.h"
 #include "sql/executor/join_runner.h"
+#include "sql/executor/open_tables.h"
 #include "sql/executor/spilled_rows.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -70,6 +72,12 @@ class Grouping {
       : block_(block), execution_(execution), consume_(consume) {}
 
   void run_single_group() {
+    if (const std::optional<std::uint64_t> row_count = find_table_row_count()) {
+      for (const AggregateSlot& entry : block_.aggregates)
+        execution_.slots[entry.slot] = Value::from_integer(static_cast<std::int64_t>(*row_count));
+      consume_();
+      return;
+    }
     OperatorMemory memory(execution_);
     std::optional<Group> group;
     const auto add_row = [&] {
@@ -178,6 +186,16 @@ class Grouping {
   }
 
  private:
+  std::optional<std::uint64_t> find_table_row_count() {
+    if (!block_.counts_table_rows) return std::nullopt;
+    const Source& source = block_.join.sources.front();
+    const Table& table = execution_.get_table(source.table);
+    if (table.is_temporary() || execution_.locks_rows(source)) return std::nullopt;
+    txn::Transaction& transaction = execution_.get_transaction(table);
+    open_snapshot(table, table.get_row_space(), transaction, execution_.resolver());
+    return get_or_throw(transaction.find_snapshot_key_count(table.get_row_space()));
+  }
+
   // A spilled row holds its group's key, the input slots and the rollup values.
   void spill_row(std::span<const Value> rollup_values) {
     spilled_row_.assign({Value::from_string(key_)});

@@ -190,7 +190,7 @@ class InsertRunner {
   }
 
   // A float that MariaDB copies from a temporary table has, as text, the digits of a column.
-  std::vector<Type> list_source_types() {
+  std::vector<ExpressionType> list_source_types() {
     const auto* block = plan_.query->kind == Query::Kind::kBlock
                             ? static_cast<const QueryBlock*>(plan_.query.get())
                             : nullptr;
@@ -201,9 +201,9 @@ class InsertRunner {
                return entry.slot == slot && entry.expression->is_statement_constant();
              });
     };
-    std::vector<Type> types;
+    std::vector<ExpressionType> types;
     for (std::size_t index = 0; index < plan_.columns.size(); ++index) {
-      Type& type = types.emplace_back(plan_.query->columns[index].type);
+      ExpressionType& type = types.emplace_back(plan_.query->columns[index].type);
       if (type.is_floating() && (block == nullptr || is_materialized(*block->outputs[index])))
         type.coercibility = Coercibility::kImplicit;
     }
@@ -211,7 +211,7 @@ class InsertRunner {
   }
 
   void insert_query_rows() {
-    std::vector<Type> types;
+    std::vector<ExpressionType> types;
     const auto insert = [&](std::span<const Value> values) {
       const RowScope scope(execution_);
       begin_row();
@@ -233,16 +233,12 @@ class InsertRunner {
       rows.append(values);
       return true;
     });
-    replay_rows(rows, execution_, insert);
+    rows.emit_rows(insert);
   }
 
   void load_file(const InsertPlan::File& file) {
-    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-    std::string_view contents = execution_.get_host().get_local_file();
-    if (is_utf8(file.field_type.get_charset()) && contents.starts_with(kByteOrderMark)) {
-      contents.remove_prefix(kByteOrderMark.size());
-    }
-    for (DelimitedReader reader(contents, file.format, file.field_type.get_charset());
+    for (DelimitedReader reader(execution_.get_host().get_local_file(), file.format,
+                                file.field_type.get_charset());
          reader.start_line();) {
       const RowScope scope(execution_);
       begin_row();
@@ -265,7 +261,7 @@ class InsertRunner {
 
   // `value` is absent if the line has too few fields.
   void load_field(const InsertPlan::File::Field& field, std::optional<Value> value,
-                  const Type& type) {
+                  const ExpressionType& type) {
     if (!field.column) {
       return execution_.get_host().set_user_variable(field.variable, value.value_or(Value()), type);
     }
@@ -419,10 +415,9 @@ class InsertRunner {
     if (!auto_increment_ || (plan_.query && !plan_.on_duplicate_key.empty())) return;
     const std::uint32_t column = *plan_.target.auto_increment_column;
     const Value id = editor_.row()[column];
-    last_stored_id_ =
-        id.is_null()
-            ? 0
-            : static_cast<std::uint64_t>(to_integer(id, columns_[column].type, execution_));
+    last_stored_id_ = id.is_null() ? 0
+                                   : static_cast<std::uint64_t>(to_integer(
+                                         id, ExpressionType(columns_[column].type), execution_));
   }
 
   const InsertPlan& plan_;

@@ -5,9 +5,13 @@
 #include <algorithm>
 #include <optional>
 
+#include "sql/executor/block_runner.h"
 #include "sql/executor/buffers.h"
+#include "sql/executor/json_table_runner.h"
 #include "sql/executor/query_runner.h"
+#include "sql/executor/sorter.h"
 #include "sql/executor/table_reader.h"
+#include "sql/executor/virtual_table_filters.h"
 #include "sql/planner/contradictions.h"
 #include "sql/types/encoding.h"
 
@@ -31,6 +35,7 @@ struct StepState {
   std::optional<TableReader> reader;
   std::unique_ptr<RowBuffer> rows;
   std::unique_ptr<KeyMap<HashChain>> hash_table;
+  std::unique_ptr<SpilledRows> spilled_rows;  // Those for which `hash_table` had no memory.
   std::string hash_key;
   std::uint64_t probe_count = 0;
   bool has_run = false;
@@ -41,20 +46,6 @@ struct StepState {
 bool has_from(const Query& query) {
   return query.kind != Query::Kind::kBlock ||
          !static_cast<const QueryBlock&>(query).join.sources.empty();
-}
-
-std::vector<VirtualTableFilter> list_filters(const Source& source, Execution& execution) {
-  std::vector<VirtualTableFilter> filters;
-  for (const Predicate& leaf : source.predicate.children) {
-    if (leaf.kind != Predicate::Kind::kEqual || !leaf.is_constant) continue;
-    const Value value = leaf.operand->evaluate(execution);
-    if (value.kind() != ValueKind::kString) continue;
-    filters.push_back(
-        {leaf.column, convert_charset(value.as_string(), leaf.operand->type().get_charset(),
-                                      Charset::kUtf8mb4, *execution.arena)
-                          .text});
-  }
-  return filters;
 }
 
 // Whether `step` ends an outer join, and then requires a NOT NULL column of it to be NULL.
@@ -99,6 +90,7 @@ class JoinRunner {
       if (steps_[step].source != nullptr && steps_[step].source->is_correlated()) {
         states_[step]->rows.reset();
         states_[step]->hash_table.reset();
+        states_[step]->spilled_rows.reset();
         states_[step]->has_run = false;
       }
     }
@@ -141,6 +133,10 @@ class JoinRunner {
   bool finish_step(std::size_t step) {
     if (!execution_.are_all_true(steps_[step].filters)) return true;
     if (!execution_.are_all_true(steps_[step].constant_filters)) return false;
+    return run_later_steps(step);
+  }
+
+  bool run_later_steps(std::size_t step) {
     if (step + 1 == steps_.size()) {
       if (!(*consume_)()) return false;
       resume_step_ = last_distinct_step_;
@@ -164,7 +160,34 @@ class JoinRunner {
       return finish_step(step);
     }
     if (!definition.hash_keys.empty()) return probe_hash_table(step);
+    if (definition.sorts_rows) return read_sorted_source(step);
     return read_source(step, [&] { return finish_step(step); });
+  }
+
+  // The number of a step's first rows that suffice for the consumer.
+  std::uint64_t count_needed_rows(std::size_t step) {
+    if (!join_.is_row_limit_exact) return kNoRowLimit;
+    // Only unfiltered outer joins yield a row for each of them.
+    for (++step; step < steps_.size(); step = steps_[step].partner + 1) {
+      if (steps_[step].kind != JoinStep::Kind::kBeginOuterJoin ||
+          !steps_[steps_[step].partner].filters.empty()) {
+        return kNoRowLimit;
+      }
+    }
+    std::uint64_t row_count = 0;
+    for (const ExpressionPtr& count : join_.row_limit)
+      row_count += std::min(evaluate_row_count(*count, execution_), kNoRowLimit - row_count);
+    return row_count;
+  }
+
+  bool read_sorted_source(std::size_t step) {
+    Sorter sorter(execution_, join_.source_order, steps_[step].source->used_slots,
+                  count_needed_rows(step));
+    read_source(step, [&] {
+      if (execution_.are_all_true(steps_[step].filters)) sorter.add_row();
+      return true;
+    });
+    return sorter.emit_rows([&] { return run_later_steps(step); });
   }
 
   bool run_outer_join(std::size_t step) {
@@ -181,10 +204,7 @@ class JoinRunner {
     const Source& source = *steps_[step].source;
     StepState& state = *states_[step];
     if (source.kind == Source::Kind::kTable) {
-      if (!state.reader) {
-        state.reader.emplace(steps_[step], execution_);
-        if (join_.ignores_duplicate_rows) state.reader->skip_duplicates();
-      }
+      if (!state.reader) state.reader.emplace(steps_[step], execution_);
       return state.reader->read_rows(consume);
     }
     const auto consume_row = [&](std::span<const Value> row) {
@@ -192,16 +212,16 @@ class JoinRunner {
       return consume();
     };
     if (source.kind == Source::Kind::kWorkingTable) {
-      return replay_rows(get_working_table(source.working_table, execution_), execution_,
-                         consume_row);
+      return get_working_table(source.working_table, execution_).emit_rows(consume_row);
     }
+    if (source.json_table) return run_json_table(*source.json_table, execution_, consume_row);
     // A derived table that may be read only once needs no copy.
     const bool is_read_once = step == 1 || !steps_[step].hash_keys.empty();
     if (source.query && is_read_once && !std::exchange(state.has_run, true)) {
       return run_query(*source.query, execution_, consume_row);
     }
     if (!state.rows) state.rows = materialize(source);
-    return replay_rows(*state.rows, execution_, consume_row);
+    return state.rows->emit_rows(consume_row);
   }
 
   std::unique_ptr<RowBuffer> materialize(const Source& source) {
@@ -213,8 +233,11 @@ class JoinRunner {
     if (source.query) {
       run_query(*source.query, execution_, append);
     } else {
-      execution_.get_host().scan_virtual_table(execution_.get_table(source.table),
-                                               list_filters(source, execution_), append);
+      execution_.get_host().scan_virtual_table(
+          execution_.get_table(source.table),
+          list_virtual_table_filters(*std::ranges::find(steps_, &source, &JoinStep::source),
+                                     execution_),
+          append);
     }
     return rows;
   }
@@ -235,12 +258,23 @@ class JoinRunner {
     StepState& state = *states_[step];
     state.hash_table = std::make_unique<KeyMap<HashChain>>(execution_);
     OperatorMemory& memory = state.hash_table->memory();
+    const SlotList& slots = steps_[step].source->used_slots;
+    std::vector<Value> row;
+    std::uint64_t spilled_row_count = 0;
     read_source(step, [&] {
       if (!execution_.are_all_true(steps_[step].build_filters) ||
           !make_hash_key(step, &HashKey::build))
         return true;
+      if (!state.spilled_rows && memory.is_full())
+        state.spilled_rows = std::make_unique<SpilledRows>(execution_, slots.size());
+      if (state.spilled_rows) {
+        row.clear();
+        append_slots(row, execution_, slots);
+        state.spilled_rows->add_row(state.hash_key, spilled_row_count++, row);
+        return true;
+      }
       auto* link = memory.arena().create<HashChain::Link>(
-          HashChain::Link{memory.save_slots(steps_[step].source->used_slots), nullptr});
+          HashChain::Link{memory.save_slots(slots), nullptr});
       HashChain& chain = state.hash_table->insert(state.hash_key).mapped;
       (chain.last == nullptr ? chain.first : chain.last->next) = link;
       chain.last = link;
@@ -269,7 +303,11 @@ class JoinRunner {
       if (!finish_step(step)) return false;
       scope.rewind();
     }
-    return true;
+    const auto consume_row = [&](std::span<const Value> row) {
+      restore_slots(execution_, steps_[step].source->used_slots, row.data());
+      return finish_step(step);
+    };
+    return !state.spilled_rows || state.spilled_rows->emit_rows(consume_row, state.hash_key);
   }
 
   const Join& join_;

@@ -6,6 +6,7 @@
 #include "sql/executor/query_runner.h"
 #include "sql/executor/row_editor.h"
 #include "sql/executor/write_runner.h"
+#include "sql/planner/access_paths.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -16,6 +17,8 @@ class ModifyRunner {
       : plan_(plan), execution_(execution), consume_(consume) {}
 
   void run(ExecutionResult& result) {
+    if (execution_.statement().requires_safe_updates) [[unlikely]]
+      require_restricted_rows();
     if (plan_.is_buffered && plan_.has_sequential_assignments && !plan_.is_delete) {
       update_buffered_rows_sequentially();
     } else if (plan_.is_buffered) {
@@ -36,6 +39,31 @@ class ModifyRunner {
   }
 
  private:
+  // As in MariaDB, a LIMIT replaces the condition on a key, but a DELETE needs some condition too.
+  void require_restricted_rows() const {
+    const Join& join = plan_.block->join;
+    bool reads_row = false;
+    for (const JoinCondition& condition : join.nest.conditions) {
+      reads_row |= condition.sources != 0;
+      if (condition.expression->is_statement_constant() &&
+          !condition.expression->is_true(execution_))
+        return;
+    }
+    if (plan_.block->limit && (reads_row || !plan_.is_delete)) return;
+    for (const Source& source : join.sources) {
+      if (source.required_match != nullptr ||
+          std::ranges::any_of(source.indexes, [&](const IndexOption& index) {
+            return make_access_path(source, index, 0).method != AccessPath::Method::kScan;
+          }))
+        return;
+    }
+    const std::vector<JoinStep>& steps = execution_.get_order(join).steps;
+    if (steps[1].path.method != AccessPath::Method::kScan) return;
+    throw_error(ErrorNumber::kUpdateWithoutKey,
+                "You are using safe update mode and you tried to update a table without a WHERE "
+                "that uses a KEY column");
+  }
+
   // A cursor does not see later writes, but the next range of the same scan does. An update could
   // move a row into that range.
   bool may_revisit_rows() {
@@ -94,7 +122,7 @@ class ModifyRunner {
     });
     RowEditor editor(plan_.targets.front().target, execution_);
     editor.enable_triggers();
-    replay_rows(row_keys, execution_, [&](std::span<const Value> found) {
+    row_keys.emit_rows([&](std::span<const Value> found) {
       return modify_row_by_key(plan_.targets.front(), editor, found[0].as_string(), {});
     });
   }
@@ -161,7 +189,7 @@ class ModifyRunner {
       new_rows.append(slots);
       return true;
     });
-    replay_rows(new_rows, execution_, [&](std::span<const Value> row) {
+    new_rows.emit_rows([&](std::span<const Value> row) {
       const auto stored = editor.read_row(row.back().as_string());
       if (!stored) return true;
       editor.begin_row(++matched_count_);
@@ -179,7 +207,7 @@ class ModifyRunner {
   void modify_buffered_rows() {
     struct PendingRows {
       explicit PendingRows(Execution& execution) : row_keys(execution), rows(execution) {}
-      KeySet row_keys;
+      SpillingKeySet row_keys;
       RowBuffer rows;
     };
     std::deque<PendingRows> pending;
@@ -207,7 +235,7 @@ class ModifyRunner {
         const ModifyPlan::Target& entry = plan_.targets[target];
         const Value row_key = found[target];
         if (&entry == immediate || row_key.is_null() ||
-            !pending[target].row_keys.insert(row_key.as_string()).is_new)
+            !pending[target].row_keys.insert(row_key.as_string()))
           continue;
         // A target that is listed before the immediate one reads that row's old values.
         const bool reads_old_row =
@@ -227,12 +255,11 @@ class ModifyRunner {
       if (entry == plan_.targets.end()) continue;
       RowEditor editor(entry->target, execution_, true, cause);
       editor.enable_triggers();
-      replay_rows(pending[entry - plan_.targets.begin()].rows, execution_,
-                  [&](std::span<const Value> row) {
-                    const std::string_view row_key =
-                        moved_rows.get_current_key(editor.writer().table(), row[0].as_string());
-                    return modify_row_by_key(*entry, editor, row_key, row.subspan(1));
-                  });
+      pending[entry - plan_.targets.begin()].rows.emit_rows([&](std::span<const Value> row) {
+        const std::string_view row_key =
+            moved_rows.get_current_key(editor.writer().table(), row[0].as_string());
+        return modify_row_by_key(*entry, editor, row_key, row.subspan(1));
+      });
     }
   }
 

@@ -21,7 +21,23 @@ bool is_foreign_key_error(const SqlError& error) {
          error.number() == ErrorNumber::kCascadeTooDeep;
 }
 
+// Whether the error of an expression would recur with the same inputs.
+bool is_value_error(const SqlError& error) {
+  using enum ErrorNumber;
+  constexpr std::array kOtherErrors{kOutOfMemory, kQueryInterrupted, kConnectionKilled,
+                                    kStatementTimeout};
+  return dynamic_cast<const StorageError*>(&error) == nullptr &&
+         std::ranges::count(kOtherErrors, error.number()) == 0;
+}
+
 }  // namespace
+
+Value get_current_timestamp(const Type& type, ConversionContext& context) {
+  const Value now = Value::from_datetime(
+      truncate_fraction(from_unix_microseconds(context.start_time), type.scale));
+  return convert_for_assignment(now, make_temporal_type(TypeId::kTimestamp, type.scale), type, {},
+                                context);
+}
 
 RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys,
                      const Cascade& cascade)
@@ -68,7 +84,7 @@ void RowEditor::update_timestamps(std::span<const ColumnAssignment> assignments)
   for (std::uint32_t column = 0; column < columns_.size(); ++column) {
     if (columns_[column].updates_to_current_timestamp &&
         std::ranges::count(assignments, column, &ColumnAssignment::column) == 0) {
-      row_[column] = get_current_timestamp(columns_[column].type);
+      row_[column] = get_current_timestamp(columns_[column].type, execution_);
     }
   }
 }
@@ -82,7 +98,7 @@ void RowEditor::reset_row() {
   for (const std::uint32_t column : target_.early_default_columns) assign_default(column);
 }
 
-void RowEditor::assign_value(std::uint32_t index, Value value, const Type& type) {
+void RowEditor::assign_value(std::uint32_t index, Value value, const ExpressionType& type) {
   const ColumnDefinition& column = columns_[index];
   if (column.is_generated()) {
     if (value.is_null()) return;
@@ -100,7 +116,7 @@ void RowEditor::assign_value(std::uint32_t index, Value value, const Type& type)
 }
 
 Value RowEditor::replace_null(const ColumnDefinition& column) {
-  if (column.type.id == TypeId::kTimestamp) return get_current_timestamp(column.type);
+  if (column.type.id == TypeId::kTimestamp) return get_current_timestamp(column.type, execution_);
   if (defers_nulls_) return {};
   std::string message = fmt::format("Column '{}' cannot be null", column.name);
   if (rejects_nulls_) throw SqlError(ErrorNumber::kColumnCannotBeNull, std::move(message));
@@ -114,7 +130,7 @@ void RowEditor::assign_default(std::uint32_t index) {
     const Expression& expression = *target_.column_expressions[index];
     assign_value(index, expression.evaluate(execution_), expression.type());
   } else if (column.default_kind == DefaultKind::kCurrentTimestamp) {
-    row_[index] = get_current_timestamp(column.type);
+    row_[index] = get_current_timestamp(column.type, execution_);
   } else if (column.default_kind == DefaultKind::kValue || column.type.is_nullable) {
     row_[index] = column.default_value.get();
   } else {
@@ -147,13 +163,6 @@ void RowEditor::apply_assignments(std::span<const ColumnAssignment> assignments)
   for (const ColumnAssignment& assignment : assignments) assign(assignment);
 }
 
-Value RowEditor::get_current_timestamp(const Type& type) const {
-  const Value now = Value::from_datetime(
-      truncate_fraction(from_unix_microseconds(execution_.start_time), type.scale));
-  return convert_for_assignment(now, make_temporal_type(TypeId::kTimestamp, type.scale), type, {},
-                                execution_);
-}
-
 void RowEditor::compute_generated_column(const GeneratedColumn& generated) {
   Diagnostics ignored_warnings;
   const ScopedValue diagnostics(execution_.diagnostics, generated.ignores_warnings
@@ -172,6 +181,24 @@ void RowEditor::compute_generated_columns() {
   for (const GeneratedColumn& generated : target_.generated_columns)
     compute_generated_column(validates_virtual_columns_ ? GeneratedColumn{generated.column}
                                                         : generated);
+}
+
+void RowEditor::recompute_generated_columns() {
+  const ScopedValue strictness(execution_.are_warnings_errors, true);
+  for (const GeneratedColumn& generated : target_.generated_columns) {
+    Value& value = row_[generated.column];
+    const bool was_null = value.is_null();
+    try {
+      compute_generated_column(generated);
+    } catch (const SqlError& error) {
+      if (!is_value_error(error)) throw;
+    }
+    // The writer's NO_ZERO_DATE or NO_ZERO_IN_DATE has rightly made such a date NULL.
+    if (was_null && value.kind() == ValueKind::kDatetime &&
+        unpack_datetime(value.as_integer()).has_zero_in_date()) {
+      value = {};
+    }
+  }
 }
 
 void RowEditor::validate_conflicting_row(std::span<const Value> existing_row) {
@@ -193,6 +220,29 @@ void RowEditor::propagate_generated_id() {
   for (const GeneratedColumn& generated : target_.generated_columns) {
     if (generated.reads_auto_increment) compute_generated_column(generated);
   }
+}
+
+bool RowEditor::check_partition() {
+  if (!target_.partition_leaf) [[likely]]
+    return true;
+  const Value leaf = find_partition_leaf();
+  const std::vector<bool>& selected_leaves =
+      execution_.plan().tables[target_.table].selected_leaves;
+  if (leaf.is_null()) {
+    const Expression& input = *target_.partition_leaf->arguments().front();
+    const Value value = input.evaluate(execution_);
+    report({ErrorNumber::kNoPartitionForRow,
+            fmt::format("Table has no partition for value {}",
+                        table_.definition->partitioning.function.expression.empty()
+                            ? "from column_list"
+                        : value.is_null() ? "NULL"
+                                          : to_text(value, input.type(), execution_))});
+    return false;
+  }
+  if (selected_leaves.empty() || selected_leaves[leaf.as_unsigned()]) return true;
+  report({ErrorNumber::kRowOutsideSelectedPartitions,
+          "Found a row not matching the given partition set"});
+  return false;
 }
 
 bool RowEditor::is_violated(const CheckRule& check) {
@@ -272,7 +322,7 @@ RowEditor::InsertOutcome RowEditor::insert_row(
   InsertOutcome outcome;
   const auto write = [&] {
     outcome.conflict = prepare();
-    if (outcome.conflict) return false;
+    if (outcome.conflict || !check_partition()) return false;
     outcome.conflict = writer_.insert_row(row_, [&](std::uint32_t index) {
       if (foreign_keys_) foreign_keys_->lock_parents(index, {}, row_);
     });
@@ -321,7 +371,7 @@ bool RowEditor::replace_row(const StoredRow& old_row) {
     if (conflict) report(writer_.make_duplicate_error(*conflict, row_));
     return !conflict;
   };
-  if (!complete_updated_row(old_row.values) ||
+  if (!complete_updated_row(old_row.values) || !check_partition() ||
       !write_with_foreign_keys(write, old_row.values, row_))
     return false;
   if (moved_rows_ != nullptr) moved_rows_->record_move(table_, old_row.key, writer_.get_row_key());
@@ -382,7 +432,8 @@ void RowEditor::report(const SqlError& error) {
 void RowEditor::raise_auto_increment() {
   const std::uint32_t column = *target_.auto_increment_column;
   if (row_[column].is_null()) return;
-  const __int128 value = to_integer(row_[column], columns_[column].type, execution_);
+  const __int128 value =
+      to_integer(row_[column], ExpressionType(columns_[column].type), execution_);
   if (value <= 0) return;
   get_or_throw(writer_.transaction().raise_counter(table_.get_row_space(),
                                                    static_cast<std::uint64_t>(value)));

@@ -11,6 +11,9 @@
 
 namespace tenantdb::sql {
 
+// The value of DEFAULT CURRENT_TIMESTAMP for a column of `type`.
+Value get_current_timestamp(const Type& type, ConversionContext& context);
+
 // Builds rows of a write target in its slots, with MySQL's conversions, defaults and constraints,
 // and writes them. Statements, cascades and table copies all change rows through this class.
 // With IGNORE, a violated constraint is a warning and the row is skipped.
@@ -58,15 +61,20 @@ class RowEditor {
   // Sets each column to its constant default, or else to its implicit default.
   void reset_row();
   // NULL is kept in an auto-increment column.
-  void assign_value(std::uint32_t column, Value value, const Type& type);
+  void assign_value(std::uint32_t column, Value value, const ExpressionType& type);
   void assign_default(std::uint32_t column);
   void assign(const ColumnAssignment& assignment);
   // For an existing row, whose generated columns keep their values meanwhile.
   void apply_assignments(std::span<const ColumnAssignment> assignments);
 
   void compute_generated_columns();
+  // For a stored row. A column keeps its value if strict mode would reject the new one, since no
+  // value that fits is then right.
+  void recompute_generated_columns();
   // Recomputes the columns that read the auto-increment column, after its value is generated.
   void propagate_generated_id();
+  // See WriteTarget::partition_leaf. Requires: the table is partitioned.
+  Value find_partition_leaf() { return target_.partition_leaf->evaluate(execution_); }
   // Returns the first check that the row violates, or null.
   const CheckRule* find_violated_check();
   // Does both. Returns false if IGNORE skips the row for a CHECK.
@@ -99,12 +107,13 @@ class RowEditor {
                            std::span<const Value> old_row);
   // Sets the ON UPDATE CURRENT_TIMESTAMP columns that `assignments` lacks.
   void update_timestamps(std::span<const ColumnAssignment> assignments);
-  Value get_current_timestamp(const Type& type) const;
   // As complete_row(). A row that an earlier release stored with other function results stays
   // updatable, unless the update changes an input of the expression that now rejects it.
   bool complete_updated_row(std::span<const Value> old_row);
   void update_generated_column(const GeneratedColumn& generated, std::span<const Value> old_row);
   bool has_changed_input(const Expression& expression, std::span<const Value> old_row) const;
+  // Returns false if IGNORE skips a row that has no partition, or none of those selected.
+  bool check_partition();
   bool is_violated(const CheckRule& check);
   void report_violation(const CheckRule& check);
   void compute_generated_column(const GeneratedColumn& generated);

@@ -3,12 +3,14 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <span>
 #include <string_view>
 
 #include "sql/catalog/definitions.h"
 #include "sql/expression/factory.h"
+#include "sql/local_file.h"
 #include "sql/parser/ast_expression.h"
 #include "sql/parser/dialect.h"
 #include "txn/transaction_manager.h"
@@ -22,13 +24,15 @@ enum TableAccess : std::uint8_t {
   kAccessUpdate = 4,
   kAccessDelete = 8,
   kAccessForUpdate = 16,  // Only for check_table_access(). It needs no privilege.
+  kAccessSequence = 32,   // Likewise. LOCK TABLES need not cover a sequence.
 
 };
 
-// `column` = `value` holds for every row that the statement needs. Text is UTF-8.
+// Holds for the column of every row that the statement needs. Text is UTF-8.
 struct VirtualTableFilter {
   std::uint32_t column_index = 0;
-  std::string_view value;
+  std::string_view value;  // The column equals it, unless `admits` is set.
+  std::function<bool(std::string_view)> admits;
 };
 
 // Where a table's name is written: in the statement itself, or in the query of a view.
@@ -37,6 +41,8 @@ struct ViewScope {
   std::string definer;                  // Empty if the session's own grants apply.
   bool allows_missing_definer = false;  // As in ViewDefinition.
 };
+
+struct TableReference;
 
 // The session's services to the executor. Every method may throw SqlError.
 class StatementHost {
@@ -60,18 +66,25 @@ class StatementHost {
   virtual void check_table_access(std::string_view database, std::string_view name,
                                   std::string_view alias, std::uint8_t access,
                                   const ViewScope& scope) = 0;
+  // Follows check_table_access(), which admits a login that has the privileges on some columns.
+  virtual void check_column_access(std::string_view /*database*/, const TableReference& /*table*/) {
+  }
+  // Has the generated columns of a table with TableDefinition::has_unverified_values brought up to
+  // date. It may wait for that, and the table may have been replaced afterwards.
+  virtual void migrate_table(const Table& /*table*/) {}
   // Calls `consume` with each row. The filters are hints, which the executor applies again.
   virtual void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                                   absl::FunctionRef<void(std::span<const Value>)> consume) = 0;
 
   // The contents of the client's file, and the collation of its text unless the statement names
   // one.
-  virtual std::string_view get_local_file() const = 0;
+  virtual LocalFile get_local_file() const = 0;
   virtual const Collation& get_database_collation() = 0;
 
   // The value stays valid until the variable changes. An unset user variable is NULL.
   virtual TypedValue get_user_variable(std::string_view name) = 0;
-  virtual void set_user_variable(std::string_view name, Value value, const Type& type) = 0;
+  virtual void set_user_variable(std::string_view name, Value value,
+                                 const ExpressionType& type) = 0;
   // The type must depend only on the name. Strings are allocated from `arena`.
   virtual TypedValue get_system_variable(std::string_view name, ast::VariableScope scope,
                                          Arena& arena) = 0;
@@ -82,7 +95,7 @@ class ProgramHost;
 
 // The variables of the stored program that a statement is part of.
 struct ProgramVariables {
-  const Type* types = nullptr;
+  const ExpressionType* types = nullptr;
   const OwnedValue* values = nullptr;
 };
 
@@ -109,6 +122,7 @@ struct StatementContext {
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
   bool checks_foreign_keys = true;
   bool runs_triggers = true;
+  bool requires_safe_updates = false;  // @@sql_safe_updates
   std::uint64_t auto_increment_increment = 1;
   std::uint64_t auto_increment_offset = 1;
   std::uint64_t select_limit = std::numeric_limits<std::uint64_t>::max();  // @@sql_select_limit

@@ -13,7 +13,9 @@
 namespace tenantdb::sql {
 namespace {
 
-constexpr char kCacheKeyPrefix = '#';
+constexpr char kIndexKeyPrefix = '#';
+constexpr char kColumnKeyPrefix = '%';
+constexpr std::uint64_t kColumnSampleCount = 128;
 constexpr std::size_t kSamplesPerEnd = 8;
 constexpr std::uint64_t kRowSampleCount = 16;
 // In a smaller table, a wrong estimate costs less than sampling its rows.
@@ -46,6 +48,50 @@ std::string interpolate_key(std::string_view first, std::string_view last, std::
   return key;
 }
 
+// Visits up to `sample_count` different rows, whose keys are about evenly spaced.
+void visit_sample_rows(txn::Transaction& transaction, const Table& table,
+                       std::uint64_t sample_count,
+                       absl::FunctionRef<void(std::string_view)> visit) {
+  const auto cursor = transaction.open_cursor(table.get_row_space(), {});
+  if (!get_or_throw(cursor->next())) return;
+  const std::string first(cursor->key());
+  cursor->reset({}, txn::Direction::kReverse);
+  if (!get_or_throw(cursor->next())) return;
+  const std::string last(cursor->key());
+  std::string lower;
+  std::string next_unvisited;
+  for (std::uint64_t sample = 1; sample <= sample_count; ++sample) {
+    lower = std::max(next_unvisited, interpolate_key(first, last, sample, sample_count + 1));
+    cursor->reset({.lower = lower}, txn::Direction::kForward);
+    if (!get_or_throw(cursor->next())) return;
+    next_unvisited.assign(cursor->key()).push_back('\0');
+    visit(cursor->value());
+  }
+}
+
+std::vector<std::string> sample_column(txn::Transaction& transaction, const Table& table,
+                                       const KeyPart& part) {
+  const TableDefinition& definition = *table.definition;
+  std::vector<Value> row(definition.columns.size());
+  std::vector<std::string> keys;
+  visit_sample_rows(transaction, table, kColumnSampleCount, [&](std::string_view stored_row) {
+    Arena arena;
+    decode_row(stored_row, definition, row, arena);
+    append_key_part(keys.emplace_back(), row[part.column_index],
+                    definition.columns[part.column_index].type, part);
+  });
+  std::ranges::sort(keys);
+  return keys;
+}
+
+// A sample lasts until the table's size has doubled or halved.
+std::string make_cache_key(char prefix, txn::Space space, std::uint64_t row_count) {
+  std::string key(1, prefix);
+  txn::append_engine_key(key, space);
+  key.push_back(static_cast<char>(std::bit_width(row_count)));
+  return key;
+}
+
 // Estimates the rows divided by the distinct keys. The keys of rows from all over the table reveal
 // the frequent ones, and the keys at both ends of the index include the rare ones.
 class KeySampler {
@@ -60,7 +106,10 @@ class KeySampler {
 
   double estimate_rows_per_key(std::uint64_t table_row_count) {
     sample_ends();
-    if (table_row_count >= kMinSampledRowCount) sample_rows();
+    if (table_row_count >= kMinSampledRowCount) {
+      visit_sample_rows(transaction_, table_, kRowSampleCount,
+                        [this](std::string_view row) { sample_key(row, /*is_at_end=*/false); });
+    }
     const auto row_count = static_cast<double>(table_row_count);
     double null_row_count = 0;
     KeyTotals frequent;
@@ -122,20 +171,6 @@ class KeySampler {
     }
   }
 
-  void sample_rows() {
-    const auto cursor = transaction_.open_cursor(table_.get_row_space(), {});
-    if (!get_or_throw(cursor->next())) return;
-    const std::string first(cursor->key());
-    cursor->reset({}, txn::Direction::kReverse);
-    if (!get_or_throw(cursor->next())) return;
-    const std::string last(cursor->key());
-    for (std::uint64_t sample = 1; sample <= kRowSampleCount; ++sample) {
-      const std::string key = interpolate_key(first, last, sample, kRowSampleCount + 1);
-      cursor->reset({.lower = key}, txn::Direction::kForward);
-      if (get_or_throw(cursor->next())) sample_key(cursor->value(), /*is_at_end=*/false);
-    }
-  }
-
   // Counts the rows with the same key as this one, and returns that key.
   std::string sample_key(std::string_view stored_row, bool is_at_end) {
     Arena arena;
@@ -184,16 +219,34 @@ double get_range_size(const StatementContext& statement, txn::Transaction& trans
 
 double get_rows_per_key(CatalogCache& cache, const Table& table, const IndexOption& index,
                         std::size_t part_count, std::uint64_t row_count) {
-  std::string key(1, kCacheKeyPrefix);
-  txn::append_engine_key(key, get_index_space(table, index));
+  std::string key = make_cache_key(kIndexKeyPrefix, get_index_space(table, index), row_count);
   key.push_back(static_cast<char>(part_count));
-  key.push_back(static_cast<char>(std::bit_width(row_count)));
   // The cache samples in a transaction of its own, so the statement's snapshot does not start
   // early.
   return *cache.find_entry<double>(key, [&](txn::Transaction& transaction) {
     return std::make_shared<const double>(
         KeySampler(transaction, table, index, part_count).estimate_rows_per_key(row_count));
   });
+}
+
+double get_selectivity(CatalogCache& cache, const Table& table, const KeyPart& part,
+                       std::span<const txn::KeyRange> ranges, std::uint64_t row_count) {
+  using Keys = std::vector<std::string>;
+  std::string key = make_cache_key(kColumnKeyPrefix, table.get_row_space(), row_count);
+  append_varint(key, part.column_index);
+  const auto keys = cache.find_entry<Keys>(key, [&](txn::Transaction& transaction) {
+    return std::make_shared<const Keys>(sample_column(transaction, table, part));
+  });
+  std::ptrdiff_t match_count = 0;
+  for (const txn::KeyRange& range : ranges) {
+    const auto first = std::lower_bound(keys->begin(), keys->end(), range.lower);
+    match_count += std::partition_point(
+                       first, keys->end(),
+                       [&](const std::string& sampled) { return range.is_below_upper(sampled); }) -
+                   first;
+  }
+  return std::max(0.5, static_cast<double>(match_count)) /
+         std::max(1.0, static_cast<double>(keys->size()));
 }
 
 }  // namespace tenantdb::sql

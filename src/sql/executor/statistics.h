@@ -18,4 +18,8 @@ double get_rows_per_key(CatalogCache& cache, const Table& table, const IndexOpti
 double get_range_size(const StatementContext& statement, txn::Transaction& transaction,
                       txn::Space space, txn::KeyRange range);
 
+// As PlanContext::estimate_selectivity(). `part` is the same in each call for its column.
+double get_selectivity(CatalogCache& cache, const Table& table, const KeyPart& part,
+                       std::span<const txn::KeyRange> ranges, std::uint64_t row_count);
+
 }  // namespace tenantdb::sql

@@ -136,10 +136,9 @@ void SubqueryRunner::materialize() {
     if (!is_comparable && !has_null_value(row)) return true;
     if (!result_keys.empty() && !keys_.insert(key_).is_new) return true;
     has_null_ |= !is_comparable;
-    if (result_keys.size() != 1) {
-      rows_.append(row);
-    } else if (is_comparable) {
-      values_.push_back(result_keys.front()->evaluate(execution_).copy_to(keys_.memory().arena()));
+    if (result_keys.size() != 1) rows_.append(row);
+    for (std::size_t column = 0; is_comparable && column < result_keys.size(); ++column) {
+      values_.push_back(result_keys[column]->evaluate(execution_).copy_to(keys_.memory().arena()));
     }
     return true;
   };
@@ -174,7 +173,7 @@ Value SubqueryRunner::test_membership() {
 // Requires: no row equals the operand in all columns.
 Value SubqueryRunner::test_partial_membership() {
   const ExpressionList& operand_keys = subquery_.operand_keys;
-  if (std::ranges::any_of(operand_keys, &Type::is_uuid, &Expression::type))
+  if (std::ranges::any_of(operand_keys, &Type::is_fixed_binary, &Expression::type))
     return compare_with_each_row();
   const std::string operand_mask = get_null_mask(operand_keys, execution_);
   if (!operand_masks_.contains(operand_mask)) {
@@ -203,7 +202,7 @@ Value SubqueryRunner::test_partial_membership() {
 bool SubqueryRunner::visit_rows(RowConsumer consume) {
   if (subquery_.query->is_correlated()) return run_query(*subquery_.query, execution_, consume);
   materialize();
-  return replay_rows(rows_, execution_, consume);
+  return rows_.emit_rows(consume);
 }
 
 void SubqueryRunner::load_result(std::span<const Value> row) {

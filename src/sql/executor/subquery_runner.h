@@ -43,7 +43,7 @@ class SubqueryRunner {
   Execution& execution_;
   bool has_run_ = false;
   OwnedValue scalar_;
-  // Of a materialized query. IN with one column keeps `values_` instead of `rows_`.
+  // Of a materialized query. IN keeps `values_`, and with one column no `rows_`.
   RowBuffer rows_;
   KeySet keys_;
   std::vector<Value> values_;

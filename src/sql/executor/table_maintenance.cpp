@@ -70,7 +70,14 @@ class RowCopier {
         editor_.assign_default(column);
       }
     }
-    if (!editor_.complete_row()) return false;
+    if (scan.keeps_unfit_generated_values) {
+      for (std::uint32_t column = 0; column < columns_.size(); ++column) {
+        if (columns_[column].is_generated()) editor_.row()[column] = values[*mapping_[column]];
+      }
+      editor_.recompute_generated_columns();
+    } else if (!editor_.complete_row()) {
+      return false;
+    }
     for (std::uint32_t column = 0; column < columns_.size(); ++column) {
       scan.has_changed_generated_value |=
           columns_[column].is_generated() && mapping_[column] &&
@@ -101,10 +108,10 @@ class RowCopier {
   }
 
   // An assignment rounds these values silently, or takes a part of them. A copy reports the loss.
-  std::optional<TypedValue> read_for_copy(Value value, const Type& type,
+  std::optional<TypedValue> read_for_copy(Value value, const ExpressionType& type,
                                           const ColumnDefinition& target) const {
     const auto is_text = [](const Type& other) {
-      return other.is_string() && !other.has_members() && !other.is_uuid();
+      return other.is_string() && !other.has_members() && !other.is_fixed_binary();
     };
     if (value.is_null()) return std::nullopt;
     if (is_text(type) && target.type.is_integer()) {
@@ -131,7 +138,7 @@ class RowCopier {
 
   void copy_value(std::uint32_t column, std::span<const Value> values, std::uint64_t row_number) {
     const Value value = values[*mapping_[column]];
-    const Type& source_type = source_columns_[*mapping_[column]].type;
+    const ExpressionType source_type(source_columns_[*mapping_[column]].type);
     const ColumnDefinition& target = columns_[column];
     if (value.is_null() && !target.type.is_nullable &&
         (!target.is_auto_increment || keeps_counter_values_) &&
@@ -162,7 +169,7 @@ class RowCopier {
       const AssignmentTarget assignment{target.name, row_number, true};
       editor_.assign_value(
           column, convert_for_assignment(value, source_type, target.type, assignment, execution_),
-          target.type);
+          ExpressionType(target.type));
     }
   }
 

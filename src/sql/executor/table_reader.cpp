@@ -5,11 +5,15 @@
 #include "sql/executor/fulltext/result.h"
 #include "sql/executor/open_tables.h"
 #include "sql/executor/stale_entries.h"
+#include "sql/planner/access_paths.h"
 #include "sql/planner/input_locks.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
+
+// Skipping this many entries costs about as much as one seek.
+constexpr std::size_t kMaxGapEntriesPerRange = 4;
 
 bool has_computed_operand(const Predicate* equality) {
   return equality->operand != nullptr &&
@@ -51,24 +55,6 @@ TableReader::TableReader(const JoinStep& step, Execution& execution)
   if (!path_.index->is_row_space) {
     cursor_ = open_corrected_cursor(table_, *path_.index->index, options_, execution);
     is_cursor_corrected_ = cursor_ != nullptr;
-  }
-}
-
-void TableReader::skip_duplicates() {
-  if (options_.lock != txn::LockMode::kNone || path_.intersected_index != nullptr ||
-      !path_.index->index) {
-    return;
-  }
-  const std::vector<KeyPart>& parts = table_.definition->indexes[*path_.index->index].parts;
-  const std::size_t used_count = source_.used_slots.size();
-  if (used_count <= parts.size() &&
-      std::all_of(parts.begin(), parts.begin() + static_cast<std::ptrdiff_t>(used_count),
-                  [&](const KeyPart& part) {
-                    return part.prefix_length == 0 &&
-                           std::ranges::count(source_.used_slots,
-                                              source_.first_slot + part.column_index) != 0;
-                  })) {
-    distinct_part_count_ = used_count;
   }
 }
 
@@ -150,12 +136,44 @@ bool TableReader::read_ranges(Continuation consume) {
   build_index_ranges(source_, *path_.index, source_.predicate,
                      {path_.available_sources, path_.reads_outer_row}, execution_, ranges_);
   if (path_.direction == txn::Direction::kReverse) std::ranges::reverse(ranges_);
-  return std::ranges::all_of(ranges_, [&](const IndexRange& range) {
+  std::span<const IndexRange> ranges = ranges_;
+  if (has_short_gaps() && !scan_across_gaps(ranges, consume)) return false;
+  return std::ranges::all_of(ranges, [&](const IndexRange& range) {
     const RowScope scope(execution_);
     execution_.poll();
     return range.is_unique_key ? read_unique_key(range.keys.lower, consume)
                                : scan_range(range.keys, consume);
   });
+}
+
+// As for `post = outer.id AND tag IN (5, 9)` if a post has few tags. A locking read would also lock
+// the entries in the gaps.
+bool TableReader::has_short_gaps() const {
+  return ranges_.size() > 1 && options_.lock == txn::LockMode::kNone && !path_.index->skip_scan &&
+         path_.direction == txn::Direction::kForward &&
+         !std::ranges::all_of(path_.equalities, &Predicate::is_constant) &&
+         path_.row_count <= static_cast<double>(kMaxGapEntriesPerRange * ranges_.size());
+}
+
+bool TableReader::scan_across_gaps(std::span<const IndexRange>& ranges, Continuation consume) {
+  reset_cursor({ranges.front().keys.lower, ranges.back().keys.upper});
+  RowScope scope(execution_);
+  for (std::size_t skip_limit = kMaxGapEntriesPerRange * ranges.size(); skip_limit > 0;) {
+    if (!get_or_throw(cursor_->next())) {
+      ranges = {};
+      break;
+    }
+    execution_.poll();
+    const std::string_view key = cursor_->key();
+    while (!ranges.front().keys.is_below_upper(key)) ranges = ranges.subspan(1);
+    if (key < ranges.front().keys.lower) {
+      --skip_limit;
+    } else if (load_entry(key, cursor_->value()) && !consume()) {
+      return false;
+    }
+    scope.rewind();
+  }
+  return true;
 }
 
 void TableReader::visit_entries(const IndexOption& index, const Predicate& predicate,
@@ -221,13 +239,20 @@ bool TableReader::read_unique_key(std::string_view key, Continuation consume) {
   return !value || !load_entry(key, *value) || consume();
 }
 
-bool TableReader::scan_range(txn::KeyRange range, Continuation consume) {
+void TableReader::reset_cursor(txn::KeyRange range) {
   if (cursor_) {
     cursor_->reset(range, path_.direction);
   } else {
     cursor_ = transaction_.open_cursor(space_, range, path_.direction, options_);
   }
-  if (distinct_part_count_ != 0) return scan_skipping_duplicates(range, consume);
+}
+
+bool TableReader::scan_range(txn::KeyRange range, Continuation consume) {
+  reset_cursor(range);
+  if (path_.index->skip_scan && options_.lock == txn::LockMode::kNone && !intersected_entries_ &&
+      (!path_.index->skip_scan->needs_extrema || path_.direction == txn::Direction::kForward)) {
+    return scan_skipping_duplicates(range, consume);
+  }
   txn::Cursor& cursor = *cursor_;
   RowScope scope(execution_);
   while (get_or_throw(cursor.next())) {
@@ -238,31 +263,42 @@ bool TableReader::scan_range(txn::KeyRange range, Continuation consume) {
   return true;
 }
 
-// Seeks only after many equal entries, so that mostly distinct values cost no more than a scan.
 bool TableReader::scan_skipping_duplicates(txn::KeyRange range, Continuation consume) {
-  constexpr std::size_t kEntriesPerSample = 32;
+  const SkipScan& skip_scan = *path_.index->skip_scan;
+  const std::span<const KeyPart> parts = path_.index->parts;
   std::string prefix;
   std::string bound;
   RowScope scope(execution_);
   for (std::size_t entry_count = 0; get_or_throw(cursor_->next()); ++entry_count, scope.rewind()) {
     execution_.poll();
     if (!load_entry(cursor_->key(), cursor_->value())) continue;
-    if (entry_count % kEntriesPerSample == 0) {
-      if (!prefix.empty() && cursor_->key().starts_with(prefix)) {
-        const bool is_forward = path_.direction == txn::Direction::kForward;
-        bound = is_forward ? txn::get_prefix_end(prefix) : prefix;
-        (is_forward ? range.lower : range.upper) = bound;
-        if (bound.empty() || !range.is_below_upper(range.lower)) return true;
-        cursor_->reset(range, path_.direction);
-        continue;
-      }
+    if (entry_count % kSkipScanSampleInterval != 0 ||
+        (skip_scan.needs_extrema && row_[parts[skip_scan.part_count].column_index].is_null())) {
+      if (!consume()) return false;
+      continue;
+    }
+    const bool is_repeated = !prefix.empty() && cursor_->key().starts_with(prefix);
+    if (!is_repeated) {
       prefix.clear();
-      for (const KeyPart& part : std::span(path_.index->parts).first(distinct_part_count_)) {
+      for (const KeyPart& part : parts.first(skip_scan.part_count)) {
         append_key_part(prefix, row_[part.column_index],
                         table_.definition->columns[part.column_index].type, part);
       }
     }
     if (!consume()) return false;
+    if (!is_repeated) continue;
+    const bool is_forward = path_.direction == txn::Direction::kForward;
+    bound = is_forward ? txn::get_prefix_end(prefix) : prefix;
+    if (skip_scan.needs_extrema) {
+      cursor_->reset({prefix, bound}, txn::Direction::kReverse);
+      if (get_or_throw(cursor_->next()) && load_entry(cursor_->key(), cursor_->value()) &&
+          !consume()) {
+        return false;
+      }
+    }
+    (is_forward ? range.lower : range.upper) = bound;
+    if (bound.empty() || !range.is_below_upper(range.lower)) return true;
+    cursor_->reset(range, path_.direction);
   }
   return true;
 }

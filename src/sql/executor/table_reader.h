@@ -14,8 +14,6 @@ class TableReader {
  public:
   TableReader(const JoinStep& step, Execution& execution);
 
-  // Lets a scan seek past a run of index entries that agree in every used column.
-  void skip_duplicates();
   // Returns false if `consume` does.
   bool read_rows(Continuation consume);
 
@@ -25,10 +23,15 @@ class TableReader {
   bool locks_only_matches() const;
   bool scan_and_lock_matches(Continuation consume);
   bool read_ranges(Continuation consume);
+  // Whether one scan over all of `ranges_` is likely to cost less than a seek for each.
+  bool has_short_gaps() const;
+  // Removes the ranges that it has read, and stops early if it skips too many entries between them.
+  bool scan_across_gaps(std::span<const IndexRange>& ranges, Continuation consume);
   bool read_range_union(Continuation consume);
   bool read_matches(Continuation consume);
   bool read_row_keys(std::span<const std::string_view> row_keys, Continuation consume);
   bool read_unique_key(std::string_view key, Continuation consume);
+  void reset_cursor(txn::KeyRange range);
   bool scan_range(txn::KeyRange range, Continuation consume);
   bool scan_skipping_duplicates(txn::KeyRange range, Continuation consume);
   txn::Transaction::OptionalValue read_value(txn::Space space, std::string_view key,
@@ -59,8 +62,7 @@ class TableReader {
   std::string& row_buffer_;
   std::unique_ptr<txn::Cursor> cursor_;
   bool is_snapshot_open_ = false;
-  bool is_cursor_corrected_ = false;     // See stale_entries.h.
-  std::size_t distinct_part_count_ = 0;  // The index parts that hold the used columns, or 0.
+  bool is_cursor_corrected_ = false;  // See stale_entries.h.
   IndexRangeList ranges_;
   std::unique_ptr<KeyMap<std::string_view>> intersected_entries_;  // By row key.
 };

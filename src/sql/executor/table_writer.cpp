@@ -159,7 +159,7 @@ std::string TableWriter::format_key(std::uint32_t index_position,
           Value::from_string(get_prefix(value.as_string(), part.prefix_length, type.get_charset()));
     }
     if (&part != &index.parts.front()) entry.push_back('-');
-    entry += describe_value(value, type, execution_);
+    entry += describe_value(value, ExpressionType(type), execution_);
   }
   return entry;
 }

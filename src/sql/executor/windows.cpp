@@ -1,6 +1,7 @@
 #include "sql/executor/windows.h"
 
 #include <algorithm>
+#include <boost/iterator/counting_iterator.hpp>
 
 #include "sql/executor/buffers.h"
 #include "sql/executor/sorter.h"
@@ -11,20 +12,12 @@ namespace {
 using Kind = WindowFunction::Kind;
 using BoundType = ast::FrameBound::Type;
 
-struct WindowRow {
-  const Value* values = nullptr;
-  // The partition's key, then that of the order.
-  std::string_view key;
-  std::size_t partition_key_size = 0;
-
-  std::string_view get_partition_key() const { return key.substr(0, partition_key_size); }
-};
-
-// Computes one function over one sorted partition.
+// Computes one function over one sorted partition. The last value of each row is the key of its
+// position in the function's order.
 class PartitionEvaluator {
  public:
-  PartitionEvaluator(const QueryBlock& block, const WindowFunction& function,
-                     std::span<const WindowRow> rows, Execution& execution)
+  PartitionEvaluator(const QueryBlock& block, const WindowFunction& function, const RowBuffer& rows,
+                     Execution& execution)
       : block_(block),
         function_(function),
         rows_(rows),
@@ -36,7 +29,9 @@ class PartitionEvaluator {
   Value evaluate(std::int64_t position) {
     if (position == peer_end_) {
       peer_start_ = position;
-      while (peer_end_ < row_count_ && rows_[peer_end_].key == rows_[position].key) ++peer_end_;
+      const std::string_view key = rows_[position].back().as_string();
+      ++peer_end_;
+      while (peer_end_ < row_count_ && compare_key(peer_end_, key) == 0) ++peer_end_;
     }
     load_row(position);
     switch (function_.kind) {
@@ -59,9 +54,15 @@ class PartitionEvaluator {
     return Value::from_double(static_cast<double>(dividend) / static_cast<double>(divisor));
   }
 
+  int compare_key(std::int64_t position, std::string_view key) {
+    const RowScope scope(execution_);
+    execution_.poll();
+    return rows_[position].back().as_string().compare(key);
+  }
+
   void load_row(std::int64_t position) {
     execution_.poll();
-    restore_slots(execution_, block_.window_slots, rows_[position].values);
+    restore_slots(execution_, block_.window_slots, rows_[position].data());
   }
 
   // Limited to just beyond the partition's size, which keeps sums of positions from overflowing.
@@ -102,7 +103,7 @@ class PartitionEvaluator {
   std::int64_t find_range_bound(const WindowFunction::Bound& bound, std::int64_t position,
                                 bool is_end) {
     const SortKey& order = function_.order_by.front();
-    const Type& type = order.expression->type();
+    const ExpressionType& type = order.expression->type();
     load_row(position);
     const Value current = order.expression->evaluate(execution_);
     const Value distance = bound.distance->evaluate(execution_);
@@ -114,12 +115,11 @@ class PartitionEvaluator {
             ? Value::from_double(current.as_double() + step.to_double())
             : Value::from_decimal(Decimal::add(current.as_decimal(), step).value_or(step),
                                   *execution_.arena);
-    std::string key(rows_.front().get_partition_key());
+    std::string key;
     append_key_part(key, target, type, {.is_descending = order.is_descending});
-    return std::ranges::partition_point(
-               rows_,
-               [&](const WindowRow& row) { return is_end ? row.key <= key : row.key < key; }) -
-           rows_.begin();
+    return *std::partition_point(
+        boost::counting_iterator<std::int64_t>(0), boost::counting_iterator(row_count_),
+        [&](std::int64_t other) { return compare_key(other, key) < (is_end ? 1 : 0); });
   }
 
   std::int64_t find_bound(const WindowFunction::Bound& bound, std::int64_t position, bool is_end) {
@@ -189,7 +189,7 @@ class PartitionEvaluator {
 
   const QueryBlock& block_;
   const WindowFunction& function_;
-  const std::span<const WindowRow> rows_;
+  const RowBuffer& rows_;
   const std::int64_t row_count_;
   Execution& execution_;
   std::int64_t peer_start_ = 0;
@@ -214,7 +214,7 @@ class WindowStage {
         sort_keys_(list_sort_keys(function)),
         execution_(execution),
         sorter_(execution, sort_keys_, input_slots_, UINT64_MAX),
-        memory_(execution) {}
+        rows_(execution) {}
 
   // Adds the row that is in the slots.
   void add_row() { sorter_.add_row(); }
@@ -257,15 +257,13 @@ class WindowStage {
   }
 
   bool buffer_row(std::size_t partition_key_size, Continuation consume) {
-    if (!rows_.empty() && !key_.starts_with(rows_.front().get_partition_key())) {
-      next_row_.clear();
-      append_slots(next_row_, execution_, input_slots_);
-      if (!emit_partition(consume)) return false;
-      restore_slots(execution_, input_slots_, next_row_.data());
-    }
-    rows_.push_back(
-        {memory_.save_slots(input_slots_), memory_.arena().copy(key_), partition_key_size});
-    memory_.update_charge(rows_.capacity() * sizeof(WindowRow));
+    next_row_.clear();
+    append_slots(next_row_, execution_, input_slots_);
+    next_row_.push_back(Value::from_string(std::string_view(key_).substr(partition_key_size)));
+    if (rows_.size() != 0 && !key_.starts_with(previous_key_) && !emit_partition(consume))
+      return false;
+    if (rows_.size() == 0) previous_key_.assign(key_, 0, partition_key_size);
+    rows_.append(next_row_);
     return true;
   }
 
@@ -274,11 +272,10 @@ class WindowStage {
     for (std::int64_t position = 0; position < std::ssize(rows_); ++position) {
       const RowScope scope(execution_);
       execution_.slots[function_.slot] = evaluator.evaluate(position);
-      restore_slots(execution_, input_slots_, rows_[position].values);
+      restore_slots(execution_, input_slots_, rows_[position].data());
       if (!consume()) return false;
     }
     rows_.clear();
-    memory_.arena().reset();
     return true;
   }
 
@@ -290,12 +287,11 @@ class WindowStage {
   Sorter sorter_;
   std::string key_;
 
-  std::string previous_key_;
+  std::string previous_key_;  // Of the last ranked row, or of the buffered partition.
   std::int64_t row_number_ = 0;
   std::int64_t rank_ = 0;
 
-  OperatorMemory memory_;
-  std::vector<WindowRow> rows_;
+  RowBuffer rows_;
   std::vector<Value> next_row_;
 };
 

@@ -14,7 +14,7 @@ namespace {
 // + - and * on integer values, the hottest arithmetic.
 class IntegerExpression final : public Expression {
  public:
-  IntegerExpression(char symbol, Type type, ExpressionList operands)
+  IntegerExpression(char symbol, ExpressionType type, ExpressionList operands)
       : Expression(ExpressionKind::kOther, std::move(type), std::move(operands)), symbol_(symbol) {}
 
   Value evaluate(EvaluationContext& context) const override {
@@ -48,7 +48,7 @@ bool has_unsigned_operand(const Call& call) {
 }
 
 ExpressionPtr build_integer_operation(const Call& call, int digit_count, bool is_unsigned) {
-  Type type = get_integer_result(digit_count + !is_unsigned, is_unsigned);
+  ExpressionType type = get_integer_result(digit_count + !is_unsigned, is_unsigned);
   type.is_nullable = call.get_type(0).is_nullable || call.get_type(1).is_nullable;
   return std::make_shared<IntegerExpression>(call.name[0], std::move(type), call.arguments);
 }
@@ -87,7 +87,7 @@ class IntegerNegationExpression final : public Expression {
 };
 
 ExpressionPtr build_negation(const Call& call) {
-  const Type& operand = call.get_type(0);
+  const ExpressionType& operand = call.get_type(0);
   NumericClass numeric_class = get_numeric_class(operand);
   if (operand.id == TypeId::kBigInt && operand.is_unsigned) {
     const std::optional<Value> constant = call.arguments[0]->inspect_constant();
@@ -99,7 +99,7 @@ ExpressionPtr build_negation(const Call& call) {
     case NumericClass::kInteger:
       return std::make_shared<IntegerNegationExpression>(call.arguments[0]);
     case NumericClass::kDecimal: {
-      Type type = get_decimal_result(count_integer_digits(operand), operand.scale);
+      ExpressionType type = get_decimal_result(count_integer_digits(operand), operand.scale);
       type.traits.extended_scale = operand.traits.extended_scale;
       return call.build(type, [](const Arguments& arguments) {
         return negate_decimal(get_number(arguments, 0), *arguments.context.arena);
@@ -166,8 +166,8 @@ Value multiply_decimals(const Arguments& arguments) {
 }
 
 ExpressionPtr build_multiplication(const Call& call) {
-  const Type& left = call.get_type(0);
-  const Type& right = call.get_type(1);
+  const ExpressionType& left = call.get_type(0);
+  const ExpressionType& right = call.get_type(1);
   const int digit_count = count_integer_digits(left) + count_integer_digits(right);
   switch (get_common_class(call)) {
     case NumericClass::kInteger:
@@ -201,9 +201,9 @@ ExpressionPtr build_division(const Call& call) {
                                             : check_double(dividend / divisor, "/");
                       });
   }
-  const Type& left = call.get_type(0);
-  const Type type = get_decimal_result(count_integer_digits(left) + call.get_type(1).scale,
-                                       left.scale + increment);
+  const ExpressionType& left = call.get_type(0);
+  const ExpressionType type = get_decimal_result(
+      count_integer_digits(left) + call.get_type(1).scale, left.scale + increment);
   const auto make_implementation = [increment](bool keeps_sign) {
     return [increment, keeps_sign](const Arguments& arguments) {
       const Decimal divisor = arguments.get_decimal(1);
@@ -333,7 +333,7 @@ constexpr FunctionDefinition kOperators[] = {
 }  // namespace
 
 int get_operand_scale(const Call& call, std::size_t index) {
-  const Type& type = call.get_type(index);
+  const ExpressionType& type = call.get_type(index);
   if (type.traits.arithmetic_scale) return *type.traits.arithmetic_scale;
   if (!type.traits.is_temporal_text || type.traits.text_fraction == TextFraction::kUnknown ||
       call.factory.options().has_legacy_rules)

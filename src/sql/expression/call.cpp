@@ -12,7 +12,7 @@ namespace {
 
 class FunctionExpression final : public Expression {
  public:
-  FunctionExpression(Type type, ExpressionList arguments, Implementation implementation,
+  FunctionExpression(ExpressionType type, ExpressionList arguments, Implementation implementation,
                      const FunctionOptions& options)
       : Expression(ExpressionKind::kOther, std::move(type), std::move(arguments),
                    options.volatility),
@@ -91,14 +91,14 @@ class CachedExpression final : public Expression {
   };
 };
 
-Type finish_numeric_result(Type type) {
+ExpressionType finish_numeric_result(ExpressionType type) {
   type.is_nullable = false;
   type.coercibility = Coercibility::kNumeric;
   return type;
 }
 
 bool reads_derived_utf8mb4_literal(const ExpressionPtr& operand) {
-  const Type& type = operand->type();
+  const ExpressionType& type = operand->type();
   return type.get_charset() == Charset::kUtf8mb4 && type.coercibility == Coercibility::kLiteral &&
          (operand->kind() == ExpressionKind::kColumn ||
           operand->kind() == ExpressionKind::kSubquery ||
@@ -189,8 +189,8 @@ bool check_result_size(unsigned __int128 byte_count, const ConversionContext& co
   return false;
 }
 
-std::string_view coerce_text(const Expression& operand, Value value, const Type& from, Charset to,
-                             const ConversionContext& context) {
+std::string_view coerce_text(const Expression& operand, Value value, const ExpressionType& from,
+                             Charset to, const ConversionContext& context) {
   const bool is_constant =
       operand.is_statement_constant() || operand.kind() == ExpressionKind::kUserVariable;
   const bool is_narrowed = from.get_charset() > to && from.coercibility == Coercibility::kLiteral;
@@ -218,8 +218,9 @@ std::string_view coerce_text(const Expression& operand, Value value, const Type&
   return converted.text;
 }
 
-std::string_view coerce_result_text(const Expression& operand, Value value, const Type& from,
-                                    Charset to, const ConversionContext& context) {
+std::string_view coerce_result_text(const Expression& operand, Value value,
+                                    const ExpressionType& from, Charset to,
+                                    const ConversionContext& context) {
   const bool is_constant =
       operand.kind() == ExpressionKind::kUserVariable ||
       (operand.is_statement_constant() && operand.kind() != ExpressionKind::kSubquery);
@@ -231,7 +232,7 @@ std::string_view coerce_result_text(const Expression& operand, Value value, cons
 
 bool has_json_type_collation(std::span<const ExpressionPtr> operands) {
   const auto is_coercible = [](const ExpressionPtr& operand) {
-    const Type& type = operand->type();
+    const ExpressionType& type = operand->type();
     return !type.has_collation() ||
            (type.coercibility >= Coercibility::kLiteral && type.get_charset() != Charset::kBinary &&
             (type.traits.is_json_type_name || !has_non_ascii_literal(operand)));
@@ -246,7 +247,7 @@ bool has_json_type_collation(std::span<const ExpressionPtr> operands) {
 const Collation* find_comparison_collation(std::span<const ExpressionPtr> operands,
                                            std::string_view operation) {
   if (has_json_type_collation(operands)) return &get_default_collation(Charset::kUtf8mb4);
-  std::vector<Type> types;
+  std::vector<ExpressionType> types;
   for (const ExpressionPtr& operand : operands) types.push_back(operand->type());
   const Collation* collation = unify_collations(types, operation, true).collation;
   // A subquery's literals can have characters that utf8mb3 lacks.
@@ -259,7 +260,7 @@ const Collation* find_comparison_collation(std::span<const ExpressionPtr> operan
   return wider != nullptr ? wider : collation;
 }
 
-Value convert_to_static_type(const TypedValue& original, const Type& type,
+Value convert_to_static_type(const TypedValue& original, const ExpressionType& type,
                              ConversionContext context) {
   Diagnostics ignored_warnings;
   context.diagnostics = &ignored_warnings;
@@ -271,8 +272,8 @@ Value convert_to_static_type(const TypedValue& original, const Type& type,
       original.type, type, context);
 }
 
-ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation implementation,
-                            const FunctionOptions& options) {
+ExpressionPtr make_function(ExpressionType type, ExpressionList arguments,
+                            Implementation implementation, const FunctionOptions& options) {
   for (ExpressionPtr& argument : arguments) {
     if (ExpressionPtr precise = type.is_floating() ? argument->get_precise_form() : nullptr)
       argument = std::move(precise);
@@ -313,8 +314,8 @@ std::span<const ExpressionPtr> Call::get_arguments(std::size_t first, std::size_
   return rest.first(std::min(count, rest.size()));
 }
 
-std::vector<Type> Call::get_types(std::size_t first, std::size_t count) const {
-  std::vector<Type> types;
+std::vector<ExpressionType> Call::get_types(std::size_t first, std::size_t count) const {
+  std::vector<ExpressionType> types;
   for (const ExpressionPtr& argument : get_arguments(first, count))
     types.push_back(argument->type());
   return types;
@@ -325,12 +326,13 @@ const Collation& Call::get_comparison_collation(std::size_t first, std::size_t c
   return collation != nullptr ? *collation : *factory.options().connection_collation;
 }
 
-Type Call::get_string_result(std::uint64_t length, std::size_t first, std::size_t count) const {
+ExpressionType Call::get_string_result(std::uint64_t length, std::size_t first,
+                                       std::size_t count) const {
   const UnifiedCollation unified = unify_collations(get_types(first, count), name, false);
   if (unified.collation == nullptr) return get_ascii_result(length);
   const bool is_binary = unified.collation->charset == Charset::kBinary;
-  Type type = make_string_type_for_length(*unified.collation,
-                                          std::min(length, kMaxResultBytes) * (is_binary ? 4 : 1));
+  ExpressionType type = make_string_type_for_length(
+      *unified.collation, std::min(length, kMaxResultBytes) * (is_binary ? 4 : 1));
   type.coercibility = unified.coercibility;
   // MariaDB's CONCAT does not pass that collation on.
   type.traits.is_json_type_name =
@@ -338,52 +340,54 @@ Type Call::get_string_result(std::uint64_t length, std::size_t first, std::size_
   return type;
 }
 
-Type Call::get_ascii_result(std::uint64_t length) const {
-  Type type = make_string_type_for_length(*factory.options().connection_collation, length);
+ExpressionType Call::get_ascii_result(std::uint64_t length) const {
+  ExpressionType type =
+      make_string_type_for_length(*factory.options().connection_collation, length);
   type.coercibility = Coercibility::kLiteral;
   return type;
 }
 
-ExpressionPtr Call::build(Type type, Implementation implementation,
+ExpressionPtr Call::build(ExpressionType type, Implementation implementation,
                           const FunctionOptions& options) const {
   return make_function(std::move(type), arguments, std::move(implementation), options);
 }
 
-Type get_boolean_result() {
-  Type type = get_integer_result(1);
+ExpressionType get_boolean_result() {
+  ExpressionType type = get_integer_result(1);
   type.traits.is_boolean = true;
   return type;
 }
 
-Type get_integer_result(std::uint32_t display_width, bool is_unsigned) {
+ExpressionType get_integer_result(std::uint32_t display_width, bool is_unsigned) {
   constexpr std::uint32_t kMaxIntWidth = 9;
   return finish_numeric_result(
       make_integer_type(display_width <= kMaxIntWidth ? TypeId::kInt : TypeId::kBigInt, is_unsigned,
                         std::min<std::uint32_t>(display_width, 21)));
 }
 
-Type get_double_result(int scale) {
-  Type type = make_floating_type();
+ExpressionType get_double_result(int scale) {
+  ExpressionType type = make_floating_type();
   type.scale = static_cast<std::uint8_t>(std::min<int>(scale, kFloatingScale));
   type.length = type.scale < kFloatingScale ? 17 + type.scale : 23;
   return finish_numeric_result(type);
 }
 
-Type get_decimal_result(int integer_digit_count, int scale, bool is_unsigned) {
+ExpressionType get_decimal_result(int integer_digit_count, int scale, bool is_unsigned) {
   return finish_numeric_result(make_computed_decimal_type(integer_digit_count, scale, is_unsigned));
 }
 
-Type get_temporal_result(TypeId id, int scale) {
+ExpressionType get_temporal_result(TypeId id, int scale) {
   return finish_numeric_result(make_temporal_type(id, std::min(scale, kMaxFractionDigits)));
 }
 
-Type get_binary_result(std::uint64_t length) {
-  Type type = make_string_type_for_length(get_default_collation(Charset::kBinary), length);
+ExpressionType get_binary_result(std::uint64_t length) {
+  ExpressionType type =
+      make_string_type_for_length(get_default_collation(Charset::kBinary), length);
   type.coercibility = Coercibility::kLiteral;
   return type;
 }
 
-NumericClass get_numeric_class(const Type& type) {
+NumericClass get_numeric_class(const ExpressionType& type) {
   if (type.traits.is_hex_literal || type.has_members()) return NumericClass::kInteger;
   if (type.is_floating() || type.has_collation() || type.id == TypeId::kNull) {
     return NumericClass::kDouble;
@@ -392,11 +396,11 @@ NumericClass get_numeric_class(const Type& type) {
                                                        : NumericClass::kInteger;
 }
 
-int get_numeric_scale(const Type& type) {
+int get_numeric_scale(const ExpressionType& type) {
   return type.is_string() && !type.traits.is_hex_literal ? kFloatingScale : type.scale;
 }
 
-bool is_unsigned_number(const Type& type) {
+bool is_unsigned_number(const ExpressionType& type) {
   return type.is_unsigned || type.traits.is_hex_literal;
 }
 

@@ -31,12 +31,14 @@ struct Arguments {
 
   std::size_t size() const { return values.size(); }
   bool is_null(std::size_t index) const { return values[index].is_null(); }
-  const Type& get_type(std::size_t index) const { return node.arguments()[index]->type(); }
+  const ExpressionType& get_type(std::size_t index) const {
+    return node.arguments()[index]->type();
+  }
 
   Value get_original(std::size_t index) const {
     return originals.empty() ? values[index] : originals[index].value;
   }
-  const Type& get_original_type(std::size_t index) const {
+  const ExpressionType& get_original_type(std::size_t index) const {
     return originals.empty() ? get_type(index) : originals[index].type;
   }
 
@@ -59,13 +61,14 @@ struct Arguments {
 // Converts a value of `operand` to the character set of an operation. A constant's character is
 // never replaced with '?', which would match other rows: that is error 1267, or 1300 for a binary
 // literal, and a computed binary constant keeps its bytes.
-std::string_view coerce_text(const Expression& operand, Value value, const Type& from, Charset to,
-                             const ConversionContext& context);
+std::string_view coerce_text(const Expression& operand, Value value, const ExpressionType& from,
+                             Charset to, const ConversionContext& context);
 
 // As coerce_text, for an operation that returns text. A literal that depends on the row, or comes
 // from a subquery, is converted to utf8mb3 like a column: with '?' and warning 1977.
-std::string_view coerce_result_text(const Expression& operand, Value value, const Type& from,
-                                    Charset to, const ConversionContext& context);
+std::string_view coerce_result_text(const Expression& operand, Value value,
+                                    const ExpressionType& from, Charset to,
+                                    const ConversionContext& context);
 
 // Whether the first Unicode operand has the collation of JSON_TYPE, which ignores case, and the
 // others yield to it, as coercible ASCII text does in MariaDB.
@@ -76,7 +79,7 @@ const Collation* find_comparison_collation(std::span<const ExpressionPtr> operan
                                            std::string_view operation);
 
 // Converts the result of Expression::evaluate_typed to the node's own `type`, without a warning.
-Value convert_to_static_type(const TypedValue& original, const Type& type,
+Value convert_to_static_type(const TypedValue& original, const ExpressionType& type,
                              ConversionContext context);
 
 using Implementation = std::function<Value(const Arguments&)>;
@@ -94,8 +97,8 @@ struct FunctionOptions {
 };
 
 // `type.is_nullable` tells whether `implementation` may return NULL.
-ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation implementation,
-                            const FunctionOptions& options = {});
+ExpressionPtr make_function(ExpressionType type, ExpressionList arguments,
+                            Implementation implementation, const FunctionOptions& options = {});
 
 // Calls `Evaluate` as under ALLOW_INVALID_DATES.
 template <Value (*Evaluate)(const Arguments&)>
@@ -120,38 +123,39 @@ struct Call {
   ExpressionList arguments;
 
   std::size_t size() const { return arguments.size(); }
-  const Type& get_type(std::size_t index) const { return arguments[index]->type(); }
+  const ExpressionType& get_type(std::size_t index) const { return arguments[index]->type(); }
   // The value of an argument that is a numeric literal or parameter.
   std::optional<std::int64_t> inspect_integer(std::size_t index) const;
 
   // These consider `count` arguments from `first`.
   std::span<const ExpressionPtr> get_arguments(std::size_t first, std::size_t count) const;
-  std::vector<Type> get_types(std::size_t first = 0, std::size_t count = -1) const;
+  std::vector<ExpressionType> get_types(std::size_t first = 0, std::size_t count = -1) const;
   const Collation& get_comparison_collation(std::size_t first = 0, std::size_t count = -1) const;
-  Type get_string_result(std::uint64_t length, std::size_t first = 0, std::size_t count = -1) const;
+  ExpressionType get_string_result(std::uint64_t length, std::size_t first = 0,
+                                   std::size_t count = -1) const;
   // A string in the connection's collation.
-  Type get_ascii_result(std::uint64_t length) const;
+  ExpressionType get_ascii_result(std::uint64_t length) const;
 
-  ExpressionPtr build(Type type, Implementation implementation,
+  ExpressionPtr build(ExpressionType type, Implementation implementation,
                       const FunctionOptions& options = {}) const;
 };
 
 // Result types. They are NOT NULL, except for strings.
-Type get_boolean_result();
-Type get_integer_result(std::uint32_t display_width = 11, bool is_unsigned = false);
-Type get_double_result(int scale = kFloatingScale);
-Type get_decimal_result(int integer_digit_count, int scale, bool is_unsigned = false);
-Type get_temporal_result(TypeId id, int scale = 0);
-Type get_binary_result(std::uint64_t length);
-inline Type make_nullable(const Type& type) {
+ExpressionType get_boolean_result();
+ExpressionType get_integer_result(std::uint32_t display_width = 11, bool is_unsigned = false);
+ExpressionType get_double_result(int scale = kFloatingScale);
+ExpressionType get_decimal_result(int integer_digit_count, int scale, bool is_unsigned = false);
+ExpressionType get_temporal_result(TypeId id, int scale = 0);
+ExpressionType get_binary_result(std::uint64_t length);
+inline ExpressionType make_nullable(const ExpressionType& type) {
   return type.with_nullable(true);
 }
 
 // How a type takes part in arithmetic.
 enum class NumericClass : std::uint8_t { kInteger, kDecimal, kDouble };
-NumericClass get_numeric_class(const Type& type);
-int get_numeric_scale(const Type& type);
-bool is_unsigned_number(const Type& type);
+NumericClass get_numeric_class(const ExpressionType& type);
+int get_numeric_scale(const ExpressionType& type);
+bool is_unsigned_number(const ExpressionType& type);
 
 // Throw error 1690 unless the result fits its type.
 Value check_integer(__int128 number, bool is_unsigned, std::string_view operation);

@@ -18,7 +18,7 @@ void warn_out_of_range(const ConversionContext& context) {
 
 // Integers and strings wrap around; decimals, doubles and times saturate.
 Value cast_to_integer(const Arguments& arguments) {
-  const Type& target = arguments.node.type();
+  const ExpressionType& target = arguments.node.type();
   const ValueKind kind = arguments.values[0].kind();
   if (kind != ValueKind::kDecimal && kind != ValueKind::kDouble && kind != ValueKind::kTime)
     return convert_argument(arguments);
@@ -37,7 +37,7 @@ Value cast_to_integer(const Arguments& arguments) {
 }
 
 Value cast_to_decimal(const Arguments& arguments) {
-  const Type& target = arguments.node.type();
+  const ExpressionType& target = arguments.node.type();
   Decimal number = arguments.get_decimal(0).round(target.scale);
   if (number.count_integer_digits() > count_integer_digits(target)) {
     warn_out_of_range(arguments.context);
@@ -105,7 +105,7 @@ Value cast_character_codes(const Arguments& arguments) {
                                                 : Value::from_string(bytes.substr(0, valid_length));
 }
 
-ExpressionPtr make_string_cast(const ExpressionPtr& operand, const Type& target,
+ExpressionPtr make_string_cast(const ExpressionPtr& operand, const ExpressionType& target,
                                const Collation& collation) {
   if (target.id == TypeId::kChar) {
     return make_function(make_string_type_for_length(collation, target.length), {operand},
@@ -113,7 +113,7 @@ ExpressionPtr make_string_cast(const ExpressionPtr& operand, const Type& target,
                            return cast_to_length(arguments, length);
                          });
   }
-  const Type& source = operand->type();
+  const ExpressionType& source = operand->type();
   const std::uint64_t length =
       std::uint64_t{source.get_display_length()} *
       (collation.charset == Charset::kBinary ? get_max_character_bytes(source.get_charset()) : 1);
@@ -122,9 +122,9 @@ ExpressionPtr make_string_cast(const ExpressionPtr& operand, const Type& target,
 }
 
 Value coerce_argument(const Arguments& arguments) {
-  const Type& type = arguments.node.type();
-  return type.is_string() && !type.is_uuid() ? Value::from_string(arguments.get_text(0))
-                                             : convert_argument(arguments);
+  const ExpressionType& type = arguments.node.type();
+  return type.is_string() && !type.is_fixed_binary() ? Value::from_string(arguments.get_text(0))
+                                                     : convert_argument(arguments);
 }
 
 Value round_to_type(const Arguments& arguments) {
@@ -134,8 +134,8 @@ Value round_to_type(const Arguments& arguments) {
 
 }  // namespace
 
-ExpressionPtr ExpressionFactory::make_cast(ExpressionPtr operand, Type target) const {
-  if (target.is_uuid()) return make_conversion(std::move(operand), target);
+ExpressionPtr ExpressionFactory::make_cast(ExpressionPtr operand, ExpressionType target) const {
+  if (target.is_fixed_binary()) return make_conversion(std::move(operand), target);
   if (target.id == TypeId::kJson) return make_call("cast as json", {std::move(operand)});
   if (target.is_string()) {
     return make_string_cast(operand, target,
@@ -158,31 +158,35 @@ ExpressionPtr ExpressionFactory::make_cast(ExpressionPtr operand, Type target) c
 
 ExpressionPtr ExpressionFactory::make_collate(ExpressionPtr operand,
                                               const Collation& collation) const {
-  const Type& source = operand->type();
+  const ExpressionType& source = operand->type();
   if ((source.has_collation() || source.id == TypeId::kNull) &&
-      source.get_charset() != collation.charset) {
+      get_public_charset(source.get_charset()) != collation.charset) {
     throw_error(ErrorNumber::kCollationCharsetMismatch,
                 "COLLATION '{}' is not valid for CHARACTER SET '{}'", collation.name,
                 get_charset_name(source.get_charset()));
   }
-  Type type = make_string_type_for_length(collation, source.get_display_length());
+  ExpressionType type = make_string_type_for_length(
+      source.get_charset() == Charset::kLegacySjis ? get_legacy_collation(collation) : collation,
+      source.get_display_length());
   type.coercibility = Coercibility::kExplicit;
   type.is_nullable = false;
   return make_function(std::move(type), {std::move(operand)}, convert_argument);
 }
 
-ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand, const Type& target) const {
-  const Type& source = operand->type();
+ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand,
+                                                 const ExpressionType& target) const {
+  const ExpressionType& source = operand->type();
   const bool has_same_values =
       source.get_value_kind() == target.get_value_kind() &&
-      source.get_charset() == target.get_charset() && (source.is_uuid() || !target.is_uuid()) &&
+      source.get_charset() == target.get_charset() &&
+      (source.collation == target.collation || !target.is_fixed_binary()) &&
       (source.id == TypeId::kTimestamp) == (target.id == TypeId::kTimestamp) &&
       (target.id != TypeId::kDate || source.id == TypeId::kDate) &&
       (target.id != TypeId::kDecimal || source.get_display_scale() == target.get_display_scale()) &&
       source.traits.prints_value_digits == target.traits.prints_value_digits;
   if (source.id == TypeId::kNull || has_same_values) return operand;
-  Type type =
-      target.with_nullable(target.is_uuid() || (target.is_temporal() && !source.is_temporal()));
+  ExpressionType type = target.with_nullable(target.is_fixed_binary() ||
+                                             (target.is_temporal() && !source.is_temporal()));
   return make_function(std::move(type), {std::move(operand)}, coerce_argument,
                        {.raw_implementation =
                             target.is_temporal() ? allow_invalid_dates<coerce_argument> : nullptr});

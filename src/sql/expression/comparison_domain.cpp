@@ -13,12 +13,12 @@ bool is_column(const Expression& operand) {
   return operand.kind() == ExpressionKind::kColumn;
 }
 
-bool is_exact_number(const Type& type) {
+bool is_exact_number(const ExpressionType& type) {
   return type.is_numeric() && !type.is_floating();
 }
 
-Type get_temporal_domain(const Expression& temporal, const Expression& other,
-                         const TypingOptions& options) {
+ExpressionType get_temporal_domain(const Expression& temporal, const Expression& other,
+                                   const TypingOptions& options) {
   const TypeId id = temporal.type().id;
   if (id == TypeId::kTime && (other.type().id == id || !other.type().is_temporal())) {
     return make_temporal_type(id, kMaxFractionDigits);
@@ -54,22 +54,22 @@ bool is_year_column_with_date(const Expression& column, const Expression& other)
 }
 
 // Returns kVarchar, without a collation, for strings.
-Type get_pair_domain(const Expression& left, const Expression& right,
-                     const TypingOptions& options) {
-  const Type& left_type = left.type();
-  const Type& right_type = right.type();
+ExpressionType get_pair_domain(const Expression& left, const Expression& right,
+                               const TypingOptions& options) {
+  const ExpressionType& left_type = left.type();
+  const ExpressionType& right_type = right.type();
   if (left_type.id == TypeId::kNull && right_type.id == TypeId::kNull) return {};
   if (right_type.id == TypeId::kNull) return get_pair_domain(left, left, options);
   if (left_type.id == TypeId::kNull) return get_pair_domain(right, right, options);
-  if (left_type.is_uuid() || right_type.is_uuid()) {
-    check_uuid_operand(left_type);
-    check_uuid_operand(right_type);
-    return make_uuid_type();
+  if (left_type.is_fixed_binary() || right_type.is_fixed_binary()) {
+    check_fixed_binary_operand(left_type);
+    check_fixed_binary_operand(right_type);
+    return unify_fixed_binary_types(std::array{left_type, right_type});
   }
   if (right_type.id == TypeId::kTimestamp) return get_temporal_domain(right, left, options);
   if (left_type.is_temporal()) return get_temporal_domain(left, right, options);
   if (right_type.is_temporal()) return get_temporal_domain(right, left, options);
-  if (left_type.has_collation() && right_type.has_collation()) return {.id = TypeId::kVarchar};
+  if (left_type.has_collation() && right_type.has_collation()) return Type(TypeId::kVarchar);
   if ((left_type.id == TypeId::kYear && is_column(left) && right.is_statement_constant()) ||
       (right_type.id == TypeId::kYear && is_column(right) && left.is_statement_constant())) {
     return make_year_type();
@@ -87,11 +87,11 @@ Type get_pair_domain(const Expression& left, const Expression& right,
   return get_double_result();
 }
 
-Type get_string_domain(const ExpressionList& operands, std::string_view operation,
-                       bool is_equality) {
+ExpressionType get_string_domain(const ExpressionList& operands, std::string_view operation,
+                                 bool is_equality) {
   const Collation& collation = *find_comparison_collation(operands, operation);
   // Comparing ordinals keeps an ENUM column's index usable. Ordinal 0 reads as ''.
-  const Type& first = operands.front()->type();
+  const ExpressionType& first = operands.front()->type();
   if (is_equality && first.id == TypeId::kEnum && first.collation == &collation &&
       std::all_of(operands.begin() + 1, operands.end(),
                   [](const ExpressionPtr& operand) { return operand->is_statement_constant(); }) &&
@@ -101,7 +101,7 @@ Type get_string_domain(const ExpressionList& operands, std::string_view operatio
   return make_string_type(TypeId::kLongText, collation);
 }
 
-bool is_ordered_as_domain(const Type& type, const Type& domain) {
+bool is_ordered_as_domain(const ExpressionType& type, const ExpressionType& domain) {
   switch (domain.id) {
     case TypeId::kDecimal:
       return is_exact_number(type);
@@ -112,7 +112,7 @@ bool is_ordered_as_domain(const Type& type, const Type& domain) {
     case TypeId::kDatetime:
       return type.id == TypeId::kDatetime || type.id == TypeId::kDate;
     case TypeId::kChar:
-      return type.is_uuid();
+      return type.collation == domain.collation;
     case TypeId::kLongText:
       return type.is_string() && type.collation == domain.collation;
     default:
@@ -120,12 +120,12 @@ bool is_ordered_as_domain(const Type& type, const Type& domain) {
   }
 }
 
-Value find_ordinal(std::string_view text, const Type& domain) {
+Value find_ordinal(std::string_view text, const ExpressionType& domain) {
   if (domain.collation->compare(text, "") == 0) return Value::from_unsigned(0);
   return Value::from_unsigned(find_member(domain, text).value_or(domain.members->size()) + 1);
 }
 
-Value convert_to_year(Value value, const Type& type, const ConversionContext& context) {
+Value convert_to_year(Value value, const ExpressionType& type, const ConversionContext& context) {
   if (type.is_temporal() || type.traits.is_temporal_text) {
     return Value::from_small_decimal(
         unpack_datetime(to_datetime(value, type, context).value_or(0)).year, 0);
@@ -142,7 +142,7 @@ Value convert_to_year(Value value, const Type& type, const ConversionContext& co
 
 // Connectors send a BIT value back as the bytes that they received. As in MariaDB, digits are a
 // decimal number instead, unless their bytes fit an indexed `column`.
-Value convert_to_bits(Value value, const Type& type, const Type& column,
+Value convert_to_bits(Value value, const ExpressionType& type, const ExpressionType& column,
                       const ConversionContext& context) {
   const std::string_view bytes = value.as_string();
   // An ASCII digit has two leading zero bits.
@@ -165,7 +165,7 @@ std::int64_t round_down_to_calendar(std::int64_t packed) {
 }
 
 // Applications use bounds such as '2021-02-31'. Text that is no date compares as the zero date.
-Value convert_to_temporal(Value value, const Type& type, const Type& domain,
+Value convert_to_temporal(Value value, const ExpressionType& type, const ExpressionType& domain,
                           ConversionContext context) {
   context.sql_mode.flags |= SqlMode::kAllowInvalidDates;
   if (domain.id == TypeId::kTimestamp) {
@@ -176,12 +176,12 @@ Value convert_to_temporal(Value value, const Type& type, const Type& domain,
   return converted.is_null() ? get_implicit_default(domain) : converted;
 }
 
-Value convert_operand_value(const Expression& operand, Value value, const Type& type,
-                            const Type& domain, const ConversionContext& context) {
+Value convert_operand_value(const Expression& operand, Value value, const ExpressionType& type,
+                            const ExpressionType& domain, const ConversionContext& context) {
   if (domain.id == TypeId::kYear) return convert_to_year(value, type, context);
   if (domain.id == TypeId::kBit) return convert_to_bits(value, type, domain, context);
   if (domain.is_temporal()) return convert_to_temporal(value, type, domain, context);
-  if (domain.is_uuid()) return to_uuid(value, type, context);
+  if (domain.is_fixed_binary()) return to_fixed_binary(value, type, domain, context);
   if (domain.has_collation()) {
     const std::string_view text = coerce_text(operand, value, type, domain.get_charset(), context);
     return domain.id == TypeId::kEnum ? find_ordinal(text, domain) : Value::from_string(text);
@@ -195,20 +195,21 @@ Value convert_operand_value(const Expression& operand, Value value, const Type& 
 
 }  // namespace
 
-Type get_comparison_domain(const ExpressionFactory& factory, const ExpressionList& operands,
-                           std::string_view operation, bool is_equality) {
+ExpressionType get_comparison_domain(const ExpressionFactory& factory,
+                                     const ExpressionList& operands, std::string_view operation,
+                                     bool is_equality) {
   if (operands.size() == 2 && (is_year_column_with_date(*operands[0], *operands[1]) ||
                                is_year_column_with_date(*operands[1], *operands[0]))) {
     return make_year_type();
   }
-  Type domain = get_pair_domain(*operands[0], *operands[1], factory.options());
+  ExpressionType domain = get_pair_domain(*operands[0], *operands[1], factory.options());
   for (std::size_t index = 2; index < operands.size(); ++index) {
-    const Type next = get_pair_domain(*operands[0], *operands[index], factory.options());
+    const ExpressionType next = get_pair_domain(*operands[0], *operands[index], factory.options());
     if (operands[index]->type().id == TypeId::kNull) continue;
     if (next.id == domain.id || operands[1]->type().id == TypeId::kNull) {
       domain = next.scale >= domain.scale || next.id != domain.id ? next : domain;
-    } else if (next.is_uuid() || domain.is_uuid()) {
-      domain = make_uuid_type();
+    } else if (next.is_fixed_binary() || domain.is_fixed_binary()) {
+      domain = unify_fixed_binary_types(std::array{next, domain});
     } else if (next.is_temporal() || domain.is_temporal()) {
       const bool is_time = next.is_temporal() != domain.is_temporal() &&
                            (next.id == TypeId::kTime || domain.id == TypeId::kTime);
@@ -228,8 +229,8 @@ Type get_comparison_domain(const ExpressionFactory& factory, const ExpressionLis
 
 // MariaDB combines the types from left to right: an integer and text make a DECIMAL, and a DECIMAL
 // and text a DOUBLE. It converts bounds to an integer column's type, and an index is exact too.
-Type get_between_domain(const Call& call) {
-  Type domain = get_comparison_domain(call.factory, call.arguments, call.name, false);
+ExpressionType get_between_domain(const Call& call) {
+  ExpressionType domain = get_comparison_domain(call.factory, call.arguments, call.name, false);
   const Expression& operand = *call.arguments[0];
   const bool may_use_index = !call.factory.options().is_table_expression &&
                              std::ranges::any_of(call.arguments, [](const ExpressionPtr& argument) {
@@ -242,7 +243,7 @@ Type get_between_domain(const Call& call) {
   }
   std::optional<TypeId> combined;
   for (const ExpressionPtr& argument : call.arguments) {
-    const Type& type = argument->type();
+    const ExpressionType& type = argument->type();
     const bool is_text =
         type.is_string() && !type.traits.is_hex_literal && !type.traits.is_extracted_json;
     if (argument->has_dynamic_type() ||
@@ -264,7 +265,7 @@ Type get_between_domain(const Call& call) {
 }
 
 ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
-                                const Type& domain, bool rounds_quotient) {
+                                const ExpressionType& domain, bool rounds_quotient) {
   if (domain.is_temporal()) operand = keep_invalid_dates(factory, std::move(operand));
   // As in MariaDB, a quotient is not rounded to its type before it becomes a double.
   const bool is_double = domain.is_floating() && domain.scale >= kFloatingScale;
@@ -277,14 +278,15 @@ ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr 
   const bool needs_original = operand->has_dynamic_type() && domain.scale != 0;
   if (needs_original ||
       (operand->type().id != TypeId::kNull && !is_ordered_as_domain(operand->type(), domain))) {
-    const Type type = domain.id == TypeId::kYear  ? get_decimal_result(4, 0)
-                      : domain.id == TypeId::kBit ? get_decimal_result(20, 0)
-                                                  : domain;
-    operand = make_function(
-        type.with_nullable(domain.is_uuid()), {operand}, [domain](const Arguments& arguments) {
-          return convert_operand_value(*arguments.node.arguments()[0], arguments.get_original(0),
-                                       arguments.get_original_type(0), domain, arguments.context);
-        });
+    const ExpressionType type = domain.id == TypeId::kYear  ? get_decimal_result(4, 0)
+                                : domain.id == TypeId::kBit ? get_decimal_result(20, 0)
+                                                            : domain;
+    operand = make_function(type.with_nullable(domain.is_fixed_binary()), {operand},
+                            [domain](const Arguments& arguments) {
+                              return convert_operand_value(
+                                  *arguments.node.arguments()[0], arguments.get_original(0),
+                                  arguments.get_original_type(0), domain, arguments.context);
+                            });
   }
   return cache_if_constant(std::move(operand));
 }
@@ -303,9 +305,10 @@ ExpressionPtr convert_to_instant(const ExpressionPtr& local_time, TimeZone::Occu
 EqualityMatcher::EqualityMatcher(const ExpressionFactory& factory, ExpressionList& operands,
                                  std::string_view operation) {
   for (std::size_t index = 1; index < operands.size(); ++index) {
-    Type domain = operation != "case" && is_year_column_with_date(*operands[0], *operands[index])
-                      ? make_year_type()
-                      : get_pair_domain(*operands[0], *operands[index], factory.options());
+    ExpressionType domain =
+        operation != "case" && is_year_column_with_date(*operands[0], *operands[index])
+            ? ExpressionType(make_year_type())
+            : get_pair_domain(*operands[0], *operands[index], factory.options());
     auto known = std::ranges::find(domains_, domain.id, &Type::id);
     if (operands[index]->type().id == TypeId::kNull) {
       domain_indexes_.push_back(0);
@@ -317,7 +320,7 @@ EqualityMatcher::EqualityMatcher(const ExpressionFactory& factory, ExpressionLis
   }
   if (domains_.empty())
     domains_.push_back(get_pair_domain(*operands[0], *operands[0], factory.options()));
-  for (Type& domain : domains_) {
+  for (ExpressionType& domain : domains_) {
     if (domain.id != TypeId::kVarchar) continue;
     domain = get_string_domain(operands, operation, domains_.size() == 1);
   }
@@ -342,7 +345,7 @@ EqualityMatcher::Match EqualityMatcher::find_match(const ExpressionList& operand
       match.is_unknown = true;
       continue;
     }
-    const Type& domain = domains_[domain_indexes_[index]];
+    const ExpressionType& domain = domains_[domain_indexes_[index]];
     const Value converted =
         domains_.size() == 1
             ? operand

@@ -11,14 +11,15 @@ namespace tenantdb::sql {
 
 // The domain in which the first operand is compared with all of the others. `is_equality` allows
 // one in which only equality is meaningful.
-Type get_comparison_domain(const ExpressionFactory& factory, const ExpressionList& operands,
-                           std::string_view operation, bool is_equality);
-Type get_between_domain(const Call& call);
+ExpressionType get_comparison_domain(const ExpressionFactory& factory,
+                                     const ExpressionList& operands, std::string_view operation,
+                                     bool is_equality);
+ExpressionType get_between_domain(const Call& call);
 
 // Returns `operand` itself when it orders in `domain` as its own type does. As in MariaDB, only the
 // binary operators round a quotient for an exact comparison (`rounds_quotient`).
 ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
-                                const Type& domain, bool rounds_quotient = false);
+                                const ExpressionType& domain, bool rounds_quotient = false);
 
 // The TIMESTAMP at which the session's clock shows the DATETIME `local_time`, or passes it.
 ExpressionPtr convert_to_instant(const ExpressionPtr& local_time, TimeZone::Occurrence occurrence);
@@ -37,12 +38,14 @@ class EqualityMatcher {
                   std::string_view operation);
 
   // Null unless every candidate has the same domain, to which the operand is then converted too.
-  const Type* get_common_domain() const { return domains_.size() == 1 ? &domains_[0] : nullptr; }
+  const ExpressionType* get_common_domain() const {
+    return domains_.size() == 1 ? &domains_[0] : nullptr;
+  }
 
   Match find_match(const ExpressionList& operands, EvaluationContext& context) const;
 
  private:
-  std::vector<Type> domains_;
+  std::vector<ExpressionType> domains_;
   std::vector<std::uint8_t> domain_indexes_;  // By candidate.
 };
 

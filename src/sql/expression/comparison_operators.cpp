@@ -37,7 +37,7 @@ const ComparisonOperator& get_comparison(std::string_view name) {
   return *std::ranges::find(kComparisons, name, &ComparisonOperator::name);
 }
 
-Type get_result_type(ExpressionKind kind, const ExpressionList& operands) {
+ExpressionType get_result_type(ExpressionKind kind, const ExpressionList& operands) {
   return get_boolean_result().with_nullable(
       kind != ExpressionKind::kNullSafeEqual &&
       std::ranges::any_of(
@@ -175,7 +175,7 @@ class LikeExpression final : public Expression {
   std::optional<char32_t> empty_escape_;  // The escape character for ESCAPE ''.
 };
 
-ExpressionList convert_arguments(const Call& call, const Type& domain,
+ExpressionList convert_arguments(const Call& call, const ExpressionType& domain,
                                  bool rounds_quotients = false) {
   ExpressionList operands;
   for (const ExpressionPtr& operand : call.arguments) {
@@ -231,8 +231,9 @@ ExpressionPtr add_instant_conditions(const Call& call, ExpressionPtr condition) 
 
 ExpressionPtr build_comparison(const Call& call) {
   const ComparisonOperator& comparison = get_comparison(call.name);
-  Type domain = get_comparison_domain(call.factory, call.arguments, call.name,
-                                      comparison.accepts_less == comparison.accepts_greater);
+  ExpressionType domain =
+      get_comparison_domain(call.factory, call.arguments, call.name,
+                            comparison.accepts_less == comparison.accepts_greater);
   // Unlike IN and BETWEEN, these operators round a user variable to its static type's scale.
   const bool rounds_variables =
       domain.id == TypeId::kDecimal && std::exchange(domain.scale, 0) != 0;
@@ -270,7 +271,7 @@ void tolerate_invalid_constants(ExpressionList& operands) {
 }
 
 ExpressionPtr build_between(const Call& call) {
-  const Type domain = get_between_domain(call);
+  const ExpressionType domain = get_between_domain(call);
   ExpressionList operands = convert_arguments(call, domain);
   if (domain.is_temporal() && call.get_type(0).traits.is_indexed &&
       !call.factory.options().is_table_expression)
@@ -354,7 +355,7 @@ ExpressionPtr ExpressionFactory::make_row_comparison(std::string_view name,
 
 std::pair<ExpressionPtr, ExpressionPtr> ExpressionFactory::make_comparable(
     ExpressionPtr left, ExpressionPtr right) const {
-  const Type domain = get_comparison_domain(*this, {left, right}, "=", false);
+  const ExpressionType domain = get_comparison_domain(*this, {left, right}, "=", false);
   const auto convert = [&](const ExpressionPtr& operand) {
     const ExpressionPtr converted =
         convert_to_domain(*this, operand, domain, /*rounds_quotient=*/true);

@@ -11,7 +11,7 @@ constexpr std::uint32_t kMaxNodeCount = 16'000'000;
 
 }  // namespace
 
-Expression::Expression(ExpressionKind kind, Type type, ExpressionList arguments,
+Expression::Expression(ExpressionKind kind, ExpressionType type, ExpressionList arguments,
                        Volatility volatility, std::size_t nested_depth)
     : kind_(kind),
       volatility_(volatility),

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "sql/expression/context.h"
-#include "sql/types/type.h"
+#include "sql/types/expression_type.h"
 
 namespace tenantdb::sql {
 
@@ -95,7 +95,7 @@ class Expression {
 
   std::size_t get_depth() const { return depth_; }
   ExpressionKind kind() const { return kind_; }
-  const Type& type() const { return type_; }
+  const ExpressionType& type() const { return type_; }
   const ExpressionList& arguments() const { return arguments_; }
   Volatility volatility() const { return volatility_; }
   bool is_statement_constant() const { return volatility_ == Volatility::kPerStatement; }
@@ -103,7 +103,7 @@ class Expression {
  protected:
   // Throws error 1436 when the tree would be too deep for a fiber's stack, or too large.
   // `nested_depth` is the depth of what the node owns besides its arguments.
-  Expression(ExpressionKind kind, Type type, ExpressionList arguments = {},
+  Expression(ExpressionKind kind, ExpressionType type, ExpressionList arguments = {},
              Volatility volatility = Volatility::kPerStatement, std::size_t nested_depth = 0);
 
  private:
@@ -111,7 +111,7 @@ class Expression {
   Volatility volatility_;
   std::uint16_t depth_ = 1;
   std::uint32_t node_count_ = 1;  // Counts a shared subtree once for each use.
-  Type type_;
+  ExpressionType type_;
   ExpressionList arguments_;
 };
 

@@ -12,7 +12,7 @@ namespace {
 
 class LiteralExpression final : public Expression {
  public:
-  LiteralExpression(Value value, Type type)
+  LiteralExpression(Value value, ExpressionType type)
       : Expression(ExpressionKind::kLiteral, std::move(type)),
         storage_(value),
         value_(storage_.get()) {}
@@ -30,10 +30,10 @@ class LiteralExpression final : public Expression {
 
 // Built-in functions of MariaDB or MySQL that are error 1235, where an unknown name is 1305.
 constexpr std::string_view kUnsupportedFunctions =
-    " add_months benchmark chr compress crc32c decode des_decrypt des_encrypt"
-    " encode encrypt extractvalue is_ipv4_compat is_ipv4_mapped json_normalize"
-    " lastval load_file name_const natural_sort_key nextval old_password setval"
-    " sformat sys_guid to_char uncompress uncompressed_length updatexml uuid_short"
+    " add_months benchmark chr crc32c decode des_decrypt des_encrypt"
+    " encode extractvalue json_normalize"
+    " load_file name_const natural_sort_key old_password"
+    " sformat to_char updatexml uuid_short"
     " weight_string ";
 
 [[noreturn]] void throw_unknown_function(const std::string& name) {
@@ -47,17 +47,18 @@ using FunctionIndex = absl::flat_hash_map<std::string, const FunctionDefinition*
 
 FunctionIndex build_function_index() {
   FunctionIndex index;
-  for (const FunctionTable table :
-       {get_arithmetic_operators(),    get_comparison_operators(),
-        get_logical_operators(),       get_control_flow_functions(),
-        get_numeric_functions(),       get_string_functions(),
-        get_string_search_functions(), get_encoding_functions(),
-        get_hash_functions(),          get_regexp_functions(),
-        get_date_part_functions(),     get_date_arithmetic_functions(),
-        get_date_format_functions(),   get_clock_functions(),
-        get_json_query_functions(),    get_json_update_functions(),
-        get_json_format_functions(),   get_session_functions(),
-        get_spatial_functions(),       get_spatial_measure_functions()}) {
+  for (const FunctionTable table : {get_arithmetic_operators(),    get_comparison_operators(),
+                                    get_logical_operators(),       get_control_flow_functions(),
+                                    get_numeric_functions(),       get_string_functions(),
+                                    get_string_search_functions(), get_encoding_functions(),
+                                    get_hash_functions(),          get_regexp_functions(),
+                                    get_date_part_functions(),     get_date_arithmetic_functions(),
+                                    get_date_format_functions(),   get_clock_functions(),
+                                    get_json_query_functions(),    get_json_update_functions(),
+                                    get_json_format_functions(),   get_session_functions(),
+                                    get_spatial_functions(),       get_spatial_measure_functions(),
+                                    get_compression_functions(),   get_topology_functions(),
+                                    get_geojson_functions()}) {
     for (const FunctionDefinition& definition : table) {
       const std::vector<std::string> names = absl::StrSplit(std::string(definition.names), ',');
       for (const std::string& name : names) index.emplace(name, &definition);
@@ -73,11 +74,21 @@ const FunctionIndex& get_function_index() {
 
 }  // namespace
 
+std::vector<std::string> list_builtin_functions() {
+  std::vector<std::string> names;
+  for (const auto& [name, definition] : get_function_index()) {
+    if (ascii::is_letter(name.front()) && name.find(' ') == std::string::npos)
+      names.push_back(name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 ExpressionPtr ExpressionFactory::make_literal(Value value) const {
   return make_literal(value, get_literal_type(value, *options_.connection_collation));
 }
 
-ExpressionPtr ExpressionFactory::make_literal(Value value, Type type) const {
+ExpressionPtr ExpressionFactory::make_literal(Value value, ExpressionType type) const {
   admit_input(value.get_external_bytes().size());
   return std::make_shared<LiteralExpression>(value, std::move(type));
 }

@@ -21,6 +21,8 @@ struct TypingOptions {
 
 // Whether the lower-case `name` is an operator or a built-in scalar function, supported or not.
 bool is_builtin_function(std::string_view name);
+// Sorted, and without the operators.
+std::vector<std::string> list_builtin_functions();
 // Also covers whole families of names, which a stored function may use all the same.
 bool is_unsupported_function(const std::string& name);
 
@@ -35,7 +37,7 @@ class ExpressionFactory {
 
   // Both copy the value's memory. The first uses get_literal_type and the connection's collation.
   ExpressionPtr make_literal(Value value) const;
-  ExpressionPtr make_literal(Value value, Type type) const;
+  ExpressionPtr make_literal(Value value, ExpressionType type) const;
   // DATE '...', TIME '...' or TIMESTAMP '...' (pass kDatetime).
   ExpressionPtr make_temporal_literal(TypeId id, std::string_view text) const;
 
@@ -61,7 +63,7 @@ class ExpressionFactory {
   // CAST and CONVERT. `target` is kBigInt, kDecimal, kFloat, kDouble, kDate, kTime, kDatetime,
   // kChar for CHAR(n) and BINARY(n), or kVarchar for those without a length and for
   // CONVERT(... USING ...). A null collation means the connection's.
-  ExpressionPtr make_cast(ExpressionPtr operand, Type target) const;
+  ExpressionPtr make_cast(ExpressionPtr operand, ExpressionType target) const;
   ExpressionPtr make_collate(ExpressionPtr operand, const Collation& collation) const;
 
   // DATE_ADD, DATE_SUB, TIMESTAMPADD and `date` +/- INTERVAL `amount` `unit`.
@@ -72,7 +74,7 @@ class ExpressionFactory {
                                     ExpressionPtr end) const;
 
   // Converts to a type from unify_types. Returns `operand` when its values need no change.
-  ExpressionPtr make_conversion(ExpressionPtr operand, const Type& target) const;
+  ExpressionPtr make_conversion(ExpressionPtr operand, const ExpressionType& target) const;
   // Rounds a computed decimal to its type's scale. Apply it to select items and to the keys of
   // GROUP BY and ORDER BY. Returns `operand` for other types and for columns.
   ExpressionPtr make_result(ExpressionPtr operand) const;

@@ -14,6 +14,7 @@ FunctionTable get_string_functions();
 FunctionTable get_string_search_functions();
 FunctionTable get_encoding_functions();
 FunctionTable get_hash_functions();
+FunctionTable get_compression_functions();
 FunctionTable get_regexp_functions();
 FunctionTable get_date_part_functions();
 FunctionTable get_date_arithmetic_functions();
@@ -24,6 +25,8 @@ FunctionTable get_json_query_functions();
 FunctionTable get_json_update_functions();
 FunctionTable get_session_functions();
 FunctionTable get_spatial_functions();
+FunctionTable get_topology_functions();
+FunctionTable get_geojson_functions();
 FunctionTable get_spatial_measure_functions();
 
 }  // namespace tenantdb::sql

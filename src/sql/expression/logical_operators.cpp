@@ -13,7 +13,7 @@ std::optional<bool> evaluate_truth(const Expression& operand, EvaluationContext&
   return to_boolean(value, operand.type(), context);
 }
 
-Type get_result_type(const ExpressionList& operands) {
+ExpressionType get_result_type(const ExpressionList& operands) {
   return get_boolean_result().with_nullable(std::ranges::any_of(
       operands, [](const ExpressionPtr& operand) { return operand->type().is_nullable; }));
 }

@@ -27,14 +27,14 @@ struct AggregateDefinition {
   AggregateKind kind;
   std::size_t min_argument_count;
   std::size_t max_argument_count;
-  Type (*get_type)(const Call& call);
+  ExpressionType (*get_type)(const Call& call);
   Accumulator* (*create)(const NamedAggregate& aggregate, Arena& arena);
 };
 
 class NamedAggregate final : public Aggregate {
  public:
-  NamedAggregate(const AggregateDefinition& definition, Type type, ExpressionList all_arguments,
-                 AggregateCall call, int scale_increment)
+  NamedAggregate(const AggregateDefinition& definition, ExpressionType type,
+                 ExpressionList all_arguments, AggregateCall call, int scale_increment)
       : Aggregate(definition.kind, std::move(type), std::move(all_arguments)),
         definition_(definition),
         call_(std::move(call)),
@@ -107,7 +107,7 @@ class RowAccumulator : public Accumulator {
     });
   }
 
-  const Type& get_argument_type(std::size_t index = 0) const {
+  const ExpressionType& get_argument_type(std::size_t index = 0) const {
     return aggregate_.arguments()[index]->type();
   }
   bool is_named(std::string_view name) const { return aggregate_.call().name == name; }
@@ -423,15 +423,15 @@ Accumulator* create(const NamedAggregate& aggregate, Arena& arena) {
   return arena.create<T>(aggregate, arena);
 }
 
-Type get_count_type(const Call&) {
+ExpressionType get_count_type(const Call&) {
   return get_integer_result(21);
 }
-Type get_bit_type(const Call&) {
+ExpressionType get_bit_type(const Call&) {
   return get_integer_result(21, true);
 }
 
-Type get_sum_type(const Call& call) {
-  const Type& operand = call.get_type(0);
+ExpressionType get_sum_type(const Call& call) {
+  const ExpressionType& operand = call.get_type(0);
   const bool is_average = call.name == "avg";
   const int scale = get_numeric_scale(operand) +
                     (is_average ? call.factory.options().division_scale_increment : 0);
@@ -442,25 +442,25 @@ Type get_sum_type(const Call& call) {
       count_integer_digits(operand) + (is_average ? 0 : kSumExtraDigits), scale));
 }
 
-Type get_extremum_type(const Call& call) {
-  Type type = make_nullable(call.get_type(0));
+ExpressionType get_extremum_type(const Call& call) {
+  ExpressionType type = make_nullable(call.get_type(0));
   type.is_zerofill = type.traits.is_hex_literal = type.traits.is_extracted_json = false;
   type.traits.is_temporal_text = type.traits.prints_value_digits = false;
   return type;
 }
 
-Type get_variance_type(const Call& call) {
-  const Type& operand = call.get_type(0);
+ExpressionType get_variance_type(const Call& call) {
+  const ExpressionType& operand = call.get_type(0);
   const int scale_increment = get_numeric_class(operand) == NumericClass::kDouble
                                   ? 4
                                   : call.factory.options().division_scale_increment;
   return make_nullable(get_double_result(get_numeric_scale(operand) + scale_increment));
 }
 
-Type get_concatenation_type(const Call& call) {
+ExpressionType get_concatenation_type(const Call& call) {
   return call.get_string_result(1 << 20);
 }
-Type get_json_type(const Call& call) {
+ExpressionType get_json_type(const Call& call) {
   return get_json_result(call, call.size());
 }
 
@@ -525,7 +525,7 @@ AggregatePtr make_aggregate(const ExpressionFactory& factory, AggregateCall call
   const bool is_extremum =
       definition->kind == AggregateKind::kMinimum || definition->kind == AggregateKind::kMaximum;
   for (ExpressionPtr& argument : call.arguments) {
-    const Type type = argument->type();
+    const ExpressionType type = argument->type();
     // MIN and MAX order ENUM and SET by their text.
     if (is_extremum && type.has_members()) {
       argument = factory.make_conversion(argument,
@@ -535,7 +535,7 @@ AggregatePtr make_aggregate(const ExpressionFactory& factory, AggregateCall call
       argument = factory.make_result(argument);
   }
   call.is_distinct = call.is_distinct && !is_extremum;
-  Type type = definition->get_type({factory, definition->name, call.arguments});
+  ExpressionType type = definition->get_type({factory, definition->name, call.arguments});
   call.separator = definition->name == "json_objectagg"
                        ? ", "
                        : convert_separator(call, type.get_charset(), factory.options());

@@ -39,17 +39,17 @@ class Aggregate {
   virtual bool is_distinct() const = 0;
 
   AggregateKind kind() const { return kind_; }
-  const Type& type() const { return type_; }
+  const ExpressionType& type() const { return type_; }
   // Every expression that add_row evaluates, ORDER BY keys included. Empty for COUNT(*).
   const ExpressionList& arguments() const { return arguments_; }
 
  protected:
-  Aggregate(AggregateKind kind, Type type, ExpressionList arguments)
+  Aggregate(AggregateKind kind, ExpressionType type, ExpressionList arguments)
       : kind_(kind), type_(std::move(type)), arguments_(std::move(arguments)) {}
 
  private:
   AggregateKind kind_;
-  Type type_;
+  ExpressionType type_;
   ExpressionList arguments_;
 };
 

@@ -20,7 +20,7 @@ ExpressionPtr build_current(const Call& call) {
   }
   const bool is_utc = call.name.starts_with("utc_");
   const bool reads_clock = call.name == "sysdate";
-  Type type = get_temporal_result(Id, static_cast<int>(*scale));
+  ExpressionType type = get_temporal_result(Id, static_cast<int>(*scale));
   type.traits.is_current_time = Id == TypeId::kDatetime && !is_utc && !reads_clock;
   return make_function(
       type, {},
@@ -73,7 +73,7 @@ Value convert_from_unix_time(const Arguments& arguments) {
 
 ExpressionPtr build_from_unix_time(const Call& call) {
   const int scale = get_numeric_scale(call.get_type(0));
-  Type type = get_temporal_result(TypeId::kDatetime, scale);
+  ExpressionType type = get_temporal_result(TypeId::kDatetime, scale);
   type.traits.hides_zero_fraction = scale == kFloatingScale;
   // As in MariaDB, a negative zero with fractional digits precedes the epoch.
   const bool keeps_sign = call.get_type(0).id == TypeId::kDecimal && scale > 0 &&
@@ -109,7 +109,8 @@ Value convert_time_zone(const Arguments& arguments) {
 }
 
 ExpressionPtr build_convert_time_zone(const Call& call) {
-  const Type type = get_temporal_result(TypeId::kDatetime, inspect_temporal_scale(call, 0, false));
+  const ExpressionType type =
+      get_temporal_result(TypeId::kDatetime, inspect_temporal_scale(call, 0, false));
   return convert_complete_dates(call).build(make_nullable(type), convert_time_zone);
 }
 

@@ -23,7 +23,7 @@ bool use_raw_forms(ExpressionList& results, std::size_t first_index) {
 // The arguments are the selectors, then the results, the last of which is the ELSE.
 class CaseExpression final : public Expression {
  public:
-  CaseExpression(Type type, ExpressionList arguments, std::size_t selector_count,
+  CaseExpression(ExpressionType type, ExpressionList arguments, std::size_t selector_count,
                  std::optional<EqualityMatcher> matcher)
       : Expression(ExpressionKind::kOther, std::move(type), std::move(arguments)),
         selector_count_(selector_count),
@@ -56,7 +56,7 @@ class CaseExpression final : public Expression {
 
 class CoalesceExpression final : public Expression {
  public:
-  CoalesceExpression(Type type, ExpressionList arguments)
+  CoalesceExpression(ExpressionType type, ExpressionList arguments)
       : Expression(ExpressionKind::kOther, std::move(type), std::move(arguments)) {}
 
   Value evaluate(EvaluationContext& context) const override {
@@ -90,26 +90,26 @@ ExpressionPtr mark_unchecked_if(bool condition, const ExpressionPtr& date) {
 }
 
 // Unlike a UNION, a choice among hexadecimal literals can still be read as a number.
-Type unify_argument_types(const Call& call) {
-  const std::vector<Type> types = call.get_types();
-  Type type = unify_types(types, call.name);
+ExpressionType unify_argument_types(const Call& call) {
+  const std::vector<ExpressionType> types = call.get_types();
+  ExpressionType type = unify_types(types, call.name);
   type.traits.is_json_type_name = has_json_type_collation(call.arguments);
-  for (const Type& argument : types) {
+  for (const ExpressionType& argument : types) {
     if (type.id == TypeId::kDecimal)
       type.traits.extended_scale =
           std::max(type.traits.extended_scale, argument.traits.extended_scale);
   }
   type.traits.is_hex_literal =
-      type.is_string() && std::ranges::all_of(types, [](const Type& argument) {
+      type.is_string() && std::ranges::all_of(types, [](const ExpressionType& argument) {
         return argument.traits.is_hex_literal || argument.id == TypeId::kNull;
       });
   return type;
 }
 
 // Converts `results` to their common type, which is returned.
-Type unify_results(const ExpressionFactory& factory, ExpressionList& results,
-                   std::string_view operation) {
-  Type type = unify_argument_types({factory, operation, results});
+ExpressionType unify_results(const ExpressionFactory& factory, ExpressionList& results,
+                             std::string_view operation) {
+  ExpressionType type = unify_argument_types({factory, operation, results});
   if (type.is_string() && type.coercibility == Coercibility::kNumeric) {
     type.collation = factory.options().connection_collation;
   }
@@ -127,7 +127,7 @@ ExpressionPtr build_if(const Call& call) {
   for (const std::size_t index : {1, 2}) {
     const auto scale = call.get_type(index).traits.arithmetic_scale;
     if (!scale || call.get_type(3 - index).id != TypeId::kNull) continue;
-    Type type = choice->type();
+    ExpressionType type = choice->type();
     type.traits.arithmetic_scale = scale;
     return std::make_shared<CaseExpression>(std::move(type), choice->arguments(), 1, std::nullopt);
   }
@@ -148,13 +148,13 @@ ExpressionPtr build_nullif(const Call& call) {
 ExpressionPtr build_coalesce(const Call& call) {
   ExpressionList results = call.arguments;
   // Here, unlike in CASE, a NULL literal beside unsigned integers counts as a signed one.
-  const Type unified = unify_types(call.get_types(), call.name);
+  const ExpressionType unified = unify_types(call.get_types(), call.name);
   for (ExpressionPtr& result : results) {
     if (result->type().id == TypeId::kNull && unified.is_integer() && unified.is_unsigned) {
       result = call.factory.make_literal({}, make_integer_type(TypeId::kTinyInt));
     }
   }
-  Type type = unify_results(call.factory, results, call.name);
+  ExpressionType type = unify_results(call.factory, results, call.name);
   for (std::size_t index = 0; index < results.size(); ++index) {
     results[index] = mark_unchecked_if(has_unchecked_date(call.arguments[index]), results[index]);
   }
@@ -164,10 +164,10 @@ ExpressionPtr build_coalesce(const Call& call) {
 }
 
 // Unlike CASE, this prefers temporal types to all others, and numbers to strings.
-Type get_extremum_type(const Call& call) {
-  std::vector<Type> types = call.get_types();
+ExpressionType get_extremum_type(const Call& call) {
+  std::vector<ExpressionType> types = call.get_types();
   if (std::ranges::any_of(types, &Type::is_temporal)) {
-    std::erase_if(types, [](const Type& type) { return !type.is_temporal(); });
+    std::erase_if(types, [](const ExpressionType& type) { return !type.is_temporal(); });
     const TypeId id = unify_types(types, call.name).id;
     int scale = 0;
     for (std::size_t index = 0; index < call.size(); ++index) {
@@ -180,14 +180,14 @@ Type get_extremum_type(const Call& call) {
       !std::ranges::all_of(types, &Type::is_numeric)) {
     return get_double_result();
   }
-  const Type unified = unify_argument_types(call);
+  const ExpressionType unified = unify_argument_types(call);
   const bool widens =
       unified.id == TypeId::kFloat && !std::ranges::all_of(types, &Type::is_floating);
   return widens ? get_double_result(unified.scale) : unified;
 }
 
 ExpressionPtr build_extremum(const Call& call) {
-  const Type type = get_extremum_type(call);
+  const ExpressionType type = get_extremum_type(call);
   ExpressionList operands;
   for (const ExpressionPtr& operand : call.arguments) {
     if (type.is_temporal() && type.id != TypeId::kTime) {
@@ -217,7 +217,9 @@ ExpressionPtr build_extremum(const Call& call) {
     warn_incorrect_date(date, arguments.context);
     return Value();
   };
-  const auto is_timestamp = [](const Type& operand) { return operand.id == TypeId::kTimestamp; };
+  const auto is_timestamp = [](const ExpressionType& operand) {
+    return operand.id == TypeId::kTimestamp;
+  };
   return mark_unchecked_if(std::ranges::all_of(call.get_types(), is_timestamp),
                            make_function(type, std::move(operands), find_extremum));
 }
@@ -237,18 +239,18 @@ ExpressionPtr build_interval(const Call& call) {
   return call.build(get_integer_result(2), find_interval, {.accepts_null = true, .is_lazy = true});
 }
 
-Type get_field_domain(const Call& call) {
-  const std::vector<Type> types = call.get_types();
+ExpressionType get_field_domain(const Call& call) {
+  const std::vector<ExpressionType> types = call.get_types();
   if (std::ranges::none_of(types, &Type::is_numeric)) {
     return make_string_type(TypeId::kLongText, call.get_comparison_collation());
   }
   const bool is_exact = std::ranges::all_of(
-      types, [](const Type& type) { return type.is_numeric() && !type.is_floating(); });
+      types, [](const ExpressionType& type) { return type.is_numeric() && !type.is_floating(); });
   return is_exact ? get_decimal_result(0, 0) : get_double_result();
 }
 
 ExpressionPtr build_field(const Call& call) {
-  const Type domain = get_field_domain(call);
+  const ExpressionType domain = get_field_domain(call);
   ExpressionList operands;
   for (const ExpressionPtr& operand : call.arguments) {
     operands.push_back(convert_to_domain(call.factory, operand, domain));
@@ -293,7 +295,7 @@ ExpressionPtr ExpressionFactory::make_case(ExpressionPtr operand, ExpressionList
   results.push_back(otherwise ? std::move(otherwise) : make_literal({}));
   std::optional<EqualityMatcher> matcher;
   if (operand) matcher.emplace(*this, arguments, "case");
-  Type type = unify_results(*this, results, "case");
+  ExpressionType type = unify_results(*this, results, "case");
   const std::size_t selector_count = arguments.size();
   arguments.insert(arguments.end(), results.begin(), results.end());
   return std::make_shared<CaseExpression>(std::move(type), std::move(arguments), selector_count,
@@ -301,7 +303,7 @@ ExpressionPtr ExpressionFactory::make_case(ExpressionPtr operand, ExpressionList
 }
 
 ExpressionPtr skip_incomplete_dates(const ExpressionPtr& operand) {
-  const Type& type = operand->type();
+  const ExpressionType& type = operand->type();
   if (!type.is_temporal() || type.id == TypeId::kTime ||
       dynamic_cast<const CoalesceExpression*>(operand.get()) == nullptr) {
     return operand;

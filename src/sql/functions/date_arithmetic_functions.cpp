@@ -30,8 +30,8 @@ std::optional<CivilTime> add_months(CivilTime time, __int128 amount) {
   return time;
 }
 
-Type get_temporal_text_result(const Call& call) {
-  Type type = call.get_ascii_result(26);
+ExpressionType get_temporal_text_result(const Call& call) {
+  ExpressionType type = call.get_ascii_result(26);
   type.traits.is_temporal_text = true;
   return type;
 }
@@ -106,7 +106,7 @@ std::optional<std::int64_t> read_duration(const Arguments& arguments) {
 }
 
 Value add_time(const Arguments& arguments, int sign, bool is_timestamp, int scale) {
-  const Type& type = arguments.get_type(0);
+  const ExpressionType& type = arguments.get_type(0);
   std::optional<ParsedTemporal> result =
       read_temporal_or_warn(arguments.values[0], type, !is_timestamp, arguments.context);
   const std::optional<std::int64_t> duration = read_duration(arguments);
@@ -142,9 +142,9 @@ ExpressionPtr build_add_time(const Call& call) {
       call.get_type(1).is_string() && !call.arguments[1]->is_statement_constant();
   scale = is_computed_text ? kMaxFractionDigits
                            : std::max(scale, inspect_temporal_scale(call, 1, true));
-  const Type& first = call.get_type(0);
+  const ExpressionType& first = call.get_type(0);
   const bool is_time = first.id == TypeId::kTime && !is_timestamp;
-  const Type type =
+  const ExpressionType type =
       first.is_temporal() || is_timestamp
           ? make_nullable(get_temporal_result(is_time ? TypeId::kTime : TypeId::kDatetime, scale))
           : get_temporal_text_result(call);
@@ -224,7 +224,8 @@ ExpressionPtr build_make_date(const Call& call) {
 }
 
 ExpressionPtr build_make_time(const Call& call) {
-  const Type type = get_temporal_result(TypeId::kTime, get_numeric_scale(call.get_type(2)));
+  const ExpressionType type =
+      get_temporal_result(TypeId::kTime, get_numeric_scale(call.get_type(2)));
   return call.build(make_nullable(type), [](const Arguments& arguments) {
     const __int128 hour = arguments.get_integer(0);
     const std::int64_t minute = arguments.get_integer(1);
@@ -241,7 +242,8 @@ ExpressionPtr build_make_time(const Call& call) {
 }
 
 ExpressionPtr build_seconds_to_time(const Call& call) {
-  const Type type = get_temporal_result(TypeId::kTime, get_numeric_scale(call.get_type(0)));
+  const ExpressionType type =
+      get_temporal_result(TypeId::kTime, get_numeric_scale(call.get_type(0)));
   return call.build(type, [](const Arguments& arguments) {
     return make_time_value(to_microseconds(get_seconds(arguments, 0)), arguments);
   });
@@ -295,12 +297,12 @@ ExpressionPtr ExpressionFactory::make_date_add(ExpressionPtr date, ExpressionPtr
                                                IntervalUnit unit, bool is_subtraction) const {
   const Call call{*this, "date_add", {std::move(date), std::move(amount)}};
   const IntervalFields fields = get_interval_fields(unit);
-  const Type& source = call.get_type(0);
+  const ExpressionType& source = call.get_type(0);
   int scale = fields.last == IntervalFields::kMicrosecond ? kMaxFractionDigits : 0;
   if (unit == IntervalUnit::kSecond) {
     scale = std::min(get_numeric_scale(call.get_type(1)), kMaxFractionDigits);
   }
-  Type type = get_temporal_text_result(call);
+  ExpressionType type = get_temporal_text_result(call);
   type.traits.text_fraction = scale == 0 ? TextFraction::kOfArguments : TextFraction::kPossible;
   if (source.is_temporal()) {
     const bool keeps_type = source.id == TypeId::kTime ||

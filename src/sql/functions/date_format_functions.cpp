@@ -126,7 +126,7 @@ std::optional<std::string> format_time(const CivilTime& time, std::string_view f
 ExpressionPtr build_format(const Call& call) {
   const bool is_date = call.name == "date_format";
   const std::uint64_t length = std::uint64_t{call.get_type(1).get_display_length()} * 10;
-  Type type = call.get_ascii_result(length);
+  ExpressionType type = call.get_ascii_result(length);
   // As in MariaDB, only a constant's %f counts.
   const auto constant_format =
       call.arguments[0]->is_statement_constant() && call.get_type(1).is_string()
@@ -314,7 +314,7 @@ class FormattedDateParser {
   char week_year_specifier_ = '\0';
 };
 
-Type get_parsed_type(const Call& call) {
+ExpressionType get_parsed_type(const Call& call) {
   const std::optional<Value> constant = call.arguments[1]->inspect_constant();
   if (!constant || constant->kind() != ValueKind::kString) {
     return get_temporal_result(TypeId::kDatetime, kMaxFractionDigits);

@@ -82,8 +82,8 @@ ExpressionPtr build_extracted_week(const Call& call) {
 // The length of the longest name in any locale.
 constexpr std::uint64_t kMaxNameLength = 18;
 
-Type get_name_result(const Call& call) {
-  Type type = call.get_ascii_result(kMaxNameLength);
+ExpressionType get_name_result(const Call& call) {
+  ExpressionType type = call.get_ascii_result(kMaxNameLength);
   type.traits.text_fraction = TextFraction::kNone;
   return type;
 }
@@ -158,7 +158,7 @@ std::optional<ParsedTemporal> read_numeric_duration(const Arguments& arguments) 
 std::optional<ParsedTemporal> read_extract_operand(const Arguments& arguments,
                                                    const IntervalFields& fields) {
   const Value value = arguments.values[0];
-  const Type& type = arguments.get_type(0);
+  const ExpressionType& type = arguments.get_type(0);
   const ConversionContext& context = arguments.context;
   if (fields.first >= IntervalFields::kDay && type.is_numeric() && type.id != TypeId::kYear)
     return read_numeric_duration(arguments);

@@ -5,9 +5,11 @@
 #include <charconv>
 
 #include "base/coding.h"
+#include "sql/binlog_position.h"
 #include "sql/expression/function_tables.h"
 #include "sql/functions/locale.h"
 #include "sql/types/ascii.h"
+#include "sql/types/ip_address.h"
 #include "sql/types/numeric.h"
 
 // Functions that convert between numbers, bytes and their textual encodings.
@@ -15,7 +17,7 @@ namespace tenantdb::sql {
 namespace {
 
 std::uint64_t get_byte_length(const Call& call) {
-  const Type& type = call.get_type(0);
+  const ExpressionType& type = call.get_type(0);
   return std::uint64_t{type.get_display_length()} * get_max_character_bytes(type.get_charset());
 }
 
@@ -51,7 +53,7 @@ Value make_characters(const Arguments& arguments) {
 }
 
 ExpressionPtr build_char(const Call& call) {
-  Type type = get_binary_result(4 * call.size());
+  ExpressionType type = get_binary_result(4 * call.size());
   type.traits.is_character_codes = call.name == "char using";
   return call.build(type, make_characters, {.accepts_null = true});
 }
@@ -69,8 +71,9 @@ Value encode_hex(const Arguments& arguments) {
 }
 
 ExpressionPtr build_hex(const Call& call) {
-  if (call.get_type(0).is_uuid()) {
-    const Type bytes = make_string_type(TypeId::kVarchar, get_bin_collation(Charset::kBinary));
+  if (call.get_type(0).is_fixed_binary()) {
+    const ExpressionType bytes =
+        make_string_type(TypeId::kVarchar, get_bin_collation(Charset::kBinary));
     return call.factory.make_call("hex", {call.factory.make_cast(call.arguments[0], bytes)});
   }
   return call.build(call.get_ascii_result(std::max<std::uint64_t>(2 * get_byte_length(call), 16)),
@@ -201,42 +204,8 @@ Value parse_ipv4_number(const Arguments& arguments) {
 }
 
 Value format_address(const Arguments& arguments, std::string_view bytes) {
-  char text[INET6_ADDRSTRLEN];
   if (bytes.size() != sizeof(in_addr) && bytes.size() != sizeof(in6_addr)) return {};
-  std::string address = inet_ntop(bytes.size() == sizeof(in_addr) ? AF_INET : AF_INET6,
-                                  bytes.data(), text, sizeof text);
-  // Unlike inet_ntop, MariaDB also abbreviates a single group of zeros.
-  const std::size_t zero_offset = (":" + address + ":").find(":0:");
-  if (zero_offset != std::string::npos && address.find("::") == std::string::npos) {
-    address.replace(zero_offset == 0 ? 0 : zero_offset - 1, zero_offset == 0 ? 2 : 3, "::");
-  }
-  return arguments.make_string(address);
-}
-
-// inet_pton refuses the leading zeros of an IPv4 address such as 192.000.002.001.
-std::string remove_octet_padding(std::string_view address) {
-  if (address.find('.') == std::string_view::npos) return std::string(address);
-  constexpr std::size_t kMaxOctetLength = 3;
-  std::string text(address.substr(0, address.rfind(':') + 1));
-  for (std::size_t start = text.size(); start <= address.size();) {
-    const std::size_t end = std::min(address.find('.', start), address.size());
-    std::string_view octet = address.substr(start, end - start);
-    while (octet.size() > 1 && octet.size() <= kMaxOctetLength && octet.front() == '0')
-      octet.remove_prefix(1);
-    text.append(octet).append(address.substr(end, 1));
-    start = end + 1;
-  }
-  return text;
-}
-
-// Returns 4 or 16 bytes, or none.
-std::string parse_address(const Arguments& arguments) {
-  const std::string text = remove_octet_padding(arguments.get_bytes(0).substr(0, INET6_ADDRSTRLEN));
-  char bytes[sizeof(in6_addr)];
-  if (text.find('\0') != std::string::npos) return {};
-  if (inet_pton(AF_INET, text.c_str(), bytes) == 1) return {bytes, sizeof(in_addr)};
-  if (inet_pton(AF_INET6, text.c_str(), bytes) == 1) return {bytes, sizeof(in6_addr)};
-  return {};
+  return arguments.make_string(format_ip_address(bytes));
 }
 
 ExpressionPtr build_inet_aton(const Call& call) {
@@ -252,9 +221,19 @@ ExpressionPtr build_inet_ntoa(const Call& call) {
   });
 }
 
+// The GTID at any later offset is only known to a reader of the file.
+ExpressionPtr build_binlog_gtid_position(const Call& call) {
+  return call.build(call.get_ascii_result(64).with_nullable(true), [](const Arguments& arguments) {
+    const auto position = BinlogPosition::parse_file_name(arguments.get_text(0));
+    return position && arguments.get_bits(1) == kBinlogStartOffset
+               ? arguments.make_string(position->format_gtid())
+               : Value();
+  });
+}
+
 ExpressionPtr build_inet6_aton(const Call& call) {
   return call.build(get_binary_result(sizeof(in6_addr)), [](const Arguments& arguments) {
-    const std::string bytes = parse_address(arguments);
+    const std::string bytes = parse_ip_address(arguments.get_bytes(0));
     return bytes.empty() ? Value() : arguments.make_string(bytes);
   });
 }
@@ -270,12 +249,28 @@ ExpressionPtr build_inet6_ntoa(const Call& call) {
 
 template <std::size_t AddressSize>
 ExpressionPtr build_address_test(const Call& call) {
-  return call.build(get_boolean_result(),
-                    [](const Arguments& arguments) {
-                      return Value::from_boolean(!arguments.is_null(0) &&
-                                                 parse_address(arguments).size() == AddressSize);
-                    },
-                    {.accepts_null = true});
+  return call.build(
+      get_boolean_result(),
+      [](const Arguments& arguments) {
+        return Value::from_boolean(!arguments.is_null(0) &&
+                                   parse_ip_address(arguments.get_bytes(0)).size() == AddressSize);
+      },
+      {.accepts_null = true});
+}
+
+ExpressionPtr build_embedded_ipv4_test(const Call& call) {
+  const std::string prefix =
+      std::string(10, '\0') + std::string(2, call.name == "is_ipv4_mapped" ? '\xFF' : '\0');
+  return make_function(
+      get_boolean_result(),
+      {call.factory.make_conversion(call.arguments[0], make_fixed_binary_type(kInet6Type))},
+      [prefix](const Arguments& arguments) {
+        if (arguments.is_null(0)) return Value::from_boolean(false);
+        const std::string_view text = arguments.get_bytes(0);
+        return Value::from_boolean(parse_ip_address(text).starts_with(prefix) &&
+                                   text.find('.') != std::string_view::npos);
+      },
+      {.accepts_null = true});
 }
 
 constexpr FunctionDefinition kFunctions[] = {
@@ -290,7 +285,9 @@ constexpr FunctionDefinition kFunctions[] = {
     {"oct", 1, 1, build_fixed_base<8>},
     {"format", 2, 3, build_format},
     {"inet_aton", 1, 1, build_inet_aton},
+    {"binlog_gtid_pos", 2, 2, build_binlog_gtid_position},
     {"inet_ntoa", 1, 1, build_inet_ntoa},
+    {"is_ipv4_compat,is_ipv4_mapped", 1, 1, build_embedded_ipv4_test},
     {"inet6_aton", 1, 1, build_inet6_aton},
     {"inet6_ntoa", 1, 1, build_inet6_ntoa},
     {"is_ipv4", 1, 1, build_address_test<sizeof(in_addr)>},

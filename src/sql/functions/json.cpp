@@ -315,7 +315,7 @@ std::string unquote_json_string(std::string_view quoted) {
   return text;
 }
 
-void append_as_json(std::string& output, Value value, const Type& type,
+void append_as_json(std::string& output, Value value, const ExpressionType& type,
                     const ConversionContext& context) {
   if (value.is_null()) {
     output += "null";
@@ -324,7 +324,7 @@ void append_as_json(std::string& output, Value value, const Type& type,
   } else if (type.id == TypeId::kBit) {
     output += std::to_string(value.as_unsigned());
   } else if (type.is_numeric()) {
-    Type plain_type = type;
+    ExpressionType plain_type = type;
     plain_type.is_zerofill = false;
     output += to_text(value, plain_type, context);
   } else if (type.is_json()) {

@@ -42,7 +42,7 @@ void append_json_string(std::string& output, std::string_view text);
 // Requires: `quoted` is a valid JSON string.
 std::string unquote_json_string(std::string_view quoted);
 // Appends an SQL value: as it is when its type is JSON, and otherwise as a scalar.
-void append_as_json(std::string& output, Value value, const Type& type,
+void append_as_json(std::string& output, Value value, const ExpressionType& type,
                     const ConversionContext& context);
 
 struct JsonPathStep {

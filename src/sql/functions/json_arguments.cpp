@@ -19,18 +19,19 @@ void append_unicode_escape(std::string& output, std::uint32_t code_point) {
 
 }  // namespace
 
-Type get_json_result(const Call& call, std::size_t argument_count, TypeId id) {
-  std::vector<Type> sources = call.get_types(0, argument_count);
+ExpressionType get_json_result(const Call& call, std::size_t argument_count, TypeId id) {
+  std::vector<ExpressionType> sources = call.get_types(0, argument_count);
   const bool keeps_utf8mb4 = call.factory.options().has_legacy_rules;
   // Text beside bytes must still reach the client in its character set.
-  const bool ignores_bytes = keeps_utf8mb4 || std::ranges::any_of(sources, [](const Type& source) {
-                               return source.get_charset() != Charset::kBinary;
-                             });
-  std::erase_if(sources, [ignores_bytes](const Type& source) {
+  const bool ignores_bytes =
+      keeps_utf8mb4 || std::ranges::any_of(sources, [](const ExpressionType& source) {
+        return source.get_charset() != Charset::kBinary;
+      });
+  std::erase_if(sources, [ignores_bytes](const ExpressionType& source) {
     return !source.has_collation() || (ignores_bytes && source.get_charset() == Charset::kBinary);
   });
   const auto [collation, coercibility] = unify_collations(sources, call.name, false);
-  Type type = make_string_type(id, get_default_collation(Charset::kUtf8mb4));
+  ExpressionType type = make_string_type(id, get_default_collation(Charset::kUtf8mb4));
   type.coercibility = std::min(coercibility, Coercibility::kLiteral);
   if (collation != nullptr) {
     type.collation = keeps_utf8mb4 || coercibility > Coercibility::kLiteral
@@ -46,7 +47,7 @@ const Collation& get_utf8mb4_collation(const Collation& collation) {
                                                 : get_default_collation(Charset::kUtf8mb4);
 }
 
-Value convert_json_result(Value result, const Type& type, EvaluationContext& context) {
+Value convert_json_result(Value result, const ExpressionType& type, EvaluationContext& context) {
   const Charset charset = type.get_charset();
   if (result.is_null() || charset == Charset::kUtf8mb4) return result;
   std::string_view text = result.as_string();
@@ -69,8 +70,8 @@ Value convert_json_result(Value result, const Type& type, EvaluationContext& con
                                                    : Value();
 }
 
-ExpressionPtr build_json_function(const Call& call, Type type, Implementation implementation,
-                                  const FunctionOptions& options) {
+ExpressionPtr build_json_function(const Call& call, ExpressionType type,
+                                  Implementation implementation, const FunctionOptions& options) {
   return call.build(
       std::move(type),
       [implementation = std::move(implementation)](const Arguments& arguments) {

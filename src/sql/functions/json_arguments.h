@@ -10,15 +10,17 @@ inline const FunctionOptions kJsonOptions = {.accepts_null = true, .charset = Ch
 
 // A document or plain text, with the collation of the least coercible of the first
 // `argument_count` arguments. A function that reads or edits one document counts only that.
-Type get_json_result(const Call& call, std::size_t argument_count = 1, TypeId id = TypeId::kJson);
+ExpressionType get_json_result(const Call& call, std::size_t argument_count = 1,
+                               TypeId id = TypeId::kJson);
 // Returns a collation of utf8mb4 that is case sensitive if `collation` is.
 const Collation& get_utf8mb4_collation(const Collation& collation);
 
 // Converts `result` from utf8mb4 to `type`. A character that its character set lacks becomes an
 // escape in a document, and makes plain text NULL.
-Value convert_json_result(Value result, const Type& type, EvaluationContext& context);
+Value convert_json_result(Value result, const ExpressionType& type, EvaluationContext& context);
 // As Call::build, for an `implementation` that returns utf8mb4.
-ExpressionPtr build_json_function(const Call& call, Type type, Implementation implementation,
+ExpressionPtr build_json_function(const Call& call, ExpressionType type,
+                                  Implementation implementation,
                                   const FunctionOptions& options = kJsonOptions);
 
 // Both return nothing for NULL, and warn about malformed text.

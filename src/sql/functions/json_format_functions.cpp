@@ -51,7 +51,7 @@ void append_mysql_json(std::string& output, const JsonNode& node,
 
 // MySQL's CAST(value AS JSON): a string is parsed, and any other value becomes a scalar.
 Value cast_to_json(const Arguments& arguments) {
-  Type type = arguments.get_type(0);
+  ExpressionType type = arguments.get_type(0);
   std::string text;
   if (!type.is_string()) {
     if (type.is_temporal() && type.id != TypeId::kDate) type.scale = kMaxFractionDigits;
@@ -66,7 +66,7 @@ Value cast_to_json(const Arguments& arguments) {
 }
 
 ExpressionPtr build_json_cast(const Call& call) {
-  Type type = make_json_type();
+  ExpressionType type = make_json_type();
   type.traits.is_extracted_json = true;
   return call.build(type, cast_to_json, {.charset = Charset::kUtf8mb4});
 }

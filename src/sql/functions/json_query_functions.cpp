@@ -278,7 +278,7 @@ Value search_strings(const Arguments& arguments) {
 
 template <Evaluate Function, TypeId Id = TypeId::kJson>
 ExpressionPtr build_text(const Call& call) {
-  Type type = get_json_result(call, 1, Id);
+  ExpressionType type = get_json_result(call, 1, Id);
   type.traits.is_extracted_json = call.name == "json_extract";
   return build_json_function(call, type, Function);
 }
@@ -290,13 +290,13 @@ ExpressionPtr build_number(const Call& call) {
 }
 
 ExpressionPtr build_unquote(const Call& call) {
-  Type type = make_string_type(TypeId::kLongText, get_bin_collation(Charset::kUtf8mb4));
+  ExpressionType type = make_string_type(TypeId::kLongText, get_bin_collation(Charset::kUtf8mb4));
   type.coercibility = Coercibility::kLiteral;
   return call.build(type, unquote_text, kJsonOptions);
 }
 
 ExpressionPtr build_kind_name(const Call& call) {
-  Type type = call.get_ascii_result(12);
+  ExpressionType type = call.get_ascii_result(12);
   type.traits.is_json_type_name = !call.factory.options().has_legacy_rules;
   // MariaDB's collation for it yields to every binary collation, and so conflicts with none.
   if (type.traits.is_json_type_name &&

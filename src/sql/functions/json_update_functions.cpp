@@ -40,7 +40,7 @@ ExpressionPtr build_container(const Call& call) {
 }
 
 ExpressionPtr build_quote(const Call& call) {
-  Type type = make_string_type(TypeId::kLongText, get_bin_collation(Charset::kUtf8mb4));
+  ExpressionType type = make_string_type(TypeId::kLongText, get_bin_collation(Charset::kUtf8mb4));
   type.coercibility = Coercibility::kLiteral;
   return call.build(type, [](const Arguments& arguments) {
     if (arguments.get_type(0).is_numeric()) return Value();

@@ -11,7 +11,7 @@ namespace tenantdb::sql {
 namespace {
 
 ExpressionPtr build_abs(const Call& call) {
-  const Type& operand = call.get_type(0);
+  const ExpressionType& operand = call.get_type(0);
   switch (get_numeric_class(operand)) {
     case NumericClass::kInteger:
       return call.build(
@@ -43,13 +43,13 @@ ExpressionPtr build_sign(const Call& call) {
 }
 
 Value make_exact_result(const Decimal& number, const Arguments& arguments) {
-  const Type& type = arguments.node.type();
+  const ExpressionType& type = arguments.node.type();
   return type.is_integer() ? check_integer(number.to_integer(), type.is_unsigned, "round")
                            : Value::from_decimal(number, *arguments.context.arena);
 }
 
 void refuse_temporal_rounding(const Call& call) {
-  const Type& operand = call.get_type(0);
+  const ExpressionType& operand = call.get_type(0);
   if (operand.is_temporal() && operand.id != TypeId::kDate) {
     throw_not_supported(fmt::format("{} of a {}", call.name, get_type_name(operand)));
   }
@@ -65,7 +65,7 @@ ExpressionPtr build_floor_or_ceiling(const Call& call) {
   if (rounds_condition(call)) return call.arguments.front();
   refuse_temporal_rounding(call);
   const Rounding rounding = call.name == "floor" ? Rounding::kFloor : Rounding::kCeiling;
-  const Type& operand = call.get_type(0);
+  const ExpressionType& operand = call.get_type(0);
   if (get_numeric_class(operand) == NumericClass::kDouble) {
     return call.build(get_double_result(0), [rounding](const Arguments& arguments) {
       const double number = arguments.get_double(0);
@@ -74,16 +74,17 @@ ExpressionPtr build_floor_or_ceiling(const Call& call) {
     });
   }
   const int digit_count = count_integer_digits(operand) + (operand.scale > 0);
-  const Type type = operand.id == TypeId::kDecimal && digit_count > kMaxSmallScale
-                        ? get_decimal_result(digit_count, 0)
-                        : get_integer_result(digit_count + 1, is_unsigned_number(operand));
+  const ExpressionType type =
+      operand.id == TypeId::kDecimal && digit_count > kMaxSmallScale
+          ? get_decimal_result(digit_count, 0)
+          : get_integer_result(digit_count + 1, is_unsigned_number(operand));
   return call.build(type, [rounding](const Arguments& arguments) {
     return make_exact_result(arguments.get_decimal(0).round(0, rounding), arguments);
   });
 }
 
-Type get_round_type(const Call& call) {
-  const Type& operand = call.get_type(0);
+ExpressionType get_round_type(const Call& call) {
+  const ExpressionType& operand = call.get_type(0);
   const std::optional<std::int64_t> digits = call.size() == 1 ? 0 : call.inspect_integer(1);
   const int scale = digits ? static_cast<int>(std::clamp<std::int64_t>(*digits, 0, kFloatingScale))
                            : get_numeric_scale(operand);
@@ -107,10 +108,10 @@ ExpressionPtr build_round(const Call& call) {
   if (rounds_condition(call)) return call.arguments.front();
   refuse_temporal_rounding(call);
   const bool truncates = call.name == "truncate";
-  Type result_type = get_round_type(call);
+  ExpressionType result_type = get_round_type(call);
   result_type.is_unsigned |= call.get_type(0).is_unsigned;
   return call.build(result_type, [truncates](const Arguments& arguments) {
-    const Type& type = arguments.node.type();
+    const ExpressionType& type = arguments.node.type();
     const int scale = static_cast<int>(
         std::clamp<std::int64_t>(arguments.size() == 1 ? 0 : arguments.get_integer(1), -400, 400));
     if (type.is_floating()) {

@@ -242,7 +242,7 @@ Value replace_matches(const Arguments& arguments, Regexp& regexp) {
   return make_text_result(arguments, result.append(text.substr(offset)));
 }
 
-ExpressionPtr build_regexp(const Call& call, Type type,
+ExpressionPtr build_regexp(const Call& call, ExpressionType type,
                            Value (*evaluate)(const Arguments&, Regexp&)) {
   const Collation* collation = &call.get_comparison_collation();
   const bool is_binary = collation->charset == Charset::kBinary;

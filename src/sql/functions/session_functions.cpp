@@ -7,8 +7,9 @@ namespace {
 const FunctionOptions kSideEffect = {.volatility = Volatility::kPerCall,
                                      .charset = Charset::kUtf8mb4};
 
-Type get_name_result() {
-  Type type = make_string_type(TypeId::kVarchar, get_default_collation(Charset::kUtf8mb3), 384);
+ExpressionType get_name_result() {
+  ExpressionType type =
+      make_string_type(TypeId::kVarchar, get_default_collation(Charset::kUtf8mb3), 384);
   type.coercibility = Coercibility::kSystemConstant;
   return type;
 }
@@ -92,7 +93,7 @@ ExpressionPtr build_release_all_locks(const Call& call) {
 }
 
 ExpressionPtr build_collation_name(const Call& call) {
-  const Type& type = call.get_type(0);
+  const ExpressionType& type = call.get_type(0);
   const Collation& collation =
       type.has_collation() ? *type.collation : get_default_collation(Charset::kBinary);
   return call.factory.make_literal(
@@ -102,13 +103,19 @@ ExpressionPtr build_collation_name(const Call& call) {
 }
 
 ExpressionPtr build_coercibility(const Call& call) {
-  const Type& type = call.get_type(0);
+  const ExpressionType& type = call.get_type(0);
   const bool is_number = type.is_numeric() || type.is_temporal();
   return call.factory.make_literal(Value::from_integer(
       static_cast<int>(is_number ? Coercibility::kNumeric : type.coercibility)));
 }
 
+// No login can have a role.
+ExpressionPtr build_current_role(const Call& call) {
+  return call.build(make_nullable(get_name_result()), [](const Arguments&) { return Value(); });
+}
+
 constexpr FunctionDefinition kFunctions[] = {
+    {"current_role", 0, 0, build_current_role},
     {"database,schema", 0, 0, build_session_name<&SessionAccess::get_current_database>},
     {"user,session_user,system_user", 0, 0, build_session_name<&SessionAccess::get_user>},
     {"current_user", 0, 0, build_session_name<&SessionAccess::get_current_user>},

@@ -16,8 +16,8 @@ std::uint32_t get_srid(const Arguments& arguments) {
   return load_fixed<std::uint32_t>(arguments.get_bytes(0).data());
 }
 
-Type get_count_result() {
-  Type type = get_integer_result(kCountWidth);
+ExpressionType get_count_result() {
+  ExpressionType type = get_integer_result(kCountWidth);
   type.id = TypeId::kInt;
   return type;
 }
@@ -45,7 +45,7 @@ Value combine_parts(const Arguments& arguments) {
 
 ExpressionPtr build_from_parts(const Call& call) {
   require_geometries(call, call.size());
-  for (const Type& type : call.get_types()) {
+  for (const ExpressionType& type : call.get_types()) {
     if (!type.is_geometry()) {
       throw_error(ErrorNumber::kIllegalValueForType,
                   "Illegal non geometric '{}' value found during parsing", get_type_name(type));

@@ -9,8 +9,8 @@ namespace tenantdb::sql {
 namespace {
 
 // Connectors return a BIGINT in a type of its own.
-Type get_length_result() {
-  Type type = get_integer_result(10);
+ExpressionType get_length_result() {
+  ExpressionType type = get_integer_result(10);
   type.id = TypeId::kInt;
   return type;
 }
@@ -24,7 +24,7 @@ std::uint64_t sum_lengths(const Call& call) {
 }
 
 // The type of a result that is no longer than the first argument.
-Type get_first_argument_result(const Call& call) {
+ExpressionType get_first_argument_result(const Call& call) {
   return call.get_string_result(call.get_type(0).get_display_length(), 0, 1);
 }
 
@@ -70,8 +70,8 @@ bool select_all(std::size_t) {
   return true;
 }
 
-Type get_concatenation_result(const Call& call, std::uint64_t length) {
-  Type type = call.get_string_result(length);
+ExpressionType get_concatenation_result(const Call& call, std::uint64_t length) {
+  ExpressionType type = call.get_string_result(length);
   if (std::ranges::all_of(call.arguments, &Expression::is_statement_constant)) {
     type.traits.text_fraction = TextFraction::kOfArguments;
   }
@@ -99,7 +99,9 @@ ExpressionPtr build_make_set(const Call& call) {
   return call.build(call.get_string_result(sum_lengths(call) + call.size(), 1),
                     [](const Arguments& arguments) {
                       if (!arguments.evaluate_argument(0)) return Value();
-                      const std::uint64_t bits = arguments.get_bits(0);
+                      const std::uint64_t bits = arguments.get_type(0).id == TypeId::kDecimal
+                                                     ? arguments.get_integer(0)
+                                                     : arguments.get_bits(0);
                       return join_arguments(arguments, 1, ",", [&](std::size_t index) {
                         return index < 64 && (bits >> index & 1) != 0 &&
                                arguments.evaluate_argument(index + 1);
@@ -264,8 +266,8 @@ Value pad_text(const Arguments& arguments, bool pads_left) {
 }
 
 // The result type from the arguments at `indexes`.
-Type get_result_of(const Call& call, std::uint64_t length,
-                   std::initializer_list<std::size_t> indexes) {
+ExpressionType get_result_of(const Call& call, std::uint64_t length,
+                             std::initializer_list<std::size_t> indexes) {
   Call subset{call.factory, call.name, {}};
   for (std::size_t index : indexes) {
     if (index < call.size()) subset.arguments.push_back(call.arguments[index]);

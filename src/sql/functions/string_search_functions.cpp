@@ -103,7 +103,7 @@ ExpressionPtr build_find_in_set(const Call& call) {
   return call.build(
       get_integer_result(),
       [](const Arguments& arguments) {
-        const Type& type = arguments.get_type(1);
+        const ExpressionType& type = arguments.get_type(1);
         const std::optional<std::size_t> index = find_member(type, arguments.get_text(0));
         if (!index || (*type.members)[*index].size() != arguments.get_text(0).size()) {
           return find_in_set(arguments, *type.collation);

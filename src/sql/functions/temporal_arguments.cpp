@@ -65,7 +65,7 @@ bool has_temporal_literal(const Expression& node) {
 }
 
 bool may_have_fraction(const Expression& operand) {
-  const Type& type = operand.type();
+  const ExpressionType& type = operand.type();
   if (!type.is_string()) return type.scale != 0;
   if (const std::optional<Value> constant = operand.inspect_constant()) {
     return constant->is_null() ||
@@ -86,7 +86,7 @@ bool may_have_fraction(const Expression& operand) {
 }  // namespace
 
 int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_time) {
-  const Type& type = call.get_type(index);
+  const ExpressionType& type = call.get_type(index);
   const auto constant = type.is_string() ? call.arguments[index]->inspect_constant() : std::nullopt;
   if (constant && !constant->is_null()) {
     const auto parsed =
@@ -98,7 +98,7 @@ int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_tim
   return std::min(get_numeric_scale(type), kMaxFractionDigits);
 }
 
-std::optional<ParsedTemporal> read_unclamped_temporal(Value value, const Type& type,
+std::optional<ParsedTemporal> read_unclamped_temporal(Value value, const ExpressionType& type,
                                                       bool prefers_time,
                                                       const ConversionContext& context) {
   auto temporal = read_temporal(value, type, prefers_time, context);
@@ -153,7 +153,7 @@ Value make_seconds_value(std::int64_t microseconds, const Arguments& arguments) 
              : Value::from_small_decimal(microseconds, kMaxFractionDigits);
 }
 
-Type get_seconds_result(int scale) {
+ExpressionType get_seconds_result(int scale) {
   return make_nullable(scale == 0 ? get_integer_result(17) : get_decimal_result(12, scale));
 }
 

@@ -21,7 +21,7 @@ bool has_unchecked_date(const ExpressionPtr& operand);
 int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_time);
 
 // Like read_temporal_or_warn, but a time is not limited to 838 hours.
-std::optional<ParsedTemporal> read_unclamped_temporal(Value value, const Type& type,
+std::optional<ParsedTemporal> read_unclamped_temporal(Value value, const ExpressionType& type,
                                                       bool prefers_time,
                                                       const ConversionContext& context);
 
@@ -38,7 +38,7 @@ Decimal get_seconds(const Arguments& arguments, std::size_t index);
 __int128 to_microseconds(const Decimal& seconds);
 // An integer or a decimal, by the function's type.
 Value make_seconds_value(std::int64_t microseconds, const Arguments& arguments);
-Type get_seconds_result(int scale);
+ExpressionType get_seconds_result(int scale);
 
 // Monday is 0.
 int get_weekday(const CivilTime& date);

@@ -12,10 +12,9 @@ namespace {
 
 using TablesByBinding = std::map<std::size_t, const Table*>;
 
-bool has_same_column_names(const Table& left, const Table& right) {
+bool has_same_column_names(const TableDefinition& left, const TableDefinition& right) {
   const auto get_name = [](const auto& column) -> const std::string& { return column.name; };
-  return std::ranges::equal(left.definition->columns, right.definition->columns, {}, get_name,
-                            get_name);
+  return std::ranges::equal(left.columns, right.columns, {}, get_name, get_name);
 }
 
 // The bindings that may have got the rows of `removed` from the same commit. The change logs do not
@@ -30,7 +29,7 @@ std::vector<std::size_t> find_successors(const Table& removed,
     const bool has_same_name = removed.definition->name == added->definition->name;
     if (has_same_name && is_local) {
       replacement_index = index;
-    } else if (has_same_column_names(removed, *added)) {
+    } else if (has_same_column_names(*removed.definition, *added->definition)) {
       if (has_same_name) {
         return {index};
       }
@@ -63,6 +62,7 @@ Result<void> CounterHistory::add_record(const changelog::Record& record) {
             annotation.ok() && annotation->statement.starts_with(kRestoreStatementPrefix);
       } else if (mutation.kind == Kind::kDropDatabase) {
         removed_spaces_.insert({database, txn::kCatalogSpace});
+        database_drops_.emplace(database, bindings_.size());
       }
     });
   });
@@ -98,7 +98,7 @@ CounterHistory::TableName CounterHistory::get_name(const Table& table) const {
 
 std::size_t CounterHistory::add_binding(const Table& table) {
   const std::size_t index = bindings_.size();
-  bindings_.push_back({table.get_row_space()});
+  bindings_.push_back({table.get_row_space(), table.definition});
   const TableName name = get_name(table);
   if (!first_bindings_.emplace(name, index).second) {
     bindings_[last_bindings_.at(name)].next_index = index;
@@ -112,8 +112,9 @@ void CounterHistory::link_to_dropped_tables(const Table& restored, std::size_t i
   if (!is_restore_ || replaced_names_.contains(get_name(restored))) {
     return;
   }
+  unknown_name_restorations_.push_back(index);
   for (const Table& dropped : dropped_tables_) {
-    if (has_same_column_names(dropped, restored)) {
+    if (has_same_column_names(*dropped.definition, *restored.definition)) {
       successors_[dropped.get_row_space()].push_back(index);
     }
   }
@@ -163,19 +164,28 @@ std::optional<std::uint64_t> CounterHistory::find_reservation(txn::Space space) 
 std::set<txn::Space> CounterHistory::list_row_spaces(const Table& table) const {
   std::set<txn::Space> spaces;
   std::set<std::size_t> indexes;
-  const auto visit_space = [&](txn::Space space) {
+  const auto visit_space = [&](txn::Space space, const TableDefinition& definition) {
     spaces.insert(space);
+    // DROP DATABASE lists no tables, so link_to_dropped_tables() has not seen its ones.
+    if (const auto drop = database_drops_.find(space.database); drop != database_drops_.end()) {
+      for (const std::size_t index : unknown_name_restorations_) {
+        if (index >= drop->second &&
+            has_same_column_names(definition, *bindings_[index].definition)) {
+          indexes.insert(index);
+        }
+      }
+    }
     if (const auto found = successors_.find(space); found != successors_.end()) {
       indexes.insert(found->second.begin(), found->second.end());
     }
   };
-  visit_space(table.get_row_space());
+  visit_space(table.get_row_space(), *table.definition);
   if (const auto first = first_bindings_.find(get_name(table)); first != first_bindings_.end()) {
     indexes.insert(first->second);
   }
   // No binding leads to an earlier one, so the iteration reaches each inserted index.
   for (const std::size_t index : indexes) {
-    visit_space(bindings_[index].space);
+    visit_space(bindings_[index].space, *bindings_[index].definition);
     if (bindings_[index].next_index != 0) {
       indexes.insert(bindings_[index].next_index);
     }

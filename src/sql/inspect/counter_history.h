@@ -37,6 +37,7 @@ class CounterHistory {
   // One use of a name by a space.
   struct Binding {
     txn::Space space;
+    TableDefinitionPtr definition;
     std::size_t next_index = 0;  // Of the name's next binding, or 0 if there is none.
   };
 
@@ -60,6 +61,8 @@ class CounterHistory {
   std::set<TableName> replaced_names_;  // Of all catalog images that a commit has replaced.
   std::vector<Binding> bindings_;
   // Indexes of `bindings_`.
+  std::vector<std::size_t> unknown_name_restorations_;
+  std::map<DatabaseId, std::size_t> database_drops_;  // The first binding after each drop.
   std::map<TableName, std::size_t> first_bindings_;
   std::map<TableName, std::size_t> last_bindings_;
   std::map<txn::Space, std::vector<std::size_t>> successors_;

@@ -75,22 +75,40 @@ class TableChangeDecoder final : public ChangeDecoder {
     });
   }
 
+  Result<void> release_snapshot() override {
+    return catch_errors([&] {
+      if (const std::optional<engine::Snapshot> snapshot = std::exchange(snapshot_, {})) {
+        scan_prefix(*snapshot, {database_, txn::kCatalogSpace}, kTableVersionKeyPrefix,
+                    [this](std::string_view, std::string_view value) { add_version(value); });
+      }
+    });
+  }
+
+  Result<const Table*> find_table(Sequence sequence, SpaceId space) override {
+    return catch_errors([&] { return find_version(sequence, space); });
+  }
+
   Result<std::optional<RowChange>> decode_mutation(Sequence sequence, SpaceId space,
                                                    std::optional<std::string_view> before,
                                                    std::optional<std::string_view> after) override {
     return catch_errors([&]() -> std::optional<RowChange> {
-      const std::vector<Table>& versions = get_versions(space);
-      const auto later = std::ranges::lower_bound(versions, sequence, {}, &Table::valid_after);
-      if (later == versions.begin() || (!before && !after)) {
+      const Table* table = find_version(sequence, space);
+      if (table == nullptr || (!before && !after)) {
         return std::nullopt;
       }
-      const TableDefinition& definition = *std::prev(later)->definition;
+      const TableDefinition& definition = *table->definition;
       return RowChange{definition.name, decode_image(definition, before),
                        decode_image(definition, after)};
     });
   }
 
  private:
+  const Table* find_version(Sequence sequence, SpaceId space) {
+    const std::vector<Table>& versions = get_versions(space);
+    const auto later = std::ranges::lower_bound(versions, sequence, {}, &Table::valid_after);
+    return later == versions.begin() ? nullptr : &*std::prev(later);
+  }
+
   void add_version(std::string_view bytes) {
     Table table = decode_table(bytes, {.id = database_});
     std::vector<Table>& versions = get_versions(table.row_space);
@@ -117,7 +135,7 @@ class TableChangeDecoder final : public ChangeDecoder {
     if (value.is_null()) {
       return std::nullopt;
     }
-    std::string text = format_value(value, type);
+    std::string text = format_value(value, ExpressionType(type));
     // The text form of a FLOAT has six digits, and up to nine are needed to identify it.
     const auto is_rounded = [&] {
       return type.id == TypeId::kFloat &&
@@ -150,7 +168,7 @@ class TableChangeDecoder final : public ChangeDecoder {
     return image;
   }
 
-  const std::optional<engine::Snapshot> snapshot_;  // Without one, `versions_` is complete.
+  std::optional<engine::Snapshot> snapshot_;  // Without one, `versions_` is complete.
   const DatabaseId database_;
   std::map<SpaceId, std::vector<Table>> versions_;
   Arena arena_;
@@ -179,6 +197,52 @@ Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapsh
                   names.emplace_back(key.substr(kLoginKeyPrefix.size()));
                 });
     return names;
+  });
+}
+
+Result<std::vector<std::pair<std::string, std::string>>> list_stored_logins(
+    const engine::Snapshot& snapshot) {
+  return catch_errors([&] {
+    std::vector<std::pair<std::string, std::string>> logins;
+    scan_prefix(snapshot, {kSystemDatabase, txn::kCatalogSpace}, kLoginKeyPrefix,
+                [&logins](std::string_view key, std::string_view value) {
+                  logins.emplace_back(key.substr(kLoginKeyPrefix.size()), value);
+                });
+    return logins;
+  });
+}
+
+Result<std::vector<std::string>> list_login_hosts(const engine::Snapshot& snapshot,
+                                                  const std::string& name) {
+  return catch_errors([&] {
+    std::vector<Login> logins;
+    const std::string login_key = std::string(kLoginKeyPrefix) + name;
+    scan_prefix(snapshot, {kSystemDatabase, txn::kCatalogSpace}, login_key,
+                [&](std::string_view key, std::string_view value) {
+                  if (key == login_key) {
+                    decode_logins(name, value, logins);
+                  }
+                });
+    std::vector<std::string> hosts;
+    hosts.reserve(logins.size());
+    for (const Login& login : logins) {
+      hosts.push_back(login.host);
+    }
+    return hosts;
+  });
+}
+
+Result<std::string> find_main_definer(const engine::Snapshot& snapshot) {
+  return catch_errors([&] {
+    std::vector<Login> logins;
+    for (const auto& [name, bytes] : get_or_throw(list_stored_logins(snapshot))) {
+      decode_logins(name, bytes, logins);
+    }
+    const auto main_login = std::ranges::find(logins, true, &Login::is_main);
+    if (main_login == logins.end()) {
+      throw_error(ErrorNumber::kStorageError, "the account has no main login");
+    }
+    return main_login->get_qualified_name();
   });
 }
 

@@ -1,8 +1,10 @@
 // Logins and grants.
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <string>
 
@@ -68,18 +70,30 @@ void parse_password_expiry(TokenStream& tokens, ast::LoginOptions& options) {
   }
 }
 
-// After WITH. A resource limit must be 0, which is unlimited. Returns whether GRANT OPTION occurs.
-bool parse_resource_options(TokenStream& tokens, bool allows_grant_option) {
+double parse_seconds(TokenStream& tokens) {
+  double seconds = 0;
+  if (!absl::SimpleAtod(std::string(tokens.get_token().text), &seconds) || !std::isfinite(seconds))
+    tokens.throw_syntax_error();
+  tokens.advance();
+  return seconds;
+}
+
+// After WITH. An hourly limit must be 0, which is unlimited. Returns whether GRANT OPTION occurs.
+bool parse_resource_options(TokenStream& tokens, ast::LoginOptions& options,
+                            bool allows_grant_option) {
   bool has_grant_option = false;
   while (true) {
     if (allows_grant_option && tokens.accept("GRANT", "OPTION")) {
       has_grant_option = true;
-    } else if (!tokens.accept_any({"MAX_QUERIES_PER_HOUR", "MAX_UPDATES_PER_HOUR",
-                                   "MAX_CONNECTIONS_PER_HOUR", "MAX_USER_CONNECTIONS"})) {
-      tokens.reject_any({"MAX_STATEMENT_TIME"}, "login option ");
+    } else if (tokens.accept("MAX_USER_CONNECTIONS")) {
+      options.max_connections = tokens.read_length();
+    } else if (tokens.accept("MAX_STATEMENT_TIME")) {
+      options.max_statement_seconds = parse_seconds(tokens);
+    } else if (!tokens.accept_any(
+                   {"MAX_QUERIES_PER_HOUR", "MAX_UPDATES_PER_HOUR", "MAX_CONNECTIONS_PER_HOUR"})) {
       return has_grant_option;
     } else if (tokens.read_unsigned() != 0) {
-      throw_not_supported("resource limits of a login");
+      throw_not_supported("hourly limits of a login");
     }
   }
 }
@@ -93,7 +107,7 @@ bool parse_login_options(TokenStream& tokens, ast::LoginOptions& options,
     tokens.expect_any({"SSL", "NONE"});
   }
   const bool has_grant_option =
-      tokens.accept("WITH") && parse_resource_options(tokens, allows_grant_option);
+      tokens.accept("WITH") && parse_resource_options(tokens, options, allows_grant_option);
   while (true) {
     if (tokens.accept("ACCOUNT")) {
       options.is_locked = tokens.is_at("LOCK");
@@ -117,16 +131,39 @@ std::string_view parse_privilege(TokenStream& tokens) {
   if (name.empty()) {
     tokens.throw_syntax_error();
   }
-  if (tokens.is_at("(")) {
-    throw_not_supported("column privileges");
-  }
+
   absl::AsciiStrToUpper(&name);
   return name == "ALL PRIVILEGES" ? "ALL" : tokens.copy_text(name);
 }
 
+void parse_privileges(TokenStream& tokens, ast::Grant& grant) {
+  ListBuilder<std::string_view> privileges;
+  ListBuilder<ast::Grant::ColumnPrivilege> column_privileges;
+  do {
+    const bool allows_columns = tokens.is_at_any({"SELECT", "INSERT", "UPDATE", "REFERENCES"});
+    const std::string_view name = parse_privilege(tokens);
+    if (allows_columns && tokens.is_at("(")) {
+      column_privileges.push_back({name, tokens.read_identifier_list()});
+    } else {
+      privileges.push_back(name);
+    }
+  } while (tokens.accept(","));
+  grant.privileges = tokens.copy_list(privileges);
+  grant.column_privileges = tokens.copy_list(column_privileges);
+}
+
 // After ON.
 void parse_grant_level(TokenStream& tokens, ast::Grant& grant) {
-  tokens.reject_any({"FUNCTION", "PROCEDURE", "PACKAGE"}, "privileges on a ");
+  tokens.reject_any({"PACKAGE"}, "privileges on a ");
+  if (tokens.is_at_any({"FUNCTION", "PROCEDURE"}) && !tokens.peek_token().matches(".")) {
+    grant.level =
+        tokens.is_at("FUNCTION") ? ast::Grant::Level::kFunction : ast::Grant::Level::kProcedure;
+    tokens.advance();
+    const ast::TableName name = tokens.read_table_name();
+    grant.database = name.database;
+    grant.object_name = name.name;
+    return;
+  }
   tokens.accept("TABLE");
   if (tokens.accept("*", ".", "*")) {
     grant.level = ast::Grant::Level::kAccount;
@@ -138,7 +175,8 @@ void parse_grant_level(TokenStream& tokens, ast::Grant& grant) {
   }
   grant.database = tokens.read_identifier();
   if (!tokens.accept(".", "*")) {
-    throw_not_supported("table privileges");
+    grant.level = ast::Grant::Level::kTable;
+    grant.object_name = tokens.accept(".") ? tokens.read_name() : std::exchange(grant.database, {});
   }
 }
 
@@ -184,6 +222,16 @@ ast::Statement& parse_drop_user(TokenStream& tokens) {
   return drop;
 }
 
+ast::Statement& parse_rename_user(TokenStream& tokens) {
+  auto& rename = tokens.create<ast::RenameUser>();
+  rename.pairs = tokens.read_list([](TokenStream& stream) {
+    const ast::UserName old_name = parse_user_name(stream);
+    stream.expect("TO");
+    return ast::RenameUser::Pair{old_name, parse_user_name(stream)};
+  });
+  return rename;
+}
+
 ast::Statement& parse_set_password(TokenStream& tokens) {
   ast::UserSpecification specification;
   if (tokens.accept("FOR")) {
@@ -200,10 +248,10 @@ ast::Statement& parse_grant(TokenStream& tokens, bool is_revoke) {
   tokens.reject_any({"PROXY"}, "GRANT ");
   auto& grant = tokens.create<ast::Grant>();
   grant.is_revoke = is_revoke;
-  grant.privileges = tokens.read_list(parse_privilege);
+  parse_privileges(tokens, grant);
   if (tokens.accept("ON")) {
     parse_grant_level(tokens, grant);
-  } else if (is_revoke && grant.privileges.front() == "ALL") {
+  } else if (is_revoke && !grant.privileges.empty() && grant.privileges.front() == "ALL") {
     grant.level = ast::Grant::Level::kEverywhere;
   } else {
     throw_not_supported("roles");

@@ -9,7 +9,6 @@ namespace {
 using Change = ast::TableChange;
 
 void parse_addition(TokenStream& tokens, TableChanges& changes) {
-  tokens.reject_any({"PARTITION"});
   if (tokens.is_at("SYSTEM", "VERSIONING")) {
     throw_not_supported("ADD SYSTEM VERSIONING");
   }
@@ -32,7 +31,6 @@ void parse_addition(TokenStream& tokens, TableChanges& changes) {
 }
 
 Change parse_removal(TokenStream& tokens) {
-  tokens.reject_any({"PARTITION"});
   if (tokens.accept("PRIMARY", "KEY")) {
     return {.type = Change::Type::kDropIndex, .name = "PRIMARY"};
   }
@@ -116,9 +114,7 @@ bool accept_storage_hint(TokenStream& tokens) {
 }
 
 void parse_alteration(TokenStream& tokens, ast::AlterTable& alter, TableChanges& changes) {
-  tokens.reject_any(
-      {"ORDER", "DISCARD", "IMPORT", "REMOVE", "REORGANIZE", "COALESCE", "EXCHANGE", "TRUNCATE"},
-      "ALTER TABLE ... ");
+  tokens.reject_any({"DISCARD", "IMPORT"}, "ALTER TABLE ... ");
   if (tokens.accept("ADD")) {
     parse_addition(tokens, changes);
   } else if (tokens.accept("DROP")) {
@@ -136,6 +132,12 @@ void parse_alteration(TokenStream& tokens, ast::AlterTable& alter, TableChanges&
     while (try_parse_character_set_option(tokens, change.character_set)) {
     }
     changes.push_back(change);
+  } else if (tokens.accept("ORDER", "BY")) {
+    alter.order_columns = tokens.read_list([](TokenStream& stream) {
+      const std::string_view name = read_column_name(stream);
+      stream.accept_any({"ASC", "DESC"});
+      return name;
+    });
   } else if (tokens.accept("FORCE")) {
     alter.forces_rebuild = true;
   } else if (!try_parse_execution_option(tokens, alter) && !accept_storage_hint(tokens)) {
@@ -154,18 +156,27 @@ void parse_execution_options(TokenStream& tokens, ast::AlterTable& alter) {
 
 }  // namespace
 
-ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore) {
+ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore, bool is_online) {
   auto& alter = tokens.create<ast::AlterTable>();
   alter.is_ignore = is_ignore;
   alter.if_exists = accept_if_exists(tokens);
   alter.name = tokens.read_table_name();
   tokens.reject_any({"WAIT", "NOWAIT"}, "DDL with ");
-  TableChanges changes;
-  if (!tokens.is_at_end()) {
-    do {
-      parse_alteration(tokens, alter, changes);
-    } while (tokens.accept(","));
+  if (ast::Statement* maintenance = try_parse_partition_maintenance(tokens, alter.name))
+    return *maintenance;
+  while (try_parse_execution_option(tokens, alter) && tokens.accept(",")) {
   }
+  TableChanges changes;
+  alter.partition_change = try_parse_partition_change(tokens);
+  if (alter.partition_change == nullptr) {
+    if (!tokens.is_at_end() && !tokens.is_at_any({"PARTITION", "REMOVE"})) {
+      do {
+        parse_alteration(tokens, alter, changes);
+      } while (tokens.accept(","));
+    }
+    alter.partition_change = try_parse_partitioning(tokens);
+  }
+  alter.requires_no_lock |= is_online;
   alter.changes = tokens.copy_list(changes);
   return alter;
 }

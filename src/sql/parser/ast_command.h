@@ -51,11 +51,13 @@ struct Do : NodeOf<Statement, StatementKind::kDo> {
 // Also DESCRIBE of a table.
 struct Show : NodeOf<Statement, StatementKind::kShow> {
   enum class Type : std::uint8_t {
+    kBinlogStatus,
     kCharacterSets,
     kCollations,
     kColumns,
     kCreateDatabase,
     kCreateProgram,
+    kCreateSequence,
     kCreateTable,
     kCreateUser,
     kCreateView,
@@ -65,9 +67,12 @@ struct Show : NodeOf<Statement, StatementKind::kShow> {
     kEvents,
     kGrants,
     kIndexes,
+    kOpenTables,
     kPlugins,
     kPrivileges,
     kProcessList,
+    kProfile,
+    kProfiles,
     kRoutines,
     kStatus,
     kTables,
@@ -87,6 +92,7 @@ struct Show : NodeOf<Statement, StatementKind::kShow> {
   std::optional<std::string_view> like_pattern;
   const Expression* where = nullptr;
   Limit limit;
+  std::optional<std::uint64_t> query_id;  // SHOW PROFILE FOR QUERY
 };
 
 struct Begin : NodeOf<Statement, StatementKind::kBegin> {
@@ -118,7 +124,9 @@ struct LockTables : NodeOf<Statement, StatementKind::kLockTables> {
 struct UnlockTables : NodeOf<Statement, StatementKind::kUnlockTables> {};
 
 // FLUSH PRIVILEGES, TABLES or STATUS, for which there is no cache to flush.
-struct Flush : NodeOf<Statement, StatementKind::kFlush> {};
+struct Flush : NodeOf<Statement, StatementKind::kFlush> {
+  bool has_table_names = false;
+};
 
 struct Kill : NodeOf<Statement, StatementKind::kKill> {
   bool is_query_only = false;
@@ -153,6 +161,8 @@ struct LoginOptions {
   std::optional<bool> is_locked;
   std::optional<std::uint16_t> password_lifetime_days;
   bool expires_password = false;
+  std::optional<std::uint32_t> max_connections;
+  std::optional<double> max_statement_seconds;
 
   bool operator==(const LoginOptions&) const = default;
 };
@@ -176,18 +186,35 @@ struct DropUser : NodeOf<Statement, StatementKind::kDropUser> {
   bool if_exists = false;
 };
 
+struct RenameUser : NodeOf<Statement, StatementKind::kRenameUser> {
+  struct Pair {
+    UserName old_name;
+    UserName new_name;
+  };
+  List<Pair> pairs;
+};
+
 // Also REVOKE.
 struct Grant : NodeOf<Statement, StatementKind::kGrant> {
   enum class Level : std::uint8_t {
     kAccount,     // ON *.*
     kDatabase,    // ON database.*, or ON * with an empty `database`.
     kEverywhere,  // REVOKE ALL PRIVILEGES, GRANT OPTION
+    kTable,
+    kProcedure,
+    kFunction,
+  };
+  struct ColumnPrivilege {
+    std::string_view privilege;
+    List<std::string_view> columns;
   };
   bool is_revoke = false;
   // Upper case, with single spaces. ALL PRIVILEGES is "ALL".
   List<std::string_view> privileges;
+  List<ColumnPrivilege> column_privileges;
   Level level = Level::kAccount;
   std::string_view database;
+  std::string_view object_name;  // From kTable on.
   List<UserSpecification> users;
   LoginOptions options;
 };

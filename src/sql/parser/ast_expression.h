@@ -42,6 +42,8 @@ enum class TypeName : std::uint8_t {
   kSet,
   kJson,
   kUuid,
+  kInet4,
+  kInet6,
   // In the order of GeometryKind.
   kPoint,
   kLineString,
@@ -225,6 +227,7 @@ struct Call : NodeOf<Expression, ExpressionKind::kCall> {
   bool has_binary_separator = false;  // A hexadecimal literal. Any other is in UTF-8.
   Limit limit;
   const Window* window = nullptr;
+  const TableName* sequence = nullptr;  // Of nextval, lastval and setval.
 };
 
 // CAST, CONVERT and the BINARY operator. CONVERT(a USING c) is CAST(a AS CHAR CHARACTER SET c).
@@ -256,6 +259,7 @@ struct Match : NodeOf<Expression, ExpressionKind::kMatch> {
   List<const Column*> columns;
   const Expression* pattern = nullptr;
   bool is_boolean_mode = false;
+  bool expands_query = false;
 };
 
 }  // namespace tenantdb::sql::ast

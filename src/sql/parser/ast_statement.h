@@ -57,6 +57,7 @@ enum class StatementKind : std::uint8_t {
   kTruncateTable,
   kCreateView,
   kMaintainTable,
+  kDefineSequence,
   // ast_command.h
   kEmpty,
   kUse,
@@ -77,6 +78,7 @@ enum class StatementKind : std::uint8_t {
   kCreateUser,
   kAlterUser,
   kDropUser,
+  kRenameUser,
   kGrant,
   // ast_program.h
   kAnonymousProgram,

@@ -218,8 +218,10 @@ ast::LockTables::Item parse_lock_item(TokenStream& tokens) {
 
 ast::Statement& parse_flush(TokenStream& tokens) {
   tokens.accept_any({"NO_WRITE_TO_BINLOG", "LOCAL"});
+  auto& flush = tokens.create<ast::Flush>();
   if (tokens.accept_any({"TABLE", "TABLES"})) {
-    if (tokens.is_at_identifier()) {
+    flush.has_table_names = tokens.is_at_identifier();
+    if (flush.has_table_names) {
       tokens.read_list([](TokenStream& stream) { return stream.read_table_name(); });
     }
     if (tokens.is_at_any({"WITH", "FOR"})) {
@@ -236,7 +238,7 @@ ast::Statement& parse_flush(TokenStream& tokens) {
       }
     } while (tokens.accept(","));
   }
-  return tokens.create<ast::Flush>();
+  return flush;
 }
 
 ast::Statement* try_parse_transaction_command(TokenStream& tokens) {

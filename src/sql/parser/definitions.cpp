@@ -11,7 +11,7 @@ ast::List<ast::TableName> parse_table_names(TokenStream& tokens) {
 }
 
 [[noreturn]] void reject_object_type(TokenStream& tokens, std::string_view verb) {
-  tokens.reject_any({"AGGREGATE", "PACKAGE", "SEQUENCE", "ROLE", "SERVER", "TABLESPACE"}, verb);
+  tokens.reject_any({"AGGREGATE", "PACKAGE", "ROLE", "SERVER", "TABLESPACE"}, verb);
   tokens.throw_syntax_error();
 }
 
@@ -73,6 +73,7 @@ ast::Statement& parse_create_table(TokenStream& tokens, bool or_replace, bool is
   while (try_parse_table_option(tokens, create.options)) {
     tokens.accept(",");
   }
+  if (tokens.is_at("PARTITION")) create.partitioning = try_parse_partitioning(tokens);
   create.is_ignore = tokens.accept("IGNORE");
   create.is_replace = !create.is_ignore && tokens.accept("REPLACE");
   if (tokens.accept("AS") || is_at_query(tokens) || tokens.is_at("(")) {
@@ -127,6 +128,12 @@ ast::Statement& parse_create(TokenStream& tokens) {
   if (is_temporary || tokens.accept("TABLE")) {
     return parse_create_table(tokens, or_replace, is_temporary);
   }
+  if (tokens.is_at("TEMPORARY", "SEQUENCE")) throw_not_supported("temporary sequences");
+  if (tokens.accept("SEQUENCE")) {
+    ast::DefineSequence& sequence = parse_sequence_definition(tokens, false);
+    sequence.or_replace = or_replace;
+    return sequence;
+  }
   if (tokens.accept_any({"DATABASE", "SCHEMA"})) {
     return parse_create_database(tokens, or_replace);
   }
@@ -150,12 +157,13 @@ ast::Statement& parse_alter(TokenStream& tokens) {
   const bool is_ignore = tokens.accept("IGNORE");
   if (is_online || is_ignore || tokens.is_at("TABLE")) {
     tokens.expect("TABLE");
-    auto& alter = static_cast<ast::AlterTable&>(parse_alter_table(tokens, is_ignore));
-    alter.requires_no_lock |= is_online;
-    return alter;
+    return parse_alter_table(tokens, is_ignore, is_online);
   }
   if (tokens.accept_any({"DATABASE", "SCHEMA"})) {
     return parse_alter_database(tokens);
+  }
+  if (tokens.accept("SEQUENCE")) {
+    return parse_sequence_definition(tokens, true);
   }
   if (tokens.accept("USER")) {
     return parse_alter_user(tokens);
@@ -188,7 +196,8 @@ ast::Statement& parse_drop(TokenStream& tokens) {
   auto& drop = tokens.create<ast::DropTable>();
   drop.is_temporary = tokens.accept("TEMPORARY");
   drop.is_view = !drop.is_temporary && tokens.accept("VIEW");
-  if (!drop.is_view && !tokens.accept_any({"TABLE", "TABLES"})) {
+  drop.is_sequence = !drop.is_view && tokens.accept("SEQUENCE");
+  if (!drop.is_view && !drop.is_sequence && !tokens.accept_any({"TABLE", "TABLES"})) {
     reject_object_type(tokens, "DROP ");
   }
   drop.if_exists = accept_if_exists(tokens);
@@ -198,7 +207,9 @@ ast::Statement& parse_drop(TokenStream& tokens) {
 }
 
 ast::Statement& parse_rename(TokenStream& tokens) {
-  tokens.reject_any({"USER"}, "RENAME ");
+  if (tokens.accept("USER")) {
+    return parse_rename_user(tokens);
+  }
   tokens.expect_any({"TABLE", "TABLES"});
   auto& rename = tokens.create<ast::RenameTable>();
   rename.if_exists = accept_if_exists(tokens);

@@ -71,6 +71,10 @@ std::string_view get_cast_keyword(const ast::DataType& type) {
       return "binary";
     case ast::TypeName::kJson:
       return "json";
+    case ast::TypeName::kInet4:
+      return "inet4";
+    case ast::TypeName::kInet6:
+      return "inet6";
     case ast::TypeName::kUuid:
       return "uuid";
     default:
@@ -132,7 +136,9 @@ void TreePrinter::write_node(const ast::Expression& expression) {
       write_list(match.columns, ",", [this](const ast::Column* column) { write_column(*column); });
       text_ += ") against (";
       write_expression(*match.pattern, Precedence::kBitOr);
-      text_ += match.is_boolean_mode ? " in boolean mode)" : ")";
+      text_ += match.is_boolean_mode ? " in boolean mode)"
+               : match.expands_query ? " with query expansion)"
+                                     : ")";
       return;
     }
     case Kind::kParameter:
@@ -304,6 +310,18 @@ bool TreePrinter::try_write_keyword_call(const ast::Call& call) {
 }
 
 void TreePrinter::write_call(const ast::Call& call) {
+  if (const ast::TableName* sequence = call.sequence) {
+    text_ += fmt::format("{}(", call.name);
+    write_qualifier(
+        {sequence->database.empty() ? options_.default_database : sequence->database, {}});
+    text_ += quote_identifier(sequence->name);
+    for (const ast::Expression* argument : call.arguments) {
+      text_ += ',';
+      write_expression(*argument);
+    }
+    text_ += ')';
+    return;
+  }
   if (call.database || (options_.is_stored_call && options_.is_stored_call(call))) {
     const std::string_view database = call.database.value_or("");
     write_qualifier({database.empty() ? options_.default_database : database, {}});

@@ -227,9 +227,7 @@ const Expression* parse_against(TokenStream& tokens, const char* start,
   match.pattern = parse_operand(tokens, Precedence::kBitOr);
   match.is_boolean_mode = tokens.accept("IN", "BOOLEAN", "MODE");
   tokens.accept("IN", "NATURAL", "LANGUAGE", "MODE");
-  if (tokens.is_at("WITH", "QUERY", "EXPANSION")) {
-    throw_not_supported("WITH QUERY EXPANSION");
-  }
+  match.expands_query = !match.is_boolean_mode && tokens.accept("WITH", "QUERY", "EXPANSION");
   tokens.expect(")");
   return finish_expression(tokens, match, start);
 }
@@ -410,6 +408,7 @@ const ast::Window* parse_window(TokenStream& tokens) {
 }
 
 const Expression* try_parse_function(TokenStream& tokens) {
+  if (const ast::Expression* call = try_parse_sequence_call(tokens)) return call;
   const char* const start = tokens.get_position();
   if (tokens.get_token().type != TokenType::kWord) {
     return nullptr;

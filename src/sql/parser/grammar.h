@@ -95,6 +95,10 @@ std::optional<std::uint32_t> parse_lock_timeout(TokenStream& tokens);
 const ast::TableReference* parse_table_references(TokenStream& tokens);
 std::string_view parse_table_alias(TokenStream& tokens);
 
+// json_table.cpp
+// After "JSON_TABLE(".
+const ast::TableReference* parse_json_table(TokenStream& tokens);
+
 // data_changes.cpp
 ast::Statement& parse_load_data(TokenStream& tokens);
 ast::Statement& parse_insert(TokenStream& tokens, bool is_replace);
@@ -129,16 +133,31 @@ ast::Statement& parse_truncate(TokenStream& tokens);
 ast::Statement& parse_maintenance(TokenStream& tokens, ast::MaintainTable::Operation operation);
 
 // alterations.cpp
-ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore);
+ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore, bool is_online);
 // From [UNIQUE | FULLTEXT | SPATIAL] INDEX.
 ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace);
 ast::Statement& parse_drop_index(TokenStream& tokens);
+
+// partitions.cpp. Each returns nothing, having consumed nothing, if it does not apply.
+// PARTITION (names), after a table's name.
+ast::List<std::string_view> parse_partition_selection(TokenStream& tokens);
+// PARTITION BY or REMOVE PARTITIONING.
+const ast::PartitionChange* try_parse_partitioning(TokenStream& tokens);
+// The clauses of ALTER TABLE that must stand alone.
+const ast::PartitionChange* try_parse_partition_change(TokenStream& tokens);
+ast::Statement* try_parse_partition_maintenance(TokenStream& tokens, const ast::TableName& table);
+
+// sequences.cpp
+ast::DefineSequence& parse_sequence_definition(TokenStream& tokens, bool is_alter);
+// Returns null, having consumed nothing, unless a function of a sequence is next.
+const ast::Expression* try_parse_sequence_call(TokenStream& tokens);
 
 // access_control.cpp
 ast::UserName parse_user_name(TokenStream& tokens);
 ast::Statement& parse_create_user(TokenStream& tokens, bool or_replace);
 ast::Statement& parse_alter_user(TokenStream& tokens);
 ast::Statement& parse_drop_user(TokenStream& tokens);
+ast::Statement& parse_rename_user(TokenStream& tokens);
 ast::Statement& parse_set_password(TokenStream& tokens);
 ast::Statement& parse_grant(TokenStream& tokens, bool is_revoke);
 

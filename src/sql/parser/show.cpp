@@ -28,9 +28,11 @@ void parse_show_create(TokenStream& tokens, ast::Show& show) {
     show.program_kind = kind;
     show.table = tokens.read_table_name();
   } else {
-    tokens.reject_any({"PACKAGE", "SEQUENCE"}, "SHOW CREATE ");
-    show.type = tokens.is_at("VIEW") ? Type::kCreateView : Type::kCreateTable;
-    tokens.expect_any({"TABLE", "VIEW"});
+    tokens.reject_any({"PACKAGE"}, "SHOW CREATE ");
+    show.type = tokens.is_at("VIEW")       ? Type::kCreateView
+                : tokens.is_at("SEQUENCE") ? Type::kCreateSequence
+                                           : Type::kCreateTable;
+    tokens.expect_any({"TABLE", "VIEW", "SEQUENCE"});
     show.table = tokens.read_table_name();
   }
 }
@@ -51,6 +53,17 @@ bool try_parse_unfiltered_form(TokenStream& tokens, ast::Show& show) {
     show.type = Type::kProcessList;
   } else if (tokens.accept("ENGINES") || tokens.accept("STORAGE", "ENGINES")) {
     show.type = Type::kEngines;
+  } else if (tokens.accept("MASTER", "STATUS") || tokens.accept("BINLOG", "STATUS")) {
+    show.type = Type::kBinlogStatus;
+  } else if (tokens.accept("PROFILES")) {
+    show.type = Type::kProfiles;
+  } else if (tokens.accept("PROFILE")) {
+    show.type = Type::kProfile;
+    tokens.reject_any(
+        {"ALL", "BLOCK", "CONTEXT", "CPU", "IPC", "MEMORY", "PAGE", "SOURCE", "SWAPS"},
+        "SHOW PROFILE ");
+    if (tokens.accept("FOR", "QUERY")) show.query_id = tokens.read_unsigned();
+    show.limit = parse_limit(tokens);
   } else if (tokens.accept("PLUGINS")) {
     show.type = Type::kPlugins;
   } else if (tokens.accept("PRIVILEGES")) {
@@ -89,6 +102,9 @@ Type parse_filtered_type(TokenStream& tokens) {
   if (accept_character_set_keyword(tokens)) {
     return Type::kCharacterSets;
   }
+  if (tokens.accept("OPEN", "TABLES")) {
+    return Type::kOpenTables;
+  }
   if (tokens.accept("TRIGGERS")) {
     return Type::kTriggers;
   }
@@ -100,7 +116,7 @@ Type parse_filtered_type(TokenStream& tokens) {
     return Type::kRoutines;
   }
   tokens.reject_any({"MASTER", "SLAVE", "REPLICA", "ALL", "BINARY", "BINLOG", "RELAYLOG", "ENGINE",
-                     "OPEN", "PROFILE", "PROFILES", "EXPLAIN", "LOCALES"},
+                     "EXPLAIN", "LOCALES"},
                     "SHOW ");
   tokens.throw_syntax_error();
 }

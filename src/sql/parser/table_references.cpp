@@ -36,12 +36,12 @@ ast::IndexHint parse_index_hint(TokenStream& tokens) {
 }
 
 const TableReference* parse_named_table(TokenStream& tokens) {
-  if (tokens.is_at("JSON_TABLE", "(")) {
-    throw_not_supported("JSON_TABLE");
+  if (tokens.accept("JSON_TABLE", "(")) {
+    return parse_json_table(tokens);
   }
   auto& table = tokens.create<ast::NamedTable>();
   table.name = read_used_table(tokens);
-  tokens.reject_any({"PARTITION"});
+  table.partition_names = parse_partition_selection(tokens);
   if (tokens.is_at("FOR", "SYSTEM_TIME")) {
     throw_not_supported("FOR SYSTEM_TIME");
   }

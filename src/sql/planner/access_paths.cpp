@@ -14,6 +14,8 @@ using Method = AccessPath::Method;
 // Of more ranges than this, an evenly spaced sample is estimated.
 constexpr std::size_t kMaxEstimatedRanges = 8;
 constexpr std::size_t kMaxUnionDisjunctCount = 64;
+// For fewer rows, no statistics are sampled to estimate a skip scan.
+constexpr double kMinSkipScanRowCount = 1000;
 constexpr double kUnknownRowCount = 100;
 constexpr double kUnknownRangeSelectivity = 0.3;
 constexpr double kUnknownFilterSelectivity = 0.5;
@@ -123,15 +125,47 @@ SourceEstimator::SourceEstimator(const Source& source, PlanContext& context)
     constant_path_ = {.row_count = row_count_, .cost = row_count_ * kEntryScanCost};
   }
 
-  double range_row_count = std::min(row_count_, constant_path_.row_count);
+  range_row_count_ = std::min(row_count_, constant_path_.row_count);
   for (const std::optional<RangeEstimate>& ranges : constant_ranges_) {
-    if (ranges) range_row_count = std::min(range_row_count, ranges->row_count);
+    if (ranges) range_row_count_ = std::min(range_row_count_, ranges->row_count);
   }
   const std::size_t estimated_condition_count =
       constant_path_.equalities.size() + (constant_path_.method >= Method::kRanges ? 1 : 0);
   const bool has_other_conditions = source.local_condition_count > estimated_condition_count;
   filtered_row_count_ =
-      std::max(1.0, range_row_count * (has_other_conditions ? kUnknownFilterSelectivity : 1));
+      std::max(1.0, range_row_count_ * (has_other_conditions ? kUnknownFilterSelectivity : 1));
+}
+
+bool SourceEstimator::sample_filters() {
+  constexpr std::uint32_t kSampledPrefixLength = 16;
+  if (source_.kind != Source::Kind::kTable || source_.required_match != nullptr) return false;
+  double selectivity = 1;
+  bool has_sampled = false;
+  for (const Slot slot : source_.used_slots) {
+    const std::uint32_t column = slot - source_.first_slot;
+    if (column >= source_.column_count || !mentions_column(source_.predicate, column, {})) continue;
+    const Type& type = source_.definition->columns[column].type;
+    // The ranges of an index may already account for any of its parts.
+    const auto is_estimated = [&](const IndexOption& index) {
+      return constant_ranges_[&index - source_.indexes.data()] &&
+             std::ranges::count(index.parts, column, &KeyPart::column_index) != 0;
+    };
+    if (type.id == TypeId::kJson || std::ranges::any_of(source_.indexes, is_estimated)) continue;
+    const bool is_text = type.is_string() && !type.has_members() && !type.is_fixed_binary();
+    const IndexOption option{
+        .parts = {{.column_index = column, .prefix_length = is_text ? kSampledPrefixLength : 0}},
+        .searchable_part_count = 1};
+    const Arena::Mark mark = context_.arena->get_mark();
+    IndexRangeList ranges;
+    build_index_ranges(source_, option, source_.predicate, {}, context_, ranges);
+    std::vector<txn::KeyRange> keys(ranges.size());
+    std::ranges::transform(ranges, keys.begin(), &IndexRange::keys);
+    selectivity *= context_.estimate_selectivity(source_, option.parts.front(), keys);
+    context_.arena->rewind(mark);
+    has_sampled = true;
+  }
+  if (has_sampled) filtered_row_count_ = std::max(1.0, range_row_count_ * selectivity);
+  return has_sampled;
 }
 
 void SourceEstimator::estimate_constant_ranges() {
@@ -309,6 +343,12 @@ AccessPath SourceEstimator::estimate_path(std::size_t option, SourceSet availabl
   }
   path.row_count = estimate.row_count;
   path.cost = estimate.seek_cost + estimate.row_count * get_row_cost(index);
+  if (index.skip_scan && path.row_count > kMinSkipScanRowCount && !context_.locks_rows(source_)) {
+    const double group_count = path.row_count / context_.estimate_rows_per_key(
+                                                    source_, index, index.skip_scan->part_count);
+    const double group_cost = 2 * (kSkipScanSampleInterval * kEntryScanCost + kSeekCost);
+    path.cost = std::min(path.cost, estimate.seek_cost + group_count * group_cost);
+  }
   const bool is_hinted_away = source_.hints.is_forced && !index.ordered_direction;
   if (path.method == Method::kScan && (is_hinted_away || context_.locks_rows(source_))) {
     path.cost *= kLastResortFactor;
@@ -341,14 +381,14 @@ AccessPath SourceEstimator::choose_path(SourceSet available) const {
   return best;
 }
 
-std::optional<AccessPath> SourceEstimator::choose_ordered_path() const {
+std::optional<AccessPath> SourceEstimator::choose_ordered_path(SourceSet available) const {
   // With a LIMIT, a path stops after the same number of result rows whichever index it uses, so
   // the cost of reading all of them ranks the paths in either case.
   std::optional<AccessPath> best;
   for (std::size_t option = 0; option < source_.indexes.size(); ++option) {
     const std::optional<txn::Direction> direction = source_.indexes[option].ordered_direction;
     if (!direction) continue;
-    AccessPath path = estimate_path(option, 0, false);
+    AccessPath path = estimate_path(option, available, false);
     path.direction = *direction;
     if (!best || path.cost < best->cost) best = std::move(path);
   }
@@ -363,11 +403,29 @@ double SourceEstimator::estimate_output(const AccessPath& path) const {
 }
 
 bool SourceEstimator::fits_in_memory() const {
+  if (source_.kind != Source::Kind::kTable) return true;
   constexpr double kEntryOverheadBytes = 64;
+  constexpr double kDecimalBytes = 40;
+  double max_value_bytes = 0;
+  for (const Slot slot : source_.used_slots) {
+    const Slot column = slot - source_.first_slot;
+    const Type* type =
+        column < source_.column_count ? &source_.definition->columns[column].type : nullptr;
+    if (type != nullptr && (type->id == TypeId::kChar || type->id == TypeId::kVarchar)) {
+      max_value_bytes +=
+          static_cast<double>(type->length) * get_max_character_bytes(type->get_charset());
+    } else if (type != nullptr && type->id == TypeId::kDecimal) {
+      max_value_bytes += kDecimalBytes;
+    } else if (type == nullptr ||
+               !(type->is_integer() || type->is_floating() || type->is_temporal())) {
+      max_value_bytes += row_bytes_;
+    }
+  }
   const auto slot_bytes = static_cast<double>(source_.used_slots.size() * sizeof(Value));
-  const double bytes = constant_path_.row_count * (row_bytes_ + slot_bytes + kEntryOverheadBytes);
-  return source_.kind != Source::Kind::kTable ||
-         bytes < static_cast<double>(context_.get_memory_limit()) / 4;
+  const double entry_bytes =
+      std::min(row_bytes_, max_value_bytes) + slot_bytes + kEntryOverheadBytes;
+  return constant_path_.row_count * entry_bytes <
+         static_cast<double>(context_.get_memory_limit()) / 4;
 }
 
 }  // namespace tenantdb::sql

@@ -16,6 +16,10 @@ inline constexpr double kSortCost = 2;
 inline constexpr double kHashBuildCost = 3;
 inline constexpr double kHashProbeCost = 1;
 
+// A skip scan seeks only after this many equal entries, so that distinct ones cost no more than a
+// scan.
+inline constexpr std::size_t kSkipScanSampleInterval = 32;
+
 // How `index` can be searched, without estimates. The method is kScan if it cannot.
 AccessPath make_access_path(const Source& source, const IndexOption& index, SourceSet available);
 
@@ -24,10 +28,14 @@ class SourceEstimator {
  public:
   SourceEstimator(const Source& source, PlanContext& context);
 
+  // Replaces the guess for conditions on unindexed columns by samples. False if there are none.
+  bool sample_filters();
+
   // The cheapest path once the `available` sources have been read.
   AccessPath choose_path(SourceSet available) const;
-  // The cheapest path that yields the join's desired order if it is read first.
-  std::optional<AccessPath> choose_ordered_path() const;
+  // The cheapest path that yields the join's desired order if it is read first, or after the single
+  // rows of `available`.
+  std::optional<AccessPath> choose_ordered_path(SourceSet available) const;
   // The cheapest path that depends on no other row, to fill a hash table.
   const AccessPath& get_constant_path() const { return constant_path_; }
 
@@ -65,6 +73,7 @@ class SourceEstimator {
   double row_count_ = 1;
   double row_bytes_ = 0;
   double setup_cost_ = 0;
+  double range_row_count_ = 1;  // Of the most selective index.
   double filtered_row_count_ = 1;
   // Per IndexOption: what its constant predicates select, if they restrict it.
   std::vector<std::optional<RangeEstimate>> constant_ranges_;

@@ -5,6 +5,7 @@
 #include "sql/planner/analyzer.h"
 #include "sql/planner/nodes.h"
 #include "sql/planner/pushdown.h"
+#include "sql/planner/skip_scans.h"
 #include "sql/preemption.h"
 
 namespace tenantdb::sql {
@@ -76,9 +77,7 @@ bool has_same_value(const SortKey& left, const SortKey& right) {
 bool is_column_extremum(const AggregateSlot& entry) {
   const Aggregate& aggregate = *entry.aggregate;
   // MIN and MAX compare ENUM and SET values as text, unlike an index.
-  return (aggregate.kind() == AggregateKind::kMinimum ||
-          aggregate.kind() == AggregateKind::kMaximum) &&
-         get_slot(*aggregate.arguments().front()) &&
+  return entry.is_extremum() && get_slot(*aggregate.arguments().front()) &&
          !aggregate.arguments().front()->type().has_members();
 }
 
@@ -145,47 +144,32 @@ void choose_desired_order(QueryBlock& block) {
   if (block.limit && !block.calculates_found_rows) {
     join.row_limit = {block.limit};
     if (block.offset) join.row_limit.push_back(block.offset);
+    join.is_row_limit_exact = !block.is_grouped && !block.is_distinct && !block.having;
   }
 }
 
-bool ignores_duplicates(const AggregateSlot& entry) {
-  const Aggregate& aggregate = *entry.aggregate;
-  return aggregate.is_distinct() || aggregate.kind() == AggregateKind::kMinimum ||
-         aggregate.kind() == AggregateKind::kMaximum;
-}
-
-// Whether, of the rows of one table whose used columns have equal keys, only the first matters.
-// Such strings can still differ, which an expression or a condition could notice.
-bool ignores_duplicate_rows(const QueryBlock& block) {
-  const auto is_column = [&](const ExpressionPtr& value) {
-    const std::optional<Slot> slot = get_slot(*value);
-    return slot && block.join.sources.front().has_slot(*slot);
+bool counts_table_rows(const QueryBlock& block) {
+  const auto is_never_null = [](const ExpressionPtr& argument) {
+    return !argument->type().is_nullable && (argument->kind() == ExpressionKind::kColumn ||
+                                             argument->kind() == ExpressionKind::kLiteral ||
+                                             argument->kind() == ExpressionKind::kParameter);
   };
-  const auto ignores_equal_keys = [&](const AggregateSlot& entry) {
-    return ignores_duplicates(entry) &&
-           std::ranges::all_of(entry.aggregate->arguments(), is_column);
+  const auto counts_rows = [&](const AggregateSlot& entry) {
+    const Aggregate& aggregate = *entry.aggregate;
+    return aggregate.kind() == AggregateKind::kCount && !aggregate.is_distinct() &&
+           std::ranges::all_of(aggregate.arguments(), is_never_null);
   };
-  if (block.join.sources.size() != 1 || block.is_volatile ||
-      !std::ranges::all_of(block.aggregates, ignores_equal_keys) ||
-      (block.is_grouped ? !std::ranges::all_of(block.group_by, is_column, &SortKey::expression)
-                        : !block.is_distinct || !block.windows.empty() || block.having ||
-                              !std::ranges::all_of(block.distinct_keys, is_column))) {
-    return false;
-  }
-  const Source& source = block.join.sources.front();
-  SlotUse use;
-  use.add(block.join.nest);
-  return source.kind == Source::Kind::kTable && std::ranges::none_of(use.slots, [&](Slot slot) {
-           const Slot column = slot - source.first_slot;
-           return column < source.column_count &&
-                  source.definition->columns[column].type.is_string();
-         });
+  const Join& join = block.join;
+  return block.is_grouped && block.group_by.empty() && block.group_slots.empty() &&
+         block.computed_before_grouping.empty() && join.sources.size() == 1 &&
+         join.sources.front().kind == Source::Kind::kTable && join.nest.conditions.empty() &&
+         std::ranges::all_of(block.aggregates, counts_rows);
 }
 
 SourceSet find_distinct_sources(const QueryBlock& block, const SlotList& result_slots) {
-  const bool removes_duplicates = block.is_grouped
-                                      ? std::ranges::all_of(block.aggregates, ignores_duplicates)
-                                      : block.is_distinct && block.windows.empty();
+  const bool removes_duplicates =
+      block.is_grouped ? std::ranges::all_of(block.aggregates, &AggregateSlot::ignores_duplicates)
+                       : block.is_distinct && block.windows.empty();
   if (!removes_duplicates || block.is_volatile) return ~SourceSet{0};
   SourceSet sources = 0;
   for (std::size_t index = 0; index < block.join.sources.size(); ++index) {
@@ -240,10 +224,11 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, Plan& pl
   block.is_volatile = use.is_volatile;
   block.join.is_correlated = !block.outer_slots.empty();
 
-  block.join.ignores_duplicate_rows = ignores_duplicate_rows(block);
+  block.counts_table_rows = counts_table_rows(block);
   block.join.distinct_sources = find_distinct_sources(block, result_slots);
   choose_desired_order(block);
   analyze_join(block.join, result_slots, factory);
+  add_skip_scans(block);
   push_down_conditions(block.join, factory, plan);
   add_extremum_joins(block, result_slots, factory, plan.state_count);
 }

@@ -3,6 +3,8 @@
 #include "sql/planner/access_paths.h"
 #include "sql/planner/analyzer.h"
 #include "sql/planner/contradictions.h"
+#include "sql/planner/implied_conditions.h"
+#include "sql/planner/json_table.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
 
@@ -59,11 +61,18 @@ class JoinAnalyzer {
     collect_sources(join_.nest);
     simplify_outer_joins(join_.nest);
     for (const JoinNest& inner : join_.nest.outer_joins) disable_zero_date_tests(join_, inner);
+    factor_disjunctions(join_, factory_);
     analyze_nest(join_.nest);
     sort_and_deduplicate(used_slots_);
+    propagate_equalities(join_);
+    join_.single_row_sources = find_single_row_sources(join_);
+    single_row_sources_ = 0;
+    for (const std::uint32_t index : join_.single_row_sources)
+      single_row_sources_ |= make_source_set(index);
 
     const std::vector<SortKey> order = remove_constant_keys();
     join_.is_always_ordered = order.empty() || join_.sources.empty();
+    join_.source_order = is_order_of_one_source(order) ? order : std::vector<SortKey>();
     for (Source& source : join_.sources) list_indexes(source, order);
     if (remove_unused_outer_joins(result_slots)) return analyze(result_slots);
     join_.may_have_contradiction = may_have_contradiction(join_);
@@ -105,6 +114,7 @@ class JoinAnalyzer {
     SourceSet used_sources = 0;
     for (const JoinCondition& condition : join_.nest.conditions) used_sources |= condition.sources;
     for (const JoinNest& inner : nests) used_sources |= inner.required_sources;
+    for (const Source& source : join_.sources) used_sources |= source.lateral_sources;
     return std::erase_if(nests, [&](const JoinNest& inner) {
              if ((inner.all_sources & used_sources) != 0 || inner.sources.size() != 1 ||
                  !inner.outer_joins.empty() || std::ranges::any_of(inner.conditions, is_volatile)) {
@@ -126,6 +136,13 @@ class JoinAnalyzer {
 
   void analyze_nest(JoinNest& nest) {
     nest.required_sources = 0;
+    for (const std::uint32_t index : nest.sources) {
+      Source& source = join_.sources[index];
+      if (!source.json_table) continue;
+      source.lateral_sources = find_dependencies(*source.json_table->document, join_).sources;
+      nest.required_sources |= source.lateral_sources;
+      used_slots_.insert(used_slots_.end(), source.outer_slots.begin(), source.outer_slots.end());
+    }
     for (JoinCondition& condition : nest.conditions) {
       const Expression& expression = *condition.expression;
       visit_slots(expression, [&](Slot slot) { used_slots_.push_back(slot); });
@@ -162,7 +179,7 @@ class JoinAnalyzer {
     if (search != nullptr && search->row_key_slot == source.get_row_key_slot()) {
       source.required_match = search;
     }
-    if (expression.kind() == ExpressionKind::kEqual &&
+    if (expression.kind() == ExpressionKind::kEqual && source.lateral_sources == 0 &&
         expression.volatility() != Volatility::kPerCall) {
       add_hash_key(source_index, expression.arguments()[0], expression.arguments()[1]);
       add_hash_key(source_index, expression.arguments()[1], expression.arguments()[0]);
@@ -185,9 +202,20 @@ class JoinAnalyzer {
   }
 
   // Whether all rows of one run of the join have equal values in the column.
-  static bool is_constant_column(const Source& source, std::uint32_t column) {
-    return std::ranges::any_of(source.predicate.children, [&](const Predicate& leaf) {
-      return leaf.is_equality() && leaf.column == column && leaf.required_sources == 0;
+  bool is_constant_column(const Source& source, std::uint32_t column) const {
+    return is_subset(make_source_set(&source - join_.sources.data()), single_row_sources_) ||
+           std::ranges::any_of(source.predicate.children, [&](const Predicate& leaf) {
+             return leaf.is_equality() && leaf.column == column &&
+                    is_subset(leaf.required_sources, single_row_sources_);
+           });
+  }
+
+  bool is_order_of_one_source(const std::vector<SortKey>& order) const {
+    return std::ranges::any_of(join_.nest.sources, [&](std::uint32_t index) {
+      return std::ranges::all_of(order, [&](const SortKey& key) {
+        const std::optional<Slot> slot = get_slot(*key.expression);
+        return slot && join_.sources[index].has_slot(*slot);
+      });
     });
   }
 
@@ -288,6 +316,7 @@ class JoinAnalyzer {
   Join& join_;
   const ExpressionFactory& factory_;
   SlotList used_slots_;
+  SourceSet single_row_sources_ = 0;
 };
 
 }  // namespace

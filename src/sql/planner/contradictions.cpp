@@ -71,7 +71,8 @@ ExpressionList list_subquery_constants(const Predicate& conjunct) {
   const auto& block = static_cast<const QueryBlock&>(*conjunct.subquery->query);
   ExpressionList constants;
   for (const JoinCondition& condition : block.join.nest.conditions) {
-    if (!block.is_grouped && condition.expression->is_statement_constant())
+    if (!block.is_grouped && !block.join.sources.empty() &&
+        condition.expression->is_statement_constant())
       constants.push_back(condition.expression);
   }
   return constants;

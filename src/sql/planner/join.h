@@ -18,6 +18,7 @@ namespace tenantdb::sql {
 struct Query;
 struct Subquery;
 struct FulltextSearch;
+struct JsonTable;
 
 // An index into EvaluationContext::slots. Each column of each source of a statement has its own.
 using Slot = std::uint32_t;
@@ -72,6 +73,13 @@ struct Predicate {
   bool is_leaf() const { return kind != Kind::kAnd && kind != Kind::kOr; }
 };
 
+// Of the entries that agree in the first `part_count` parts, only the first one matters.
+struct SkipScan {
+  std::size_t part_count = 0;
+  bool needs_extrema =
+      false;  // So do those with the least and the greatest value of the next part.
+};
+
 // An index, or the row space, through which a source can be read.
 struct IndexOption {
   std::optional<std::uint32_t> index;  // Absent for the rows of a table without a primary key.
@@ -85,6 +93,7 @@ struct IndexOption {
   std::vector<bool> has_column;  // Per column, whether a secondary index holds its value.
   // The direction in which a scan yields Join::desired_order, if there is one.
   std::optional<txn::Direction> ordered_direction;
+  std::optional<SkipScan> skip_scan;
 };
 
 // An equality that a hash table of one source's rows can answer.
@@ -106,6 +115,7 @@ struct Source {
     kTable,
     kVirtualTable,
     kDerived,
+    kJsonTable,
     kWorkingTable,  // The rows of a recursive query's previous iteration.
   };
 
@@ -118,12 +128,15 @@ struct Source {
   bool is_volatile = false;           // `query` is, or a derived table within it.
   bool is_merged_by_mariadb = false;  // There, the conditions of `query` are those of this join.
   StateId working_table = 0;
-  SlotList outer_slots;  // Those of enclosing queries that its rows depend on.
+  std::shared_ptr<const JsonTable> json_table;
+  SlotList
+      outer_slots;  // Those that its rows depend on: of enclosing queries or `lateral_sources`.
   Slot first_slot = 0;
   std::uint32_t column_count = 0;
 
   // Set by the analyzer.
   SlotList used_slots;
+  SourceSet lateral_sources = 0;  // Those that a JSON_TABLE reads, which must precede it.
   bool uses_row_key = false;
   bool uses_stored_row = false;
   RowDecoder row_decoder;
@@ -152,6 +165,7 @@ struct JoinCondition {
   SourceSet sources = 0;
   bool is_correlated = false;   // It reads an outer query's row, or is volatile.
   bool is_pushed_down = false;  // A derived table's query has a copy of it.
+  bool is_factored = false;     // The nest has the conditions that its disjuncts imply.
 };
 
 // Sources that are inner-joined under some conditions. Each nest within it is the inner side of a
@@ -213,6 +227,7 @@ struct JoinStep {
   std::vector<const Expression*> unlocked_filters;
   // Source::probe_query replaces the hash table for up to this many lookups.
   std::uint64_t max_probe_count = 0;
+  bool sorts_rows = false;  // By Join::source_order, after `filters`.
 
   std::size_t partner = 0;  // The step at the other end of an outer join.
   SourceSet nest_sources = 0;
@@ -234,17 +249,20 @@ struct Join {
   bool is_straight = false;
   bool is_modified = false;  // It reads the rows of an UPDATE or DELETE.
   bool is_correlated = false;
-  bool ignores_duplicate_rows = false;  // The consumer needs one row per value of the used columns.
   // Of the rows that agree in these sources, the consumer needs only the first.
   SourceSet distinct_sources = ~SourceSet{0};
   // An order of the rows that would spare the consumer a sort.
   std::vector<SortKey> desired_order;
   // Given that order, the consumer reads only as many rows as these add up to. Empty for all rows.
   ExpressionList row_limit;
+  bool is_row_limit_exact = false;  // Otherwise the consumer may discard rows, and read further.
 
   // Set by the analyzer.
   bool is_always_ordered = false;
   bool may_have_contradiction = false;
+  std::vector<std::uint32_t> single_row_sources;  // See find_single_row_sources().
+  // The keys of `desired_order` that can vary, if they are all columns of one inner-joined source.
+  std::vector<SortKey> source_order;
   // The order, when no statistics or parameters could change it.
   std::optional<JoinOrder> fixed_order;
 };

@@ -134,19 +134,42 @@ class RangeBuilder {
   }
 
   bool append_leaf(const Predicate& leaf, std::size_t part_index, Boxes& boxes) {
-    const KeyPart& part = index_.parts[part_index];
-    const auto append = [&](const std::optional<Interval>& interval) {
-      if (!interval) return;
+    if (leaf.kind == Predicate::Kind::kInSubquery)
+      return append_subquery_rows(*leaf.subquery, part_index, boxes);
+    if (const auto interval =
+            make_interval(leaf.kind, evaluate_operand(leaf, context_), index_.parts[part_index])) {
       boxes.resize(boxes.size() + width_);
       boxes[boxes.size() - width_ + part_index] = *interval;
-    };
-    if (leaf.kind != Predicate::Kind::kInSubquery) {
-      append(make_interval(leaf.kind, evaluate_operand(leaf, context_), part));
-      return true;
     }
-    const auto values = context_.find_subquery_values(*leaf.subquery);
-    if (!values || values->size() * width_ > kMaxIntervalCount) return false;
-    for (const Value value : *values) append(make_interval(Predicate::Kind::kEqual, value, part));
+    return true;
+  }
+
+  // The leaf of the first part that the subquery restricts stands for those of the later parts.
+  bool append_subquery_rows(const Subquery& subquery, std::size_t first_part, Boxes& boxes) {
+    const ExpressionList& keys = subquery.operand_keys;
+    const auto values = context_.find_subquery_values(subquery);
+    if (!values || values->size() / keys.size() * width_ > kMaxIntervalCount) return false;
+    absl::InlinedVector<std::pair<std::size_t, std::size_t>, 2> parts_and_columns;
+    for (std::size_t part = 0; part < width_; ++part) {
+      const auto key = std::ranges::find_if(keys, [&](const ExpressionPtr& operand) {
+        return get_slot(*operand) == source_.first_slot + index_.parts[part].column_index;
+      });
+      if (key != keys.end()) parts_and_columns.emplace_back(part, key - keys.begin());
+    }
+    if (parts_and_columns.front().first != first_part) return false;
+    for (std::size_t row = 0; row < values->size(); row += keys.size()) {
+      const std::size_t start = boxes.size();
+      boxes.resize(start + width_);
+      for (const auto& [part, column] : parts_and_columns) {
+        const auto interval =
+            make_interval(Predicate::Kind::kEqual, (*values)[row + column], index_.parts[part]);
+        if (!interval) {
+          boxes.resize(start);
+          break;
+        }
+        boxes[start + part] = *interval;
+      }
+    }
     return true;
   }
 
@@ -162,7 +185,9 @@ class RangeBuilder {
       }
       return Interval{copy_key(), copy_prefix_end(), true};
     }
-    if (kind == Kind::kIsNotNull) return make_not_null_interval(part);
+    // MariaDB derives no empty range from LIKE NULL, so its scan locks rows or starts a snapshot.
+    if (kind == Kind::kIsNotNull || (kind == Kind::kLike && operand.is_null()))
+      return make_not_null_interval(part);
     if (operand.is_null()) return std::nullopt;
     if (kind == Kind::kLike) return make_like_interval(operand.as_string(), type, part);
 

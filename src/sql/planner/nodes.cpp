@@ -73,12 +73,13 @@ void sort_and_deduplicate(SlotList& slots) {
   slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
 }
 
-Type get_assigned_type(const Expression& value) {
+ExpressionType get_assigned_type(const Expression& value) {
   const ExpressionKind kind = value.kind();
   return value.type().id != TypeId::kNull || kind == ExpressionKind::kLiteral ||
                  kind == ExpressionKind::kParameter || kind == ExpressionKind::kSubquery
              ? value.type()
-             : make_string_type(TypeId::kLongText, get_bin_collation(Charset::kBinary));
+             : ExpressionType(
+                   make_string_type(TypeId::kLongText, get_bin_collation(Charset::kBinary)));
 }
 
 std::uint64_t evaluate_row_count(const Expression& expression, EvaluationContext& context) {

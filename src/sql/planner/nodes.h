@@ -40,13 +40,15 @@ class PlanContext : public EvaluationContext {
   // `function` is an index into Plan::functions.
   virtual Value call_function(std::size_t function, const ExpressionList& arguments) = 0;
 
-  // Runs an uncorrelated IN subquery of one column, unless it has run already.
+  // Runs an uncorrelated IN subquery, unless it has run already.
   virtual void materialize_subquery(const Subquery& subquery) = 0;
-  // Its distinct values other than NULL, if it has been materialized.
+  // The values of its distinct rows without a NULL, row by row, if it has been materialized.
   virtual std::optional<std::span<const Value>> find_subquery_values(const Subquery& subquery) = 0;
 
   // The join's order with its estimates, chosen on first use.
   virtual const JoinOrder& get_estimated_order(const Join& join) = 0;
+  // True for every statement that writes.
+  virtual bool has_locking_reads() const = 0;
   virtual bool locks_rows(const Source& source) const = 0;
   virtual txn::SpaceStatistics get_table_statistics(const Source& source) = 0;
   virtual double estimate_key_count(const Source& source, const IndexOption& index,
@@ -54,6 +56,9 @@ class PlanContext : public EvaluationContext {
   // The mean number of rows with equal values in the first `part_count` parts.
   virtual double estimate_rows_per_key(const Source& source, const IndexOption& index,
                                        std::size_t part_count) = 0;
+  // The fraction of a sample of rows whose key for `part` is in one of the disjoint `ranges`.
+  virtual double estimate_selectivity(const Source& source, const KeyPart& part,
+                                      std::span<const txn::KeyRange> ranges) = 0;
   virtual std::uint64_t get_memory_limit() const = 0;
 
   // While an update's assignments run: the row's slots, and a copy of their former values.
@@ -82,7 +87,7 @@ class PlanContext : public EvaluationContext {
 
 class SlotNode final : public Expression {
  public:
-  SlotNode(Slot slot, Type type)
+  SlotNode(Slot slot, ExpressionType type)
       : Expression(ExpressionKind::kColumn, std::move(type), {}, Volatility::kPerRow),
         slot_(slot) {}
 
@@ -99,7 +104,7 @@ class SlotNode final : public Expression {
 class ParameterNode final : public Expression {
  public:
   // `rule` belongs to the plan that this node is part of.
-  ParameterNode(std::uint32_t index, Type type, ParameterRule& rule)
+  ParameterNode(std::uint32_t index, ExpressionType type, ParameterRule& rule)
       : Expression(ExpressionKind::kParameter, std::move(type)), index_(index), rule_(rule) {}
 
   Value evaluate(EvaluationContext& context) const override {
@@ -118,7 +123,8 @@ class ParameterNode final : public Expression {
 
 class SubqueryNode final : public Expression {
  public:
-  SubqueryNode(Subquery subquery, Type type, Volatility volatility, std::size_t nested_depth)
+  SubqueryNode(Subquery subquery, ExpressionType type, Volatility volatility,
+               std::size_t nested_depth)
       : Expression(ExpressionKind::kSubquery, std::move(type), {}, volatility, nested_depth),
         subquery_(std::move(subquery)) {}
 
@@ -154,7 +160,7 @@ class MatchNode final : public Expression {
 // the ON clause of an outer join, where MariaDB does not apply that rule.
 class ZeroDateNode final : public Expression {
  public:
-  explicit ZeroDateNode(const Type& type)
+  explicit ZeroDateNode(const ExpressionType& type)
       : Expression(ExpressionKind::kLiteral, type.with_nullable(true)) {}
 
   Value evaluate(EvaluationContext&) const override { return value_; }
@@ -171,7 +177,7 @@ ExpressionPtr make_quotient_node(const ExpressionPtr& slot, int guard_digit_coun
 
 class ProgramVariableNode final : public Expression {
  public:
-  ProgramVariableNode(std::uint32_t index, Type type)
+  ProgramVariableNode(std::uint32_t index, ExpressionType type)
       : Expression(ExpressionKind::kOther, std::move(type)), index_(index) {}
 
   Value evaluate(EvaluationContext& context) const override {
@@ -215,7 +221,7 @@ void sort_and_deduplicate(SlotList& slots);
 
 // The type that an assignment of `value` passes to a user variable. As in MariaDB, a computed NULL
 // is text, and only a literal one keeps a variable numeric.
-Type get_assigned_type(const Expression& value);
+ExpressionType get_assigned_type(const Expression& value);
 
 // The value of LIMIT or OFFSET. Throws error 1210 unless it is a number that is not negative.
 std::uint64_t evaluate_row_count(const Expression& expression, EvaluationContext& context);

@@ -15,6 +15,8 @@ constexpr std::size_t kMaxExhaustiveStartCount = 12;
 // How often a correlated subquery is assumed to run.
 constexpr double kAssumedRunCount = 100;
 constexpr double kMaxHashFanout = 10;
+// A cheaper join is not worth samples of its unindexed columns.
+constexpr double kMinSamplingCost = 10'000;
 constexpr double kRowsPerGroup = 4;
 constexpr double kRecursiveRowCount = 100;
 // Rows that qualify are often not spread evenly along an index, so a LIMIT saves less than its
@@ -147,20 +149,12 @@ class JoinOptimizer {
   }
 
   JoinOrder optimize() {
-    const bool tries_each_start = !join_.is_straight && join_.nest.sources.size() > 1 &&
-                                  join_.sources.size() <= kMaxExhaustiveStartCount;
-    if (!tries_each_start) consider({}, false);
-    for (const std::uint32_t source : join_.nest.sources) {
-      if (tries_each_start) consider(extend_with_source({}, source), false);
-      if (std::optional<AccessPath> path = estimators_[source].choose_ordered_path()) {
-        PartialOrder order = extend_with_path({}, source, std::move(*path));
-        if (join_.is_correlated) {
-          // An equality with the outer row restricts the rows even if this index cannot answer it.
-          order.row_count = std::min(order.row_count, extend_with_source({}, source).row_count);
-        }
-        consider(std::move(order), true);
-      }
-      if (join_.is_straight) break;
+    consider_orders();
+    if (best_cost_ > kMinSamplingCost && join_.sources.size() > 1 &&
+        !context_.has_locking_reads() &&
+        std::ranges::count_if(estimators_, &SourceEstimator::sample_filters) != 0) {
+      has_best_ = false;
+      consider_orders();
     }
     JoinOrder order = finish_order(join_, std::move(best_.steps), is_best_ordered_);
     order.row_count = best_.row_count;
@@ -169,6 +163,53 @@ class JoinOptimizer {
   }
 
  private:
+  void consider_orders() {
+    const bool tries_each_start = !join_.is_straight && join_.nest.sources.size() > 1 &&
+                                  join_.sources.size() <= kMaxExhaustiveStartCount;
+    if (!tries_each_start) consider({}, false);
+    PartialOrder single_rows;
+    if (!join_.is_straight && !join_.is_always_ordered) {
+      for (const std::uint32_t source : join_.single_row_sources)
+        single_rows = extend_with_source(single_rows, source);
+    }
+    for (const std::uint32_t source : join_.nest.sources) {
+      if (join_.sources[source].lateral_sources != 0) continue;
+      if (tries_each_start) consider(extend_with_source({}, source), false);
+      consider_ordered_path({}, source);
+      if (!is_subset(make_source_set(source), single_rows.sources)) {
+        if (single_rows.sources != 0) consider_ordered_path(single_rows, source);
+        consider_sorted_source(single_rows, source);
+      }
+      if (join_.is_straight) break;
+    }
+  }
+
+  void consider_ordered_path(const PartialOrder& prefix, std::uint32_t source) {
+    std::optional<AccessPath> path = estimators_[source].choose_ordered_path(prefix.sources);
+    if (!path) return;
+    PartialOrder order = extend_with_path(prefix, source, std::move(*path));
+    if (join_.is_correlated || prefix.sources != 0) {
+      // An equality with an earlier row restricts the rows even if this index cannot answer it.
+      order.row_count = std::min(order.row_count, extend_with_source(prefix, source).row_count);
+    }
+    consider(std::move(order), true);
+  }
+
+  // Sorts one source's rows, so that a LIMIT spares the other sources most of their lookups.
+  void consider_sorted_source(const PartialOrder& prefix, std::uint32_t source) {
+    const std::vector<SortKey>& keys = join_.source_order;
+    if (keys.empty() || join_.row_limit.empty() || context_.has_locking_reads() ||
+        !join_.sources[source].has_slot(*get_slot(*keys.front().expression)) ||
+        is_subset(join_.nest.all_sources, prefix.sources | make_source_set(source))) {
+      return;
+    }
+    PartialOrder order =
+        extend_with_path(prefix, source, estimators_[source].choose_path(prefix.sources));
+    order.steps.back().sorts_rows = true;
+    order.setup_cost += std::exchange(order.loop_cost, 0) + order.row_count * kSortCost;
+    consider(std::move(order), true);
+  }
+
   void consider(PartialOrder order, bool is_ordered) {
     complete_nest(join_.nest, order);
     is_ordered |= join_.is_always_ordered;
@@ -210,7 +251,9 @@ class JoinOptimizer {
     };
     std::optional<PartialOrder> best;
     for (const std::uint32_t source : nest.sources) {
-      if (is_subset(make_source_set(source), prefix.sources)) continue;
+      if (is_subset(make_source_set(source), prefix.sources) ||
+          !is_subset(join_.sources[source].lateral_sources, prefix.sources))
+        continue;
       if (join_.is_straight && (best || (outer_join != nest.outer_joins.end() &&
                                          outer_join->all_sources < make_source_set(source)))) {
         break;

@@ -30,7 +30,9 @@ struct TableReference {
   std::uint8_t access = 0;  // TableAccess bits.
   ReadLock lock = ReadLock::kNone;
   txn::LockWait wait = txn::LockWait::kWait;
-  bool is_in_materialized_table = false;  // By the rules of MariaDB.
+  bool is_in_materialized_table = false;      // By the rules of MariaDB.
+  std::vector<bool> selected_leaves;          // See Partitioning. Empty without a PARTITION clause.
+  std::vector<std::uint8_t> column_accesses;  // TableAccess bits, of the columns that are named.
 };
 
 // What a plan assumes about a stored function.
@@ -41,7 +43,7 @@ struct FunctionSignature {
            has_side_effects == other.has_side_effects;
   }
 
-  Type return_type;
+  ExpressionType return_type;
   std::size_t parameter_count = 0;
   bool is_deterministic = false;
   bool has_side_effects = false;  // It may write or lock, also through other routines.
@@ -94,6 +96,7 @@ struct WriteTarget {
   std::vector<std::uint32_t> early_default_columns;
   RowDecoder decoder;  // Of all columns.
   std::optional<std::uint32_t> auto_increment_column;
+  ExpressionPtr partition_leaf;  // Null without partitions. It is NULL if the row has none.
 };
 
 struct ColumnAssignment {
@@ -130,7 +133,7 @@ struct InsertPlan {
     };
 
     ast::FileFormat format;
-    Type field_type;
+    ExpressionType field_type;
     std::vector<Field> fields;
     std::vector<ColumnAssignment> assignments;
   };
@@ -141,8 +144,8 @@ struct InsertPlan {
   std::vector<std::uint32_t> omitted_columns;  // Without the generated ones.
   std::size_t row_count = 0;
   std::vector<Cell> cells;  // Row by row.
-  Type integer_constant_type;
-  Type string_constant_type;
+  ExpressionType integer_constant_type;
+  ExpressionType string_constant_type;
 
   QueryPtr query;
   // The query's outputs after `columns` hold these slots, for `on_duplicate_key`.
@@ -184,6 +187,7 @@ struct Plan {
   bool is_cacheable = true;
   // A move can interrupt such a statement until its end, so its rows must not be sent earlier.
   bool changes_named_locks = false;
+  bool changes_sequences = false;
   std::optional<std::uint32_t> lock_timeout_seconds;  // FOR UPDATE WAIT n
   // Unless empty, the plan applies only to sessions in this database.
   std::string session_database;

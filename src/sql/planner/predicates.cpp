@@ -108,7 +108,7 @@ class PredicateExtractor {
         return extract_list(arguments,
                             static_cast<const RowInExpression&>(condition).get_column_count());
       case ExpressionKind::kLike:
-        if (!arguments[0]->type().is_string() || arguments[0]->type().is_uuid())
+        if (!arguments[0]->type().is_string() || arguments[0]->type().is_fixed_binary())
           return std::nullopt;
         return make_leaf(Kind::kLike, *arguments[0], arguments[1].get());
       case ExpressionKind::kIsNull:
@@ -231,10 +231,16 @@ class PredicateExtractor {
   }
 
   std::optional<Predicate> extract_subquery(const Subquery& subquery) const {
-    if (subquery.operand_keys.size() != 1 || subquery.query->is_correlated()) return std::nullopt;
-    auto leaf = make_leaf(Kind::kInSubquery, *subquery.operand_keys.front(), nullptr);
-    if (leaf) leaf->subquery = &subquery;
-    return leaf;
+    // MariaDB's UPDATE and DELETE lock every row that they compare with a row subquery.
+    if (subquery.query->is_correlated() || (subquery.operand_keys.size() > 1 && join_.is_modified))
+      return std::nullopt;
+    Junction columns(Kind::kAnd);
+    for (const ExpressionPtr& key : subquery.operand_keys) {
+      auto leaf = make_leaf(Kind::kInSubquery, *key, nullptr);
+      if (leaf) leaf->subquery = &subquery;
+      columns.add(std::move(leaf));
+    }
+    return columns.finish();
   }
 
   std::optional<Predicate> make_leaf(Kind kind, const Expression& column,
@@ -297,6 +303,11 @@ Dependencies find_dependencies(const Expression& expression, const Join& join) {
     dependencies.has_outer_slots = true;
   });
   return dependencies;
+}
+
+bool is_comparison(ExpressionKind kind) {
+  return (kind >= ExpressionKind::kEqual && kind <= ExpressionKind::kIn) ||
+         kind == ExpressionKind::kIsNull || kind == ExpressionKind::kIsNotNull;
 }
 
 std::optional<Predicate> extract_predicate(const Expression& condition, const Join& join,

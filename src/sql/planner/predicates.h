@@ -13,6 +13,9 @@ struct Dependencies {
 
 Dependencies find_dependencies(const Expression& expression, const Join& join);
 
+// Whether such a node compares its operands, or tests one for NULL. LIKE does neither.
+bool is_comparison(ExpressionKind kind);
+
 // What `condition` implies about the columns of one source, if anything.
 std::optional<Predicate> extract_predicate(const Expression& condition, const Join& join,
                                            std::size_t source_index);

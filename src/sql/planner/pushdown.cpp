@@ -46,7 +46,7 @@ std::optional<ColumnCondition> match_condition(const Expression& condition, cons
   const ExpressionList& arguments = condition.arguments();
   const std::optional<Slot> slot = get_slot(*arguments.front());
   // The constants of these types have been converted in a way that cannot be repeated.
-  const Type& type = arguments.front()->type();
+  const ExpressionType& type = arguments.front()->type();
   if (!slot || !source.has_slot(*slot) || type.has_members() || type.id == TypeId::kYear ||
       !std::all_of(arguments.begin() + 1, arguments.end(), [](const ExpressionPtr& argument) {
         return argument->is_statement_constant();

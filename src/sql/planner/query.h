@@ -43,6 +43,12 @@ struct ComputedSlot {
 struct AggregateSlot {
   AggregatePtr aggregate;
   Slot slot = 0;
+
+  bool is_extremum() const {
+    return aggregate->kind() == AggregateKind::kMinimum ||
+           aggregate->kind() == AggregateKind::kMaximum;
+  }
+  bool ignores_duplicates() const { return aggregate->is_distinct() || is_extremum(); }
 };
 
 struct WindowFunction {
@@ -89,6 +95,7 @@ struct QueryBlock final : Query {
   std::vector<AggregateSlot> aggregates;
   // If every aggregate is MIN or MAX: for each, the join, with its extreme row desired first.
   std::deque<Join> extremum_joins;
+  bool counts_table_rows = false;  // Every aggregate is the number of rows in the only table.
 
   std::vector<ComputedSlot> computed_before_having;
   ExpressionPtr having;
@@ -189,6 +196,7 @@ struct FulltextSearch {
   Slot row_key_slot = 0;
   ExpressionPtr pattern;  // In the character set of the indexed columns.
   bool is_boolean_mode = false;
+  bool expands_query = false;
   // The searched columns, if no index has them. `table`, `index` and `row_key_slot` are then
   // unused.
   ExpressionList unindexed_columns;

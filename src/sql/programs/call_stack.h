@@ -14,7 +14,7 @@ namespace tenantdb::sql {
 // As in MariaDB, OPEN reads the whole result.
 struct CursorState {
   bool is_open = false;
-  std::vector<Type> types;
+  std::vector<ExpressionType> types;
   std::string rows;                       // From append_value().
   std::optional<std::uint64_t> rows_key;  // CallState caches it here.
   std::size_t fetched_bytes = 0;

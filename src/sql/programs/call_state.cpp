@@ -43,19 +43,19 @@ void require_format_version(std::uint32_t version) {
 }
 
 // Unlike a column's type, that of a marker or a result has a coercibility of its own.
-std::string encode_type(const Type& type) {
+std::string encode_type(const ExpressionType& type) {
   std::string bytes(1, static_cast<char>(type.coercibility));
   append_type(bytes, type.with_nullable(true));
   return bytes;
 }
 
-Type decode_type(std::string_view bytes) {
+ExpressionType decode_type(std::string_view bytes) {
   if (bytes.empty()) {
     throw_invalid_state("its state has an empty type");
   }
   const auto coercibility = static_cast<Coercibility>(bytes.front());
   bytes.remove_prefix(1);
-  Type type = read_type(bytes).with_nullable(true);
+  ExpressionType type = read_type(bytes).with_nullable(true);
   type.coercibility = coercibility;
   return type;
 }
@@ -64,7 +64,7 @@ std::string encode_source(const ProgramSource& source) {
   EncodedCall::Source output;
   output.set_definition(encode_program(*source.definition));
   output.set_database(source.database);
-  for (const Type& type : source.variable_types) {
+  for (const ExpressionType& type : source.variable_types) {
     output.add_variable_types(encode_type(type));
   }
   output.mutable_marker_variables()->Assign(source.marker_variables.begin(),
@@ -88,7 +88,7 @@ ProgramSource decode_source(std::string_view bytes) {
 // Both leave the rows to the caller.
 void encode_cursor(const CursorState& state, EncodedCall::Cursor& output) {
   output.set_is_open(state.is_open);
-  for (const Type& type : state.types) {
+  for (const ExpressionType& type : state.types) {
     output.add_types(encode_type(type));
   }
   output.set_fetched_bytes(state.fetched_bytes);

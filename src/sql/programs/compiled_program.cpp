@@ -33,7 +33,8 @@ bool reads_statement_inputs(const ast::Expression& node) {
 bool needs_statement(const ast::Expression& node) {
   using enum ast::ExpressionKind;
   if (const auto* call = node.try_as<ast::Call>()) {
-    return is_stored_call(*call) || std::ranges::count(kSessionFunctions, call->name) != 0 ||
+    return is_stored_call(*call) || call->sequence != nullptr ||
+           std::ranges::count(kSessionFunctions, call->name) != 0 ||
            (call->name == "last_insert_id" && !call->arguments.empty());
   }
   return std::ranges::count(std::array{kLiteral, kProgramVariable, kCast, kCollate, kRow},
@@ -100,11 +101,11 @@ void CompiledProgram::add_variable(std::uint32_t index, CatalogCache& catalog) {
   if (index < source_.variable_types.size()) {
     return;
   }
-  Type type;
+  ExpressionType type;
   if (variable.role == Role::kNewColumn || variable.role == Role::kOldColumn) {
     row_variables_.push_back(
         {index, get_row_column(*table_, variable), variable.role == Role::kNewColumn});
-    type = table_->columns[row_variables_.back().column].type;
+    type = ExpressionType(table_->columns[row_variables_.back().column].type);
   } else if (const ast::Column* anchor = variable.anchor) {
     const QualifiedName name{
         anchor->table.database.empty() ? source_.database : std::string(anchor->table.database),
@@ -118,7 +119,7 @@ void CompiledProgram::add_variable(std::uint32_t index, CatalogCache& catalog) {
       throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'", anchor->name,
                   name.name);
     }
-    type = table->definition->columns[*column].type;
+    type = ExpressionType(table->definition->columns[*column].type);
   } else {
     type = make_declared_type(variable.type, *get_definition().database_collation, variable.name);
   }

@@ -44,7 +44,7 @@ class CompiledProgram {
   const TableDefinitionPtr& get_table() const { return table_; }
   const ast::Program& get_syntax() const { return syntax_; }
   const Code& get_code(std::size_t index) const { return code_[index]; }
-  const std::vector<Type>& get_variable_types() const { return source_.variable_types; }
+  const std::vector<ExpressionType>& get_variable_types() const { return source_.variable_types; }
   const std::vector<RowVariable>& get_row_variables() const { return row_variables_; }
   // Whether Code::direct_expressions are valid with these settings.
   bool matches_settings(const SystemVariables& variables, SqlMode sql_mode) const;

@@ -78,8 +78,8 @@ void set_sql_state(Condition& condition, std::string_view sql_state) {
   }
 }
 
-void set_condition_item(Condition& condition, DiagnosticsItem item, Value value, const Type& type,
-                        const ConversionContext& context) {
+void set_condition_item(Condition& condition, DiagnosticsItem item, Value value,
+                        const ExpressionType& type, const ConversionContext& context) {
   const std::string_view name = get_keyword(ast::kDiagnosticsItemKeywords, item);
   const auto reject_value = [name](std::string_view text) {
     throw_error(ErrorNumber::kWrongValueForVariable,

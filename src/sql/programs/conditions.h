@@ -17,8 +17,8 @@ std::optional<std::uint32_t> find_handler(const ast::Program& program, std::uint
 // Gives `condition` the SQLSTATE, and the severity and error number that follow from it.
 void set_sql_state(Condition& condition, std::string_view sql_state);
 // Throws SqlError if `value` is not valid for the item.
-void set_condition_item(Condition& condition, DiagnosticsItem item, Value value, const Type& type,
-                        const ConversionContext& context);
+void set_condition_item(Condition& condition, DiagnosticsItem item, Value value,
+                        const ExpressionType& type, const ConversionContext& context);
 // The value may refer to `condition`.
 TypedValue get_condition_item(const Condition& condition, DiagnosticsItem item);
 

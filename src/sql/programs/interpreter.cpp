@@ -17,6 +17,13 @@ using StepKind = StepRunner::StepKind;
 constexpr std::uint32_t kMaxInstructionCount = 1 << 20;
 constexpr std::size_t kMinAdmittedBytes = 1024;
 
+// In MariaDB, the other instructions add their error to the conditions of the last such one.
+bool is_separate_statement(Operation operation) {
+  return operation != Operation::kFetch && operation != Operation::kCloseCursor &&
+         operation != Operation::kJump && operation != Operation::kDeclareCursor &&
+         operation != Operation::kEndHandler;
+}
+
 StepKind get_step_kind(const ast::Instruction& instruction, const ast::Statement& statement) {
   if (instruction.may_send_rows) {
     return StepKind::kOther;
@@ -39,7 +46,7 @@ StepKind get_step_kind(const ast::Instruction& instruction, const ast::Statement
 }
 
 Value convert_value(const CompiledProgram& program, std::uint32_t variable_index, Value value,
-                    const Type& type, const ConversionContext& context) {
+                    const ExpressionType& type, const ConversionContext& context) {
   return convert_for_assignment(value, type, program.get_variable_types()[variable_index],
                                 {program.get_syntax().variables[variable_index].name, 0}, context);
 }
@@ -151,6 +158,7 @@ Interpreter::Status Interpreter::execute_instruction(Activation& activation,
                                                      const ast::Instruction& instruction,
                                                      const Code& code) {
   std::uint32_t next_position = activation.position + 1;
+  keeps_conditions_ = keeps_conditions_ && !is_separate_statement(instruction.operation);
   switch (instruction.operation) {
     case Operation::kStatement:
       run_step(code, [&] { return &execute_statement(code, steps_.get_sink()); });
@@ -171,7 +179,7 @@ Interpreter::Status Interpreter::execute_instruction(Activation& activation,
       next_position = instruction.destination;
       break;
     case Operation::kJumpUnless:
-      evaluate_expressions(code, [&](std::size_t, Value value, const Type& type) {
+      evaluate_expressions(code, [&](std::size_t, Value value, const ExpressionType& type) {
         if (value.is_null() || !to_boolean(value, type, evaluation_)) {
           next_position = instruction.destination;
         }
@@ -217,7 +225,7 @@ Interpreter::Status Interpreter::execute_instruction(Activation& activation,
 
 void Interpreter::assign_variables(Activation& activation, const ast::Instruction& instruction,
                                    const Code& code) {
-  const auto assign_targets = [&](std::size_t, Value value, const Type& type) {
+  const auto assign_targets = [&](std::size_t, Value value, const ExpressionType& type) {
     for (const ast::VariableTarget& target : instruction.targets) {
       store_variable(activation, *target.index, value, type);
     }
@@ -227,9 +235,10 @@ void Interpreter::assign_variables(Activation& activation, const ast::Instructio
   }
   const std::uint32_t index = *instruction.targets.front().index;
   try {
-    evaluate_expressions(code, assign_targets, [&](std::size_t, Value value, const Type& type) {
-      return convert_for_variable(activation, index, value, type);
-    });
+    evaluate_expressions(code, assign_targets,
+                         [&](std::size_t, Value value, const ExpressionType& type) {
+                           return convert_for_variable(activation, index, value, type);
+                         });
   } catch (const StorageError&) {
     throw;  // The instruction may run again on another owner.
   } catch (const SqlError& error) {
@@ -243,11 +252,11 @@ void Interpreter::assign_variables(Activation& activation, const ast::Instructio
 void Interpreter::assign_return_value(const ProgramDefinition& function, const Code& code) {
   evaluate_expressions(
       code,
-      [&](std::size_t, Value value, const Type& type) {
+      [&](std::size_t, Value value, const ExpressionType& type) {
         return_value_.assign(convert_for_assignment(value, type, function.return_type,
                                                     {function.name}, make_assignment_context()));
       },
-      [](std::size_t, Value value, const Type& type) {
+      [](std::size_t, Value value, const ExpressionType& type) {
         return TypedValue{value, type};
       });
   context_.get_progress().diagnostics.clear();  // Only its own warnings reach the caller.
@@ -300,13 +309,13 @@ ConversionContext Interpreter::make_assignment_context() const {
 }
 
 TypedValue Interpreter::convert_for_variable(const Activation& activation, std::uint32_t index,
-                                             Value value, const Type& type) const {
+                                             Value value, const ExpressionType& type) const {
   return {convert_value(*activation.program, index, value, type, make_assignment_context()),
           activation.program->get_variable_types()[index]};
 }
 
 void Interpreter::store_variable(Activation& activation, std::uint32_t index, Value value,
-                                 const Type& type) {
+                                 const ExpressionType& type) {
   try {
     value = convert_value(*activation.program, index, value, type, make_assignment_context());
   } catch (const SqlError&) {
@@ -323,7 +332,8 @@ void Interpreter::store_variable(Activation& activation, std::uint32_t index, Va
   }
 }
 
-void Interpreter::store_target(const ast::VariableTarget& target, Value value, const Type& type) {
+void Interpreter::store_target(const ast::VariableTarget& target, Value value,
+                               const ExpressionType& type) {
   if (target.index) {
     store_variable(get_activation(), *target.index, value, type);
   } else {
@@ -353,7 +363,7 @@ const ExecutionResult& Interpreter::execute_statement(const Code& code, ResultSi
 
 std::uint32_t Interpreter::select_branch(const ast::Instruction& instruction, const Code& code) {
   std::uint32_t destination = 0;
-  evaluate_expressions(code, [&](std::size_t, Value index, const Type&) {
+  evaluate_expressions(code, [&](std::size_t, Value index, const ExpressionType&) {
     if (index.is_null()) {
       throw_error(ErrorNumber::kCaseNotFound, "Case not found for CASE statement");
     }
@@ -381,7 +391,7 @@ void Interpreter::select_into(const ast::Instruction& instruction, const Code& c
       } else {
         result_.affected_rows = 1;
       }
-      convert_results([&](std::size_t index, Value value, const Type& type) {
+      convert_results([&](std::size_t index, Value value, const ExpressionType& type) {
         const std::optional<std::uint32_t> variable = instruction.targets[index].index;
         return variable ? convert_for_variable(get_activation(), *variable, value, type)
                         : TypedValue{value, type};

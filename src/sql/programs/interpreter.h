@@ -65,9 +65,9 @@ class Interpreter {
  private:
   using Code = CompiledProgram::Code;
   // It receives the index of an expression, its value and its type.
-  using ValueVisitor = absl::FunctionRef<void(std::size_t, Value, const Type&)>;
+  using ValueVisitor = absl::FunctionRef<void(std::size_t, Value, const ExpressionType&)>;
   // It converts a value to the type of what takes it; the arguments are those of a ValueVisitor.
-  using ValueConverter = absl::FunctionRef<TypedValue(std::size_t, Value, const Type&)>;
+  using ValueConverter = absl::FunctionRef<TypedValue(std::size_t, Value, const ExpressionType&)>;
 
   // interpreter.cpp
   Activation& get_activation() { return *stack_.activations.back(); }
@@ -87,9 +87,10 @@ class Interpreter {
   void convert_results(ValueConverter convert);
   ConversionContext make_assignment_context() const;
   TypedValue convert_for_variable(const Activation& activation, std::uint32_t index, Value value,
-                                  const Type& type) const;
-  void store_variable(Activation& activation, std::uint32_t index, Value value, const Type& type);
-  void store_target(const ast::VariableTarget& target, Value value, const Type& type);
+                                  const ExpressionType& type) const;
+  void store_variable(Activation& activation, std::uint32_t index, Value value,
+                      const ExpressionType& type);
+  void store_target(const ast::VariableTarget& target, Value value, const ExpressionType& type);
   void run_step(const Code& code, StepRunner::StepBody body);
   const ExecutionResult& execute_statement(const Code& code, ResultSink& sink,
                                            bool are_warnings_errors = false);
@@ -127,6 +128,8 @@ class Interpreter {
   bool allows_direct_ = false;
   std::uint32_t instruction_count_ = 0;  // Since the last step.
   std::optional<Condition> error_;       // The current instruction has failed with it.
+  // Whether the next error is added to the last conditions, as no statement has run since them.
+  bool keeps_conditions_ = false;
   ExecutionResult result_;
   OwnedValue return_value_;
 };

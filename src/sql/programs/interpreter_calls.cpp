@@ -82,10 +82,10 @@ void Interpreter::call_procedure(const ast::Instruction& instruction, const Code
     };
     evaluate_expressions(
         code,
-        [&](std::size_t index, Value value, const Type& type) {
+        [&](std::size_t index, Value value, const ExpressionType& type) {
           store_variable(*callee, static_cast<std::uint32_t>(index), get_input(index, value), type);
         },
-        [&](std::size_t index, Value value, const Type& type) {
+        [&](std::size_t index, Value value, const ExpressionType& type) {
           return convert_for_variable(*callee, static_cast<std::uint32_t>(index),
                                       get_input(index, value), type);
         });
@@ -99,6 +99,7 @@ void Interpreter::return_to_caller() {
   const std::unique_ptr<Activation> callee = std::move(stack_.activations.back());
   stack_.activations.pop_back();
   enter_activation();
+  keeps_conditions_ = false;
   // The conditions that the callee has left count as those of the CALL statement.
   if (callee->diagnostics_version != stack_.diagnostics_version) {
     context_.get_diagnostics() = context_.get_progress().diagnostics;
@@ -121,7 +122,7 @@ void Interpreter::assign_out_parameters(const Activation& callee) {
       continue;
     }
     const Value value = callee.variables[index].get();
-    const Type& type = callee.program->get_variable_types()[index];
+    const ExpressionType& type = callee.program->get_variable_types()[index];
     const ast::Expression& argument = *caller.get_instruction().expressions[index];
     const auto* variable = argument.try_as<ast::ProgramVariable>();
     if (variable == nullptr) {

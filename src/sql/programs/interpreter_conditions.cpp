@@ -8,7 +8,10 @@ namespace tenantdb::sql {
 void Interpreter::handle_conditions(std::uint32_t position) {
   const std::optional<Condition> error = std::exchange(error_, std::nullopt);
   Diagnostics& conditions = context_.get_progress().diagnostics;
-  conditions = std::exchange(context_.get_diagnostics(), {});
+  Diagnostics raised = std::exchange(context_.get_diagnostics(), {});
+  if (!std::exchange(keeps_conditions_, true) || !error || raised.count() != 0) {
+    conditions = std::move(raised);
+  }
   ++stack_.diagnostics_version;
   if (!error) {
     // As in MariaDB, the last warning that has a handler decides.
@@ -25,6 +28,14 @@ void Interpreter::handle_conditions(std::uint32_t position) {
     if (stack_.activations.size() == 1) {
       throw UnhandledError(error->number, error->message, error->signal_items);
     }
+    // Of a procedure's errors, only the one that ends it reaches its caller.
+    const Diagnostics callee_conditions = std::exchange(conditions, {});
+    for (const Condition& condition : callee_conditions.conditions()) {
+      if (condition.severity != Severity::kError) {
+        conditions.add(condition);
+      }
+    }
+    conditions.add(*error);
     stack_.activations.pop_back();
     position = get_activation().position;
   }
@@ -75,11 +86,20 @@ void Interpreter::signal_condition(const ast::Instruction& instruction, const Co
     set_sql_state(condition, instruction.sql_state);
   }
   if (code.statement != nullptr) {
-    evaluate_expressions(code, [&](std::size_t index, Value value, const Type& type) {
+    evaluate_expressions(code, [&](std::size_t index, Value value, const ExpressionType& type) {
       set_condition_item(condition, instruction.items[index], value, type, evaluation_);
     });
   }
   Diagnostics& raised = context_.get_diagnostics();
+  // As in MariaDB, the other warnings of the statement that started the handler remain.
+  if (is_resignal && handlers.back().diagnostics_version == stack_.diagnostics_version) {
+    const Condition& handled = handlers.back().condition;
+    for (const Condition& earlier : context_.get_progress().diagnostics.conditions()) {
+      if (earlier.number != handled.number || earlier.message != handled.message) {
+        raised.add(earlier);
+      }
+    }
+  }
   if (is_resignal && !instruction.sql_state.empty()) {
     raised.add(handlers.back().condition);
   }
@@ -96,7 +116,7 @@ void Interpreter::read_diagnostics(const ast::Instruction& instruction, const Co
   const std::vector<Condition> conditions = progress.diagnostics.conditions();
   const Condition* condition = nullptr;
   if (code.statement != nullptr) {
-    evaluate_expressions(code, [&](std::size_t, Value value, const Type& type) {
+    evaluate_expressions(code, [&](std::size_t, Value value, const ExpressionType& type) {
       const __int128 number = value.is_null() ? 0 : to_integer(value, type, evaluation_);
       if (number >= 1 && number <= conditions.size()) {
         condition = &conditions[static_cast<std::size_t>(number - 1)];

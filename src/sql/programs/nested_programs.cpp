@@ -158,7 +158,7 @@ class StoredTriggerCaller final : public TriggerCaller {
 
 FunctionSignature make_signature(ProgramCache& programs, const ProgramPtr& function) {
   const ProgramDefinition& definition = function->get_definition();
-  return {definition.return_type, function->get_syntax().parameter_count,
+  return {ExpressionType(definition.return_type), function->get_syntax().parameter_count,
           definition.is_deterministic, programs.get_dependencies(function).has_side_effects};
 }
 

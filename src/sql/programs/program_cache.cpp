@@ -94,7 +94,7 @@ ProgramPtr ProgramCache::get_routine(ProgramKind kind, std::string_view database
     throw_not_supported(fmt::format("function {}", name));
   }
   if (!database.empty()) {
-    require_routine_privilege(catalog_, invoker, kExecutePrivilege, database, name,
+    require_routine_privilege(catalog_, invoker, kExecutePrivilege, kind, database, name,
                               routine ? &routine->get_definition() : nullptr);
   }
   if (routine == nullptr) {
@@ -141,7 +141,8 @@ class ProgramCache::DependencySearch {
     };
     has_side_effects_ |= syntax.has_side_effects;
     for (const ast::Call* call : syntax.function_calls) {
-      has_side_effects_ |= changes_named_locks(*call);
+      has_side_effects_ |=
+          changes_named_locks(*call) || (call->sequence && call->name != "lastval");
       if (is_stored_call(*call)) {
         add_routine(ProgramKind::kFunction, qualify(call->database.value_or(""), call->name));
       }

@@ -42,6 +42,26 @@ bool is_constant_assignment(const ast::VariableAssignment& assignment) {
          assignment.value->kind == ast::ExpressionKind::kLiteral;
 }
 
+bool is_prefix_assignment(const ast::VariableAssignment& assignment) {
+  return assignment.type == ast::VariableAssignment::Type::kSystemVariable &&
+         assignment.name != "autocommit";
+}
+
+// Those of SET and DO.
+std::vector<const ast::Expression*> list_evaluated_expressions(const ast::Statement& statement) {
+  std::vector<const ast::Expression*> expressions;
+  if (const auto* command = statement.try_as<ast::Do>()) {
+    expressions.assign(command->expressions.begin(), command->expressions.end());
+  } else if (const auto* set = statement.try_as<ast::Set>()) {
+    for (const ast::VariableAssignment& assignment : set->assignments) {
+      if (assignment.value != nullptr) {
+        expressions.push_back(assignment.value);
+      }
+    }
+  }
+  return expressions;
+}
+
 // These would let prepared statements run each other, and only a query can request a file.
 bool is_preparable(const ast::Statement& statement) {
   if (const auto* set = statement.try_as<ast::SetStatement>()) {
@@ -56,7 +76,8 @@ bool is_table_command(const ast::Statement& statement) {
   constexpr std::array kKinds{Kind::kAlterTable,  Kind::kCreateTable,  Kind::kCreateView,
                               Kind::kDropTable,   Kind::kLockTables,   Kind::kMaintainTable,
                               Kind::kRenameTable, Kind::kTruncateTable};
-  return std::ranges::count(kKinds, statement.kind) != 0;
+  const auto* flush = statement.try_as<ast::Flush>();
+  return std::ranges::count(kKinds, statement.kind) != 0 || (flush && flush->has_table_names);
 }
 
 // Whether the statement ends in one commit whose outcome holds all that its stored functions
@@ -127,6 +148,27 @@ void copy_new_assignments(const SystemVariables& before, const SystemVariables& 
 const ExecutionResult& Dispatcher::run_text(std::string_view text,
                                             std::span<const Value> parameters,
                                             std::string_view* remaining_text, ResultSink& sink) {
+  if (!context_.get_variables().is_profiling) [[likely]] {
+    return parse_and_run(text, parameters, remaining_text, sink);
+  }
+  const TimePoint start_time = context_.get_runtime().now();
+  const ExecutionResult& result = parse_and_run(text, parameters, remaining_text, sink);
+  text.remove_suffix(remaining_text != nullptr ? remaining_text->size() : 0);
+  if (context_.get_variables().is_profiling && !context_.get_frame().reads_profiles) {
+    const Charset charset = context_.get_client_charset();
+    context_.get_profiles().add_profile(
+        convert_charset(get_prefix(text, ProfileHistory::kMaxTextLength, charset), charset,
+                        Charset::kUtf8mb4, context_.get_arena())
+            .text,
+        context_.get_runtime().now() - start_time);
+  }
+  return result;
+}
+
+const ExecutionResult& Dispatcher::parse_and_run(std::string_view text,
+                                                 std::span<const Value> parameters,
+                                                 std::string_view* remaining_text,
+                                                 ResultSink& sink) {
   const Dialect dialect = context_.get_dialect();
   if (normalize_statement(text, dialect, context_.get_arena(), normalized_) &&
       (remaining_text != nullptr || normalized_.remaining_text.empty()) &&
@@ -170,6 +212,16 @@ PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSin
     throw_error(ErrorNumber::kTooManyParameters,
                 "Prepared statement contains too many placeholders");
   }
+  describe_statement(statement, sink);
+  return {std::string(text),
+          std::string(context_.get_default_database()),
+          context_.get_sql_mode().flags,
+          statement.parameter_count,
+          get_default_collation(context_.get_client_charset()).id,
+          context_.get_connection_collation().id};
+}
+
+void Dispatcher::describe_statement(const ast::Statement& statement, ResultSink* sink) {
   if (is_run_by_executor(statement)) {
     const StatementContext context = context_.make_statement_context();
     const std::vector<ResultColumn> columns = context_.get_executor().describe(statement, context);
@@ -180,16 +232,32 @@ PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSin
     describe_maintenance(context_, statement.as<ast::MaintainTable>(), *sink);
   } else if (sink != nullptr && statement.kind == Kind::kShow) {
     describe_show(context_, statement.as<ast::Show>(), *sink);
+  } else if (const auto* prefixed = statement.try_as<ast::SetStatement>()) {
+    describe_with_variables(*prefixed, sink);
+  }
+  for (const ast::Expression* expression : list_evaluated_expressions(statement)) {
+    context_.get_executor().resolve_expression(*expression, context_.make_statement_context());
   }
   if (is_table_command(statement)) {
     context_.note_table_use();
   }
-  return {std::string(text),
-          std::string(context_.get_default_database()),
-          context_.get_sql_mode().flags,
-          statement.parameter_count,
-          get_default_collation(context_.get_client_charset()).id,
-          context_.get_connection_collation().id};
+}
+
+// A preparation must have no effect, so it applies only the assignments of literals.
+void Dispatcher::describe_with_variables(const ast::SetStatement& statement, ResultSink* sink) {
+  const absl::Cleanup restore_variables = [&, variables = context_.get_variables()] {
+    context_.change_settings().variables = variables;
+    context_.get_prefix_values().clear();
+  };
+  if (statement.statement->kind != Kind::kSetStatement) {
+    for (const ast::VariableAssignment& assignment : statement.assignments) {
+      if (is_prefix_assignment(assignment) && is_constant_assignment(assignment)) {
+        assign_variables(context_, {&assignment, 1}, {}, /*is_prefix=*/true);
+      }
+    }
+    context_.apply_limits();
+  }
+  describe_statement(*statement.statement, sink);
 }
 
 const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement,
@@ -334,6 +402,8 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
       return;
     case Kind::kDropTable:
       return drop_tables(context_, statement.as<ast::DropTable>());
+    case Kind::kDefineSequence:
+      return define_sequence(context_, statement.as<ast::DefineSequence>());
     case Kind::kDefineProgram:
       return define_program(context_, statement.as<ast::DefineProgram>());
     case Kind::kDropProgram:
@@ -350,6 +420,8 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
       return alter_users(context_, statement.as<ast::AlterUser>());
     case Kind::kDropUser:
       return drop_users(context_, statement.as<ast::DropUser>());
+    case Kind::kRenameUser:
+      return rename_users(context_, statement.as<ast::RenameUser>());
     case Kind::kGrant:
       return change_grants(context_, statement.as<ast::Grant>());
     default:
@@ -368,8 +440,7 @@ const ExecutionResult& Dispatcher::run_with_variables(const ast::SetStatement& s
     return run_with_variables(*inner, parameters, sink);
   }
   for (const ast::VariableAssignment& assignment : statement.assignments) {
-    if (assignment.type != ast::VariableAssignment::Type::kSystemVariable ||
-        assignment.name == "autocommit") {
+    if (!is_prefix_assignment(assignment)) {
       throw_not_supported("this assignment in SET STATEMENT");
     }
   }
@@ -450,7 +521,8 @@ const ExecutionResult& Dispatcher::run_named(const ast::Execute& statement, Resu
     if (value.kind() == ValueKind::kDatetime) {
       const std::int64_t local = *to_datetime(value, type, context_.make_conversion_context());
       value = type.id == TypeId::kDate ? Value::from_date(local) : Value::from_datetime(local);
-    } else if (!value.is_null() && type.is_uuid()) {
+    } else if (!value.is_null() && type.is_fixed_binary() &&
+               type.collation->fixed_binary == &kUuidType) {
       value = Value::from_uuid(value.as_string());
     } else if (!value.is_null() && type.has_collation()) {
       // A parameter has no collation of its own: its text is in the client's character set.

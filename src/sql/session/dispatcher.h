@@ -31,6 +31,9 @@ class Dispatcher {
   PreparedStatement prepare_statement(std::string_view text, ResultSink* sink);
 
  private:
+  // Resolves the statement's names, and sends its columns to `sink` unless that is null.
+  void describe_statement(const ast::Statement& statement, ResultSink* sink);
+  void describe_with_variables(const ast::SetStatement& statement, ResultSink* sink);
   const ExecutionResult& run_with_variables(const ast::SetStatement& statement,
                                             std::span<const Value> parameters, ResultSink& sink);
   const ExecutionResult& run_named(const ast::Execute& statement, ResultSink& sink);
@@ -38,6 +41,8 @@ class Dispatcher {
                    ResultSink& sink);
   void request_anonymous_program(const ast::Statement& statement,
                                  std::span<const Value> parameters);
+  const ExecutionResult& parse_and_run(std::string_view text, std::span<const Value> parameters,
+                                       std::string_view* remaining_text, ResultSink& sink);
   void run_schema_change(const ast::Statement& statement);
   void prepare_named(const ast::Prepare& statement);
   PreparedStatement prepare_source(const ast::Expression& source);

@@ -13,7 +13,7 @@ struct ProgramSource {
   std::string database;
   // The types of its first variables, which are not derived from their declarations. It covers at
   // least the `?` markers.
-  std::vector<Type> variable_types;
+  std::vector<ExpressionType> variable_types;
   // One entry for each marker: the user variable that EXECUTE has passed for it, or else empty.
   std::vector<std::string> marker_variables;
   // The client has bound the markers, and so gets those that are OUT parameters as a result set.

@@ -6,6 +6,7 @@
 #include "sql/programs/call_runner.h"
 #include "sql/programs/nested_programs.h"
 #include "sql/session/account_defaults.h"
+#include "sql/session/binlog_status.h"
 #include "sql/session/commands.h"
 #include "sql/session/crash_guard.h"
 #include "sql/session/dispatcher.h"
@@ -59,9 +60,7 @@ class LocalSession final : public Session {
   }
   bool abandon_call() override { return calls_.abandon_call(); }
 
-  void set_local_file(std::string_view contents) override {
-    context_.get_frame().local_file = contents;
-  }
+  void set_local_file(LocalFile file) override { context_.get_frame().local_file = file; }
 
   const Reply& execute_prepared(const PreparedStatement& statement,
                                 std::span<const Value> parameters, ResultSink& sink) override {
@@ -88,6 +87,14 @@ class LocalSession final : public Session {
                         convert_code_page_to_utf8(name, context_.get_variables().client_charset,
                                                   context_.get_arena()));
       runner_.get_reply().changes = take_session_changes(context_);
+      return nullptr;
+    });
+  }
+
+  const Reply& authorize_binlog_dump(BinlogDumpSettings& settings) override {
+    calls_.forget_call();
+    return runner_.run_statement(nullptr, std::nullopt, [&]() -> const ExecutionResult* {
+      settings = sql::authorize_binlog_dump(context_);
       return nullptr;
     });
   }

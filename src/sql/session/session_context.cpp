@@ -27,6 +27,7 @@ void SessionContext::apply_handshake_options() {
 }
 
 void SessionContext::clear_state() {
+  profiles_.clear();
   transactions_.reset();
   settings_.clear_settings();
   apply_handshake_options();
@@ -132,7 +133,8 @@ void SessionContext::load_catalog() {
 void SessionContext::apply_limits() {
   const Duration fixed_time = get_variables().fixed_time;
   start_time_ = fixed_time != Duration::zero() ? fixed_time / 1us : inputs_.get_start_time();
-  timer_.apply_limits(login_.get_limits().max_statement_time.value_or(options_.max_statement_time));
+  timer_.apply_limits(login_.get_limits().max_statement_time.value_or(options_.max_statement_time),
+                      login_.get_max_statement_time());
 }
 
 void SessionContext::adopt_environment(const PreparedStatement& statement) {
@@ -271,7 +273,8 @@ StatementContext SessionContext::make_statement_context(Diagnostics& diagnostics
           (isolation == IsolationLevel::kSerializable && transactions_.is_multi_statement()),
       .reports_found_rows = identity_.reports_found_rows,
       .checks_foreign_keys = variables.checks_foreign_keys,
-      .runs_triggers = variables.runs_triggers,
+      .runs_triggers = variables.runs_triggers && !frame_->is_preauthorized,
+      .requires_safe_updates = variables.requires_safe_updates && !frame_->is_preauthorized,
       .auto_increment_increment = variables.auto_increment_increment,
       .auto_increment_offset = variables.auto_increment_offset,
       .select_limit = frame_->program ? UINT64_MAX : variables.select_limit,

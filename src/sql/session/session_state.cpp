@@ -46,7 +46,7 @@ void encode_user_variable(const std::string& name, const UserVariable& variable,
 UserVariable decode_user_variable(const exported::UserVariable& input) {
   Arena arena;
   std::string_view bytes = input.typed_value();
-  Type type = read_type(bytes);
+  ExpressionType type = read_type(bytes);
   return {OwnedValue(read_value(bytes, arena)), std::move(type)};
 }
 

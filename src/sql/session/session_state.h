@@ -29,7 +29,7 @@ std::string fold_name(std::string_view name);
 
 struct UserVariable {
   OwnedValue value;
-  Type type;
+  ExpressionType type;
 };
 
 // An entry of LOCK TABLES.

@@ -14,7 +14,7 @@ constexpr std::size_t kMaxSettingsBytes = std::size_t{32} << 20;
 constexpr std::size_t kSmallValueBytes = 512;
 
 // As in MySQL, a variable keeps only the class of its value's type.
-Type widen_variable_type(Value value, const Type& type) {
+ExpressionType widen_variable_type(Value value, const ExpressionType& type) {
   const ValueKind kind =
       value.is_null() && type.is_numeric() ? type.get_value_kind() : value.kind();
   switch (kind) {
@@ -84,13 +84,14 @@ void SettingsStore::require_settings_space(std::size_t byte_count) {
 TypedValue SettingsStore::get_user_variable(std::string_view name) const {
   const auto entry = settings_.user_variables.find(fold_name(name));
   if (entry == settings_.user_variables.end()) {
-    return {Value(), widen_variable_type(Value(), Type())};
+    return {Value(), widen_variable_type(Value(), ExpressionType())};
   }
   admit_input(entry->second.value.get().get_external_bytes().size());
   return {entry->second.value.get(), entry->second.type};
 }
 
-void SettingsStore::set_user_variable(std::string_view name, Value value, const Type& type,
+void SettingsStore::set_user_variable(std::string_view name, Value value,
+                                      const ExpressionType& type,
                                       const ConversionContext& context) {
   require_settings_space(value.get_external_bytes().size());
   UserVariable variable{OwnedValue(value), widen_variable_type(value, type)};

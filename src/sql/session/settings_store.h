@@ -37,7 +37,7 @@ class SettingsStore {
 
   // The value stays valid until the variable changes. An unset variable is NULL.
   TypedValue get_user_variable(std::string_view name) const;
-  void set_user_variable(std::string_view name, Value value, const Type& type,
+  void set_user_variable(std::string_view name, Value value, const ExpressionType& type,
                          const ConversionContext& context);
   // These concern the assignments since the last end_statement().
   void visit_assigned_variables(

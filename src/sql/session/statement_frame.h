@@ -50,7 +50,7 @@ struct StatementFrame {
     table = {};
     local_file.reset();
     table_observer = nullptr;
-    checks_lock_privileges = false;
+    checks_lock_privileges = reads_profiles = false;
   }
 
   Arena arena;
@@ -62,10 +62,13 @@ struct StatementFrame {
   const Collation* client_collation_override = nullptr;
   const Collation* connection_collation_override = nullptr;
   StatementTable table;
-  std::optional<std::string_view> local_file;
+  std::optional<LocalFile> local_file;
   TableObserver table_observer;
   // Each table in a view needs the privileges for LOCK TABLES.
   bool checks_lock_privileges = false;
+  bool reads_profiles = false;  // SHOW PROFILE and SHOW PROFILES get no profile.
+  // A schema change is running queries of its own, after it has checked its privileges.
+  bool is_preauthorized = false;
   // The statement's conditions replace the last ones, even if it raises none.
   bool has_used_table = false;
   ProgramEnvironment* program = nullptr;  // Null unless the statement is part of one.

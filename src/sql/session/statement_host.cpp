@@ -2,13 +2,19 @@
 
 #include <algorithm>
 
+#include "sql/access/object_grants.h"
+#include "sql/planner/plan.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_schema.h"
+#include "sql/show/system_tables.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
 
 constexpr std::uint8_t kWriteAccess = kAccessInsert | kAccessUpdate | kAccessDelete;
+
+constexpr Duration kInterruptCheckInterval = 10ms;
 
 static_assert(+kAccessSelect == +kSelectPrivilege && +kAccessInsert == +kInsertPrivilege &&
               +kAccessUpdate == +kUpdatePrivilege && +kAccessDelete == +kDeletePrivilege);
@@ -39,15 +45,16 @@ double SessionStatementHost::record_estimate(double estimate) {
   return context_.get_inputs().record_estimate(estimate);
 }
 
-std::string_view SessionStatementHost::get_local_file() const {
-  return context_.get_frame().local_file.value_or("");
+LocalFile SessionStatementHost::get_local_file() const {
+  return context_.get_frame().local_file.value_or(LocalFile());
 }
 
 TypedValue SessionStatementHost::get_user_variable(std::string_view name) {
   return context_.get_settings_store().get_user_variable(name);
 }
 
-void SessionStatementHost::set_user_variable(std::string_view name, Value value, const Type& type) {
+void SessionStatementHost::set_user_variable(std::string_view name, Value value,
+                                             const ExpressionType& type) {
   context_.get_settings_store().set_user_variable(name, value, type,
                                                   context_.make_conversion_context());
 }
@@ -74,6 +81,9 @@ const Table* SessionStatementHost::find_session_table(std::string_view database,
   }
   if (is_information_schema(database)) [[unlikely]] {
     return &get_information_table(name);
+  }
+  if (is_system_database(context_, database)) [[unlikely]] {
+    return find_system_table(name);
   }
   return context_.get_settings().temporary_tables.empty()
              ? nullptr
@@ -103,6 +113,11 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
     return;
   }
   context_.get_frame().has_used_table = true;
+  const bool is_sequence = (access & kAccessSequence) != 0;
+  access &= ~kAccessSequence;
+  if (is_system_database(context_, database)) [[unlikely]] {
+    return require_system_table_access(context_, name, access & ~kAccessForUpdate);
+  }
   const bool is_temporary = !context_.get_settings().temporary_tables.empty() &&
                             !scope.is_in_view &&
                             context_.find_temporary_table(database, name) != nullptr;
@@ -121,14 +136,12 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
   }
   const bool is_for_update = (access & kAccessForUpdate) != 0 && !is_information_schema(database);
   access &= ~kAccessForUpdate;
-  if (scope.definer.empty() || is_information_schema(database)) {
-    context_.get_session_login().require_table_privileges(database, name, access);
-  } else {
-    context_.get_session_login().require_definer_privileges(scope, database, access);
+  if (!context_.get_frame().is_preauthorized) {
+    context_.get_session_login().require_query_privileges(scope, database, name, access);
   }
   if (context_.get_frame().checks_lock_privileges && !is_information_schema(database))
       [[unlikely]] {
-    context_.get_session_login().require_lock_privileges(scope, database);
+    context_.get_session_login().require_lock_privileges(scope, database, name);
   }
   if (is_write || is_for_update) {
     context_.get_transactions().require_writable();
@@ -138,15 +151,47 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
   }
   // MariaDB's LOCK TABLES also locks the tables of triggers and functions. Here they take row
   // locks.
-  if (!context_.get_settings().table_locks.empty() && !is_information_schema(database) &&
-      !context_.get_transactions().is_nested()) [[unlikely]] {
+  if (!context_.get_settings().table_locks.empty() && !is_sequence &&
+      !is_information_schema(database) && !context_.get_transactions().is_nested()) [[unlikely]] {
     check_table_lock(database, name, alias, access);
+  }
+}
+
+void SessionStatementHost::check_column_access(std::string_view database,
+                                               const TableReference& table) {
+  const Login& login = context_.get_session_login().get_scope_login(table.scope);
+  if (login.object_grants.empty() || context_.get_frame().is_preauthorized) [[likely]]
+    return;
+  if (table.scope.is_in_view || context_.find_temporary_table(database, table.name) == nullptr) {
+    require_column_privileges(login, database, table);
+  }
+}
+
+void SessionStatementHost::migrate_table(const Table& table) {
+  const auto migration =
+      context_.get_host().start_migration(table.database_name, table.definition->name);
+  // The migration would wait for the session's own locks.
+  if (!migration || context_.get_transactions().may_hold_locks()) return;
+  while (
+      context_.get_runtime().now() < migration->wait_deadline &&
+      !migration->is_finished.wait_until(context_.get_runtime().now() + kInterruptCheckInterval)) {
+    context_.get_timer().check_interrupt();
   }
 }
 
 void SessionStatementHost::scan_virtual_table(
     const Table& table, std::span<const VirtualTableFilter> filters,
     absl::FunctionRef<void(std::span<const Value>)> consume) {
+  if (const std::optional<SequenceDefinition>& sequence = table.definition->sequence) {
+    const auto next = sequence->get_next_position(
+        get_or_throw(get_transaction().get_counter(table.get_row_space())));
+    return consume(std::array{
+        Value::from_integer(next.value), Value::from_integer(sequence->minimum),
+        Value::from_integer(sequence->maximum), Value::from_integer(sequence->start),
+        Value::from_integer(sequence->increment), Value::from_unsigned(sequence->cache_size),
+        Value::from_unsigned(sequence->cycles ? 1 : 0),
+        Value::from_integer(static_cast<std::int64_t>(next.cycle_count))});
+  }
   std::vector<Value> values;
   const auto consume_row = [&values, consume](std::span<const Cell> row) {
     values.resize(row.size());
@@ -155,6 +200,8 @@ void SessionStatementHost::scan_virtual_table(
   };
   if (&table == context_.get_frame().table.table) {
     std::ranges::for_each(context_.get_frame().table.rows, consume_row);
+  } else if (table.database_name == kSystemDatabaseName) {
+    scan_system_table(context_, table, consume_row);
   } else {
     scan_information_table(context_, table, filters, consume_row);
   }

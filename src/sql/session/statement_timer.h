@@ -8,6 +8,7 @@
 #include "sql/recovery_machine.h"
 #include "sql/session/session_state.h"
 #include "sql/session/transaction_control.h"
+#include "sql/session_host.h"
 #include "txn/cutover_guard.h"
 
 namespace tenantdb::sql {
@@ -16,8 +17,12 @@ namespace tenantdb::sql {
 class StatementTimer {
  public:
   StatementTimer(Runtime& runtime, TransactionControl& transactions,
-                 const SystemVariables& variables)
-      : runtime_(runtime), transactions_(transactions), variables_(variables) {}
+                 const SystemVariables& variables, SessionHost& host)
+      : runtime_(runtime), transactions_(transactions), variables_(variables) {
+    lock_wait_.report_conflicts = [&host](const std::vector<txn::LockConflict>& conflicts) {
+      host.handle_lock_conflicts(conflicts);
+    };
+  }
 
   void start_statement();
   // Follows start_statement() if another server has begun the statement.
@@ -33,7 +38,7 @@ class StatementTimer {
   CallDuration get_call_duration() const;
 
   // Computes the deadline and the lock timeouts from the session's variables.
-  void apply_limits(Duration account_time_limit);
+  void apply_limits(Duration account_time_limit, Duration login_time_limit);
   // The account's time limit ends runaway statements, so it restarts when the client has received
   // more of a large result, and is lifted for work that the size of the tables bounds. The
   // session's own max_statement_time always applies.

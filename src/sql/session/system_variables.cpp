@@ -102,14 +102,14 @@ TypedValue to_typed_value(const VariableDefinition& definition,
       return {Value::from_unsigned(parse_number<std::uint64_t>(*text)),
               make_integer_type(TypeId::kBigInt, true, 21)};
     case Kind::kSeconds: {
-      Type type = make_floating_type();
+      ExpressionType type = make_floating_type();
       type.scale = kMaxFractionDigits;
       return {Value::from_double(parse_number<double>(*text)), type};
     }
     case Kind::kString:
       break;
   }
-  Type type =
+  ExpressionType type =
       make_string_type(TypeId::kVarchar, get_default_collation(Charset::kUtf8mb3), kMaxValueBytes);
   type.coercibility = Coercibility::kSystemConstant;
   return {text ? Value::from_string(arena.copy(*text)) : Value(), type};

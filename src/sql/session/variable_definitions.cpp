@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "sql/session/binlog_status.h"
 #include "sql/session/session_context.h"
 #include "sql/session/session_tracking.h"
 #include "sql/session/system_variables.h"
@@ -82,6 +83,15 @@ Duration parse_seconds(std::string_view text) {
   double seconds = 0;
   std::from_chars(text.data(), text.data() + text.size(), seconds);
   return std::chrono::microseconds(std::llround(seconds * 1e6));
+}
+
+std::string read_binlog_end(const Variables&, SessionContext& context) {
+  return get_binlog_end(context).format_gtid();
+}
+
+template <std::uint32_t BinlogSource::*kMember>
+std::string read_binlog_source(const Variables&, SessionContext& context) {
+  return std::to_string(context.get_host().get_binlog_source().*kMember);
 }
 
 std::string read_isolation(const Variables& variables, SessionContext&) {
@@ -225,6 +235,8 @@ std::vector<Definition> list_numeric_variables() {
       define_flag("autocommit", &Variables::is_autocommit),
       define_flag("foreign_key_checks", &Variables::checks_foreign_keys),
       define_flag("session_track_schema", &Variables::tracks_database),
+      define_flag("profiling", &Variables::is_profiling),
+      define_flag("sql_safe_updates", &Variables::requires_safe_updates),
       define_flag("sql_notes", &Variables::records_notes),
       define_flag("sql_quote_show_create", &Variables::quotes_all_identifiers),
       define_flag("tenantdb_run_triggers", &Variables::runs_triggers),
@@ -341,6 +353,11 @@ std::vector<Definition> list_computed_variables() {
                         return std::string(context.get_identity().tls.is_offered ? "YES"
                                                                                  : "DISABLED");
                       }),
+      define_computed("gtid_binlog_pos", Kind::kString, read_binlog_end),
+      define_computed("gtid_current_pos", Kind::kString, read_binlog_end),
+      define_computed("gtid_domain_id", Kind::kUnsigned,
+                      read_binlog_source<&BinlogSource::domain_id>),
+      define_computed("server_id", Kind::kUnsigned, read_binlog_source<&BinlogSource::server_id>),
       define_computed("identity", Kind::kUnsigned, read_last_insert_id),
       define_computed("last_insert_id", Kind::kUnsigned, read_last_insert_id),
       define_computed("max_connections", Kind::kUnsigned, read_max_connections),
@@ -400,12 +417,10 @@ constexpr NamedValue kFixedDefaults[] = {
     {"max_error_count", "64"},
     {"old_mode", "UTF8_IS_UTF8MB3"},
     {"old_passwords", "OFF"},
-    {"profiling", "OFF"},
     {"session_track_state_change", "OFF"},
     {"session_track_transaction_info", "OFF"},
     {"sql_auto_is_null", "OFF"},
     {"sql_log_bin", "ON"},
-    {"sql_safe_updates", "OFF"},
     {"wsrep_on", "OFF"},
 };
 
@@ -414,7 +429,9 @@ constexpr NamedValue kFixedDefaults[] = {
 // disclosed.
 constexpr NamedValue kConstants[] = {
     {"basedir", ""},
+    {"binlog_checksum", "NONE"},
     {"binlog_format", "ROW"},
+    {"binlog_row_image", "FULL"},
     {"character_set_filesystem", "binary"},
     {"character_set_system", "utf8mb3"},
     {"connect_timeout", "10"},
@@ -425,10 +442,11 @@ constexpr NamedValue kConstants[] = {
     {"ft_min_word_len", "4"},
     {"ft_stopword_file", "(built-in)"},
     {"general_log", "OFF"},
-    {"have_compress", "NO"},
+    {"have_compress", "YES"},
+    {"have_crypt", "YES"},
     {"have_geometry", "YES"},
     {"have_openssl", "YES"},
-    {"have_profiling", "NO"},
+    {"have_profiling", "YES"},
     {"have_query_cache", "NO"},
     {"have_rtree_keys", "NO"},
     {"have_symlink", "DISABLED"},
@@ -452,8 +470,8 @@ constexpr NamedValue kConstants[] = {
     {"key_buffer_size", "134217728"},
     {"license", ""},
     {"local_infile", "ON"},
-    {"log_bin", "OFF"},
-    {"log_bin_trust_function_creators", "OFF"},
+    {"log_bin", "ON"},
+    {"log_bin_trust_function_creators", "ON"},
     {"log_error", ""},
     {"lower_case_file_system", "OFF"},
     {"lower_case_table_names", "0"},
@@ -468,8 +486,7 @@ constexpr NamedValue kConstants[] = {
     {"query_cache_size", "0"},
     {"read_only", "OFF"},
     {"secure_file_priv", ""},
-    {"server_id", "1"},
-    {"skip_name_resolve", "ON"},
+    {"skip_name_resolve", "OFF"},
     {"skip_networking", "OFF"},
     {"socket", ""},
     {"system_time_zone", "UTC"},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <initializer_list>
 
 #include "sql/show/information_schema.h"
@@ -9,9 +10,11 @@ namespace tenantdb::sql {
 
 struct RowOutput {
   SessionContext& context;
-  RowConsumer consume;
+  CellConsumer consume;
   // SHOW COLUMNS presents defaults as values, and information_schema as SQL text.
   bool is_for_show = false;
+  // If set, add_trigger_rows() omits the tables whose names it rejects.
+  std::function<bool(std::string_view)> is_table_selected;
 
   void add_row(std::initializer_list<Cell> row) const { consume({row.begin(), row.size()}); }
 };
@@ -46,13 +49,27 @@ void add_global_variable_rows(const RowOutput& output);
 void add_status_rows(const RowOutput& output);
 void add_account_privilege_rows(const RowOutput& output);
 void add_database_privilege_rows(const RowOutput& output);
+void add_table_privilege_rows(const RowOutput& output);
+void add_column_privilege_rows(const RowOutput& output);
+void add_keyword_rows(const RowOutput& output);
+void add_function_rows(const RowOutput& output);
+void add_stop_word_rows(const RowOutput& output);
+void add_enabled_role_rows(const RowOutput& output);
+void add_profiling_rows(const RowOutput& output);
+// A DECIMAL.
+Cell make_seconds_cell(Duration duration);
 
 // information_schema.cpp
 // The names of all databases, or only `filter`.
 std::vector<std::string> list_database_names(SessionContext& context,
                                              std::optional<std::string_view> filter = {});
-// The tables and views of a database, as of the newest commit; none if there is no such database.
-void visit_current_tables(SessionContext& context, std::string_view database,
-                          absl::FunctionRef<void(const TablePtr&)> visit);
+// The tables and views of a database that the session may see, as of the newest commit; none if
+// there is no such database.
+void visit_current_tables(
+    SessionContext& context, std::string_view database,
+    absl::FunctionRef<void(const TablePtr&)> visit,
+    absl::FunctionRef<bool(std::string_view)> is_name_selected = [](std::string_view) {
+      return true;
+    });
 
 }  // namespace tenantdb::sql

@@ -6,6 +6,7 @@
 #include "sql/session/session_context.h"
 #include "sql/show/information_rows.h"
 #include "sql/show/program_rows.h"
+#include "sql/show/system_tables.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -22,6 +23,7 @@ struct InformationTable {
 };
 
 constexpr InformationTable kInformationTables[] = {
+    {"APPLICABLE_ROLES", "GRANTEE,ROLE_NAME,IS_GRANTABLE,IS_DEFAULT"},
     {"CHARACTER_SETS", "CHARACTER_SET_NAME,DEFAULT_COLLATE_NAME,DESCRIPTION,MAXLEN#",
      add_charset_rows},
     {"CHECK_CONSTRAINTS",
@@ -40,7 +42,9 @@ constexpr InformationTable kInformationTables[] = {
      "GENERATION_EXPRESSION*",
      nullptr, add_column_rows},
     {"COLUMN_PRIVILEGES",
-     "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,COLUMN_NAME,PRIVILEGE_TYPE,IS_GRANTABLE"},
+     "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,COLUMN_NAME,PRIVILEGE_TYPE,IS_GRANTABLE",
+     add_column_privilege_rows},
+    {"ENABLED_ROLES", "ROLE_NAME", add_enabled_role_rows},
     {"ENGINES", "ENGINE,SUPPORT,COMMENT,TRANSACTIONS,XA,SAVEPOINTS", add_engine_rows},
     {"EVENTS",
      "EVENT_CATALOG,EVENT_SCHEMA,EVENT_NAME,DEFINER,TIME_ZONE,EVENT_BODY,EVENT_DEFINITION*,"
@@ -58,6 +62,14 @@ constexpr InformationTable kInformationTables[] = {
      "CHECKSUM#,STATUS,EXTRA"},
     {"GLOBAL_STATUS", "VARIABLE_NAME,VARIABLE_VALUE", add_status_rows},
     {"GLOBAL_VARIABLES", "VARIABLE_NAME,VARIABLE_VALUE", add_global_variable_rows},
+    // MariaDB fills the INNODB_FT tables without a function only for @@innodb_ft_aux_table.
+    {"INNODB_FT_BEING_DELETED", "DOC_ID#"},
+    {"INNODB_FT_CONFIG", "KEY,VALUE"},
+    {"INNODB_FT_DEFAULT_STOPWORD", "value", add_stop_word_rows},
+    {"INNODB_FT_DELETED", "DOC_ID#"},
+    {"INNODB_FT_INDEX_CACHE", "WORD,FIRST_DOC_ID#,LAST_DOC_ID#,DOC_COUNT#,DOC_ID#,POSITION#"},
+    {"INNODB_FT_INDEX_TABLE", "WORD,FIRST_DOC_ID#,LAST_DOC_ID#,DOC_COUNT#,DOC_ID#,POSITION#"},
+    {"KEYWORDS", "WORD", add_keyword_rows},
     {"KEY_COLUMN_USAGE",
      "CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA,CONSTRAINT_NAME,TABLE_CATALOG,TABLE_SCHEMA,"
      "TABLE_NAME,COLUMN_NAME,ORDINAL_POSITION#,POSITION_IN_UNIQUE_CONSTRAINT#,"
@@ -80,6 +92,7 @@ constexpr InformationTable kInformationTables[] = {
     {"PLUGINS", "PLUGIN_NAME,PLUGIN_STATUS,PLUGIN_TYPE,PLUGIN_LIBRARY,PLUGIN_LICENSE",
      add_plugin_rows},
     {"PROCESSLIST", "ID#,USER,HOST,DB,COMMAND,TIME#,STATE,INFO*", add_process_rows},
+    {"PROFILING", "QUERY_ID#,SEQ#,STATE,DURATION%", add_profiling_rows},
     {"REFERENTIAL_CONSTRAINTS",
      "CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA,CONSTRAINT_NAME,UNIQUE_CONSTRAINT_CATALOG,"
      "UNIQUE_CONSTRAINT_SCHEMA,UNIQUE_CONSTRAINT_NAME,MATCH_OPTION,UPDATE_RULE,DELETE_RULE,"
@@ -101,6 +114,7 @@ constexpr InformationTable kInformationTables[] = {
      add_database_privilege_rows},
     {"SESSION_STATUS", "VARIABLE_NAME,VARIABLE_VALUE", add_status_rows},
     {"SESSION_VARIABLES", "VARIABLE_NAME,VARIABLE_VALUE", add_session_variable_rows},
+    {"SQL_FUNCTIONS", "FUNCTION", add_function_rows},
     {"STATISTICS",
      "TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,NON_UNIQUE#,INDEX_SCHEMA,INDEX_NAME,SEQ_IN_INDEX#,"
      "COLUMN_NAME,COLLATION,CARDINALITY#,SUB_PART#,PACKED,NULLABLE,INDEX_TYPE,COMMENT,"
@@ -117,7 +131,8 @@ constexpr InformationTable kInformationTables[] = {
      "CONSTRAINT_TYPE",
      nullptr, add_constraint_rows},
     {"TABLE_PRIVILEGES",
-     "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,PRIVILEGE_TYPE,IS_GRANTABLE"},
+     "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,PRIVILEGE_TYPE,IS_GRANTABLE",
+     add_table_privilege_rows},
     {"TRIGGERS",
      "TRIGGER_CATALOG,TRIGGER_SCHEMA,TRIGGER_NAME,EVENT_MANIPULATION,EVENT_OBJECT_CATALOG,"
      "EVENT_OBJECT_SCHEMA,EVENT_OBJECT_TABLE,ACTION_ORDER#,ACTION_CONDITION*,ACTION_STATEMENT*,"
@@ -158,9 +173,18 @@ std::size_t get_table_index(std::string_view name) {
 std::optional<std::string_view> find_filter(const Table& table,
                                             std::span<const VirtualTableFilter> filters,
                                             std::string_view column_name) {
-  const auto filter = std::ranges::find(filters, table.definition->find_column(column_name),
-                                        &VirtualTableFilter::column_index);
+  const auto filter = std::ranges::find_if(filters, [&](const VirtualTableFilter& candidate) {
+    return !candidate.admits &&
+           candidate.column_index == table.definition->find_column(column_name);
+  });
   return filter != filters.end() ? std::optional(filter->value) : std::nullopt;
+}
+
+bool admits_value(std::span<const VirtualTableFilter> filters,
+                  std::optional<std::uint32_t> column_index, std::string_view value) {
+  return std::ranges::all_of(filters, [&](const VirtualTableFilter& filter) {
+    return !filter.admits || filter.column_index != column_index || filter.admits(value);
+  });
 }
 
 }  // namespace
@@ -178,11 +202,12 @@ std::vector<std::string> list_database_names(SessionContext& context,
   return names;
 }
 
-Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns) {
+Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns,
+                         std::string_view database) {
   TableDefinition definition{
       .name = std::string(name), .kind = TableKind::kVirtual, .columns = std::move(columns)};
   definition.reset_fields();
-  return {intern_definition(definition), std::string(kInformationSchema)};
+  return {intern_definition(definition), std::string(database)};
 }
 
 const Table& get_information_table(std::string_view name) {
@@ -190,20 +215,29 @@ const Table& get_information_table(std::string_view name) {
 }
 
 void visit_current_tables(SessionContext& context, std::string_view database_name,
-                          absl::FunctionRef<void(const TablePtr&)> visit) {
+                          absl::FunctionRef<void(const TablePtr&)> visit,
+                          absl::FunctionRef<bool(std::string_view)> is_name_selected) {
+  const auto visit_selected = [&](const TablePtr& table) {
+    if (is_name_selected(table->definition->name)) visit(table);
+  };
   if (is_information_schema(database_name)) {
-    std::ranges::for_each(list_information_tables(), visit);
+    std::ranges::for_each(list_information_tables(), visit_selected);
     return;
   }
   CatalogStore store(context.get_catalog_transaction(), txn::LockMode::kNone);
   if (const std::optional<Database> database = store.find_database(database_name)) {
-    store.visit_tables(*database, visit);
+    store.visit_tables(*database, visit, [&](std::string_view name) {
+      return is_name_selected(name) &&
+             context.get_session_login().can_see_table(database_name, name);
+    });
+  } else if (database_name == kSystemDatabaseName) {
+    std::ranges::for_each(list_system_tables(), visit_selected);
   }
 }
 
 // As in MariaDB, an equality on the database or the table is a case-sensitive lookup.
 void scan_information_table(SessionContext& context, const Table& table,
-                            std::span<const VirtualTableFilter> filters, RowConsumer consume) {
+                            std::span<const VirtualTableFilter> filters, CellConsumer consume) {
   const InformationTable& source = kInformationTables[get_table_index(table.definition->name)];
   const RowOutput output{context, consume};
   if (source.add_rows != nullptr) {
@@ -217,10 +251,20 @@ void scan_information_table(SessionContext& context, const Table& table,
                      }});
   }
   if (source.add_rows_of_database != nullptr) {
+    const auto database_column = table.definition->find_column("EVENT_OBJECT_SCHEMA");
+    const auto name_column = table.definition->find_column("EVENT_OBJECT_TABLE");
+    const auto database_filter = find_filter(table, filters, "EVENT_OBJECT_SCHEMA");
+    const auto name_filter = find_filter(table, filters, "EVENT_OBJECT_TABLE");
+    const auto is_table_selected = [&](std::string_view name) {
+      return name_filter.value_or(name) == name && admits_value(filters, name_column, name);
+    };
     for (const std::string& database :
          list_database_names(context, find_filter(table, filters, source.database_column))) {
       context.get_timer().check_interrupt();
-      source.add_rows_of_database(output, database);
+      if (database_filter.value_or(database) == database &&
+          admits_value(filters, database_column, database)) {
+        source.add_rows_of_database({context, consume, false, is_table_selected}, database);
+      }
     }
   }
   if (source.add_rows_of_table == nullptr) {
@@ -230,16 +274,27 @@ void scan_information_table(SessionContext& context, const Table& table,
   database_filter =
       database_filter ? database_filter : find_filter(table, filters, "CONSTRAINT_SCHEMA");
   const std::optional<std::string_view> name_filter = find_filter(table, filters, "TABLE_NAME");
+  const auto database_column = table.definition->find_column("TABLE_SCHEMA");
+  const auto name_column = table.definition->find_column("TABLE_NAME");
   for (const std::string& database : list_database_names(context, database_filter)) {
-    if (!context.get_session_login().can_see_database(database)) {
+    if (!context.get_session_login().can_see_database(database) ||
+        !admits_value(filters, database_column, database)) {
       continue;
     }
     if (!name_filter || is_information_schema(database)) {
-      visit_current_tables(context, database, [&](const TablePtr& subject) {
-        context.get_timer().check_interrupt();
-        source.add_rows_of_table(output, *subject);
-      });
-    } else if (const Table* subject = context.get_catalog().find_table(database, *name_filter)) {
+      visit_current_tables(
+          context, database,
+          [&](const TablePtr& subject) {
+            context.get_timer().check_interrupt();
+            source.add_rows_of_table(output, *subject);
+          },
+          [&](std::string_view name) { return admits_value(filters, name_column, name); });
+    } else if (const Table* subject =
+                   is_system_database(context, database)
+                       ? find_system_table(*name_filter)
+                       : context.get_catalog().find_table(database, *name_filter);
+               subject != nullptr &&
+               context.get_session_login().can_see_table(database, *name_filter)) {
       source.add_rows_of_table(output, *subject);
     }
   }

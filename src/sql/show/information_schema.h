@@ -18,13 +18,14 @@ inline bool is_information_schema(std::string_view database) {
          are_names_equal(database, kInformationSchema);
 }
 
-using RowConsumer = absl::FunctionRef<void(std::span<const Cell>)>;
+using CellConsumer = absl::FunctionRef<void(std::span<const Cell>)>;
 
-Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns);
+Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns,
+                         std::string_view database = kInformationSchema);
 // Ignores letter case. The result lives as long as the process.
 const Table& get_information_table(std::string_view name);
 // Produces the rows that the session may see.
 void scan_information_table(SessionContext& context, const Table& table,
-                            std::span<const VirtualTableFilter> filters, RowConsumer consume);
+                            std::span<const VirtualTableFilter> filters, CellConsumer consume);
 
 }  // namespace tenantdb::sql

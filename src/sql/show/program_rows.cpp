@@ -17,9 +17,6 @@ namespace {
 
 using Role = ast::VariableDeclaration::Role;
 
-constexpr Privileges kRoutinePrivileges =
-    kExecutePrivilege | kAlterRoutinePrivilege | kCreateRoutinePrivilege;
-
 bool has_any_privilege(SessionContext& context, std::string_view database, Privileges privileges) {
   return (context.get_session_login().get_login().get_privileges(database) & privileges) != 0;
 }
@@ -33,7 +30,9 @@ bool can_see_body(SessionContext& context, std::string_view database,
 
 bool can_see_routine(SessionContext& context, std::string_view database,
                      const ProgramDefinition& routine) {
-  return has_any_privilege(context, database, kRoutinePrivileges) ||
+  return (context.get_session_login().get_login().get_routine_privileges(routine.kind, database,
+                                                                         routine.name) &
+          (kRoutinePrivileges | kCreateRoutinePrivilege)) != 0 ||
          can_see_body(context, database, routine);
 }
 
@@ -130,10 +129,10 @@ ResultTable show_create_trigger(SessionContext& context, const std::optional<Dat
   const TablePtr table = get_store(context).find_table(*database, *table_name);
   const ProgramDefinition& trigger =
       **std::ranges::find(table->triggers, name.name, &ProgramDefinition::name);
-  std::vector<Cell> row =
-      append_character_sets({trigger.name, format_sql_mode(trigger.sql_mode),
-                             format_create_program(context, trigger, *table_name)},
-                            trigger);
+  std::vector<Cell> row = append_character_sets(
+      {trigger.name, format_sql_mode(trigger.sql_mode),
+       format_create_program(trigger, get_definer_name(context, trigger.definer), *table_name)},
+      trigger);
   row.push_back(get_local_time(context, trigger.creation_time));
   return make_definition_table(
       fmt::format("Trigger,sql_mode,SQL Original Statement,{},Created@", kCharacterSetTitles), 2,
@@ -185,13 +184,23 @@ void add_parameter_rows(const RowOutput& output, std::string_view database) {
 
 void add_trigger_rows(const RowOutput& output, std::string_view database) {
   SessionContext& context = output.context;
-  if (!has_any_privilege(context, database, kTriggerPrivilege)) {
+  CatalogStore store = get_store(context);
+  const std::optional<Database> found = store.find_database(database);
+  if (!found || !has_any_privilege(context, database, kTriggerPrivilege)) {
     return;
   }
   const auto get_group = [](const ProgramDefinitionPtr& trigger) {
     return std::pair(trigger->event, trigger->timing);
   };
-  visit_current_tables(context, database, [&](const TablePtr& table) {
+  // A dump asks for the triggers of each table, so this must not read the other tables.
+  for (const std::string& name : store.list_trigger_tables(found->id)) {
+    const bool is_selected = (!output.is_table_selected || output.is_table_selected(name)) &&
+                             context.get_session_login().can_see_table(database, name);
+    const TablePtr table = is_selected ? store.find_table(*found, name) : nullptr;
+    if (table == nullptr) {
+      continue;
+    }
+    context.get_timer().check_interrupt();
     std::vector<ProgramDefinitionPtr> triggers = table->triggers;
     std::ranges::stable_sort(triggers, {}, get_group);
     for (auto entry = triggers.begin(); entry != triggers.end(); ++entry) {
@@ -206,7 +215,7 @@ void add_trigger_rows(const RowOutput& output, std::string_view database) {
            get_definer_name(context, trigger.definer)},
           trigger));
     }
-  });
+  }
 }
 
 void add_event_rows(const RowOutput& output, std::string_view database) {
@@ -268,16 +277,17 @@ ResultTable show_create_program(SessionContext& context, ProgramKind kind,
         fmt::format("Event,sql_mode,time_zone,Create Event,{}", kCharacterSetTitles), 3, *program,
         append_character_sets(
             {program->name, format_sql_mode(program->sql_mode), program->schedule.time_zone,
-             format_create_program(context, *program)},
+             format_create_program(*program, get_definer_name(context, program->definer))},
             *program));
   }
   if (!program || !can_see_routine(context, name.database, *program)) {
     throw SqlError(ErrorNumber::kRoutineOrSavepointMissing,
                    describe_missing_program(kind, {}, name.name));
   }
-  const Cell text = can_see_body(context, name.database, *program)
-                        ? Cell(format_create_program(context, *program))
-                        : Cell();
+  const Cell text =
+      can_see_body(context, name.database, *program)
+          ? Cell(format_create_program(*program, get_definer_name(context, program->definer)))
+          : Cell();
   return make_definition_table(
       fmt::format("{0},sql_mode,Create {0},{1}",
                   kind == ProgramKind::kFunction ? "Function" : "Procedure", kCharacterSetTitles),

@@ -26,7 +26,7 @@ std::string format_routine_clauses(const ProgramDefinition& routine) {
   if (routine.kind == ProgramKind::kFunction) {
     const Type& type = routine.return_type;
     text = " RETURNS " + format_type(type);
-    if (type.get_charset() != Charset::kBinary && !type.is_uuid()) {
+    if (type.get_charset() != Charset::kBinary && !type.is_fixed_binary()) {
       text += fmt::format(" CHARSET {} COLLATE {}", get_charset_name(type.get_charset()),
                           type.collation->name);
     }
@@ -77,16 +77,16 @@ std::string format_interval(const EventSchedule& schedule) {
   return fields.first == fields.last ? text : fmt::format("'{}'", text);
 }
 
-std::string format_create_program(SessionContext& context, const ProgramDefinition& program,
+std::string format_create_program(const ProgramDefinition& program, std::string_view definer_name,
                                   std::string_view table_name) {
   Arena arena;
   const auto convert = [&](const std::string& utf8) {
     return std::string(
         convert_charset(utf8, Charset::kUtf8mb4, program.client_charset, arena).text);
   };
-  std::string text = convert(
-      fmt::format("CREATE {} {} {}", format_definer_clause(context, program.definer),
-                  get_keyword(kProgramKeywords, program.kind), quote_identifier(program.name)));
+  std::string text = convert(fmt::format("CREATE {} {} {}", format_definer_clause(definer_name),
+                                         get_keyword(kProgramKeywords, program.kind),
+                                         quote_identifier(program.name)));
   if (program.kind == ProgramKind::kTrigger) {
     text += convert(fmt::format(
         " {} {} ON {} FOR EACH ROW ", get_keyword(kTriggerTimingKeywords, program.timing),

@@ -9,10 +9,8 @@
 // Stored programs as SQL text, in the form that MariaDB prints.
 namespace tenantdb::sql {
 
-class SessionContext;
-
 // The result is in the program's own character set and dialect. `table_name` is a trigger's.
-std::string format_create_program(SessionContext& context, const ProgramDefinition& program,
+std::string format_create_program(const ProgramDefinition& program, std::string_view definer_name,
                                   std::string_view table_name = {});
 // Returns what precedes the unit, such as 5 or '1:30'. Requires: schedule.is_recurring().
 std::string format_interval(const EventSchedule& schedule);

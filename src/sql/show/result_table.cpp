@@ -14,6 +14,8 @@ Type get_suffix_type(char suffix) {
   switch (suffix) {
     case '#':
       return make_integer_type(TypeId::kBigInt, true, 21);
+    case '%':
+      return make_decimal_type(12, 6);
     case '@':
       return make_temporal_type(TypeId::kDatetime);
     case '*':
@@ -30,7 +32,7 @@ std::vector<ColumnDefinition> parse_columns(std::string_view specification) {
   std::vector<ColumnDefinition> columns;
   while (!specification.empty()) {
     const std::string_view entry = specification.substr(0, specification.find(','));
-    columns.push_back({std::string(entry.substr(0, entry.find_last_not_of("#@*") + 1)),
+    columns.push_back({std::string(entry.substr(0, entry.find_last_not_of("#%@*") + 1)),
                        get_suffix_type(entry.back())});
     specification.remove_prefix(std::min(entry.size() + 1, specification.size()));
   }
@@ -41,7 +43,7 @@ std::vector<ResultColumn> ResultTable::send_columns(SessionContext& context,
                                                     ResultSink& sink) const {
   std::vector<ResultColumn> result_columns;
   for (const ColumnDefinition& column : columns_) {
-    result_columns.push_back({column.name, column.type});
+    result_columns.push_back({column.name, ExpressionType(column.type)});
   }
   const SystemVariables& variables = context.get_variables();
   sink.send_columns(result_columns, {variables.result_collation, &variables.time_zone});

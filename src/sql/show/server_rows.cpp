@@ -6,6 +6,9 @@
 #include <map>
 #include "sql/access/access_statements.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/words.h"
+#include "sql/parser/lexer.h"
+#include "sql/session/binlog_status.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_rows.h"
 
@@ -150,9 +153,12 @@ void add_status_rows(const RowOutput& output) {
     counters.emplace(name, 0);
   }
   const ClientTls& tls = output.context.get_identity().tls;
-  std::map<std::string_view, std::string> values{{"Ssl_cipher", tls.cipher},
-                                                 {"Ssl_cipher_list", tls.cipher_list},
-                                                 {"Ssl_version", tls.version}};
+  std::map<std::string_view, std::string> values{
+      {"Binlog_snapshot_file", get_binlog_snapshot_position(output.context).format_file_name()},
+      {"Binlog_snapshot_position", std::to_string(kBinlogStartOffset)},
+      {"Ssl_cipher", tls.cipher},
+      {"Ssl_cipher_list", tls.cipher_list},
+      {"Ssl_version", tls.version}};
   for (const auto& [name, count] : counters) {
     values.emplace(name, std::to_string(count));
   }
@@ -180,6 +186,63 @@ void add_database_privilege_rows(const RowOutput& output) {
             output.add_row({grantee, "def", grant.first, name, is_grantable});
           });
     }
+  }
+}
+
+void add_table_privilege_rows(const RowOutput& output) {
+  for (const Login& login : list_visible_logins(output.context)) {
+    for (const ObjectGrant& grant : login.object_grants) {
+      if (grant.kind != ObjectGrant::Kind::kTable || (grant.privileges & kTablePrivileges) == 0)
+        continue;
+      visit_privileges(
+          login, grant.privileges,
+          [&](const std::string& grantee, std::string_view name, const char* is_grantable) {
+            output.add_row({grantee, "def", grant.database, grant.name, name, is_grantable});
+          });
+    }
+  }
+}
+
+void add_column_privilege_rows(const RowOutput& output) {
+  for (const Login& login : list_visible_logins(output.context)) {
+    for (const ObjectGrant& grant : login.object_grants) {
+      for (const ObjectGrant::Column& column : grant.columns) {
+        visit_privileges(
+            login, column.privileges | (grant.privileges & kGrantPrivilege),
+            [&](const std::string& grantee, std::string_view name, const char* is_grantable) {
+              output.add_row(
+                  {grantee, "def", grant.database, grant.name, column.name, name, is_grantable});
+            });
+      }
+    }
+  }
+}
+
+void add_keyword_rows(const RowOutput& output) {
+  for (const std::string& word : list_reserved_words()) output.add_row({word});
+}
+
+void add_function_rows(const RowOutput& output) {
+  for (const std::string& name : list_builtin_functions())
+    output.add_row({absl::AsciiStrToUpper(name)});
+}
+
+void add_stop_word_rows(const RowOutput& output) {
+  for (const std::string_view word : list_innodb_stop_words()) output.add_row({word});
+}
+
+void add_enabled_role_rows(const RowOutput& output) {
+  output.add_row({Cell()});
+}
+
+Cell make_seconds_cell(Duration duration) {
+  return Cell(Value::from_small_decimal(duration / 1us, kMaxFractionDigits));
+}
+
+// A statement has one stage.
+void add_profiling_rows(const RowOutput& output) {
+  for (const ProfileHistory::Profile& profile : output.context.get_profiles().list_profiles()) {
+    output.add_row({profile.query_id, 1, "Executing", make_seconds_cell(profile.duration)});
   }
 }
 

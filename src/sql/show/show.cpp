@@ -1,6 +1,7 @@
 // Most SHOW statements are a projection of an information_schema table.
 
 #include "sql/show/show.h"
+#include "sql/session/binlog_status.h"
 
 #include <algorithm>
 #include <array>
@@ -12,6 +13,7 @@
 #include "sql/show/information_rows.h"
 #include "sql/show/program_rows.h"
 #include "sql/show/show_create.h"
+#include "sql/show/system_tables.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -38,6 +40,7 @@ class ShowRunner {
         return show_tables();
       case Form::kTableStatus:
         return show_table_status();
+      case Form::kCreateSequence:
       case Form::kCreateTable:
       case Form::kCreateView:
         return show_create_table();
@@ -51,6 +54,13 @@ class ShowRunner {
         return show_conditions();
       case Form::kPrivileges:
         return show_privileges();
+      case Form::kBinlogStatus:
+        return show_binlog_status();
+      case Form::kOpenTables:
+        return show_open_tables();
+      case Form::kProfile:
+      case Form::kProfiles:
+        return show_profiles();
       case Form::kTriggers:
         return show_triggers();
       case Form::kEvents:
@@ -109,7 +119,7 @@ class ShowRunner {
 
   std::string_view get_visible_database() const {
     const std::string_view name = context_.resolve_database(statement_.table.database);
-    if (!lists_rows_) {
+    if (!lists_rows_ || is_system_database(context_, name)) {
       return name;
     }
     if (!context_.get_session_login().can_see_database(name)) {
@@ -127,7 +137,7 @@ class ShowRunner {
             context_.get_statement_host().find_session_table(name.database, name.name)) {
       return *table;
     }
-    if (!context_.get_session_login().can_see_database(name.database)) {
+    if (!context_.get_session_login().can_see_table(name.database, name.name)) {
       context_.get_session_login().require_table_privileges(name.database, name.name,
                                                             kSelectPrivilege);
     }
@@ -140,11 +150,9 @@ class ShowRunner {
 
   ResultTable project_tables(std::string_view database, const Titles& titles) const {
     return project("TABLES", titles, [&](const RowOutput& output) {
-      visit_current_tables(context_, database, [&](const TablePtr& table) {
-        if (is_selected(table->definition->name, true)) {
-          add_table_rows(output, *table);
-        }
-      });
+      visit_current_tables(
+          context_, database, [&](const TablePtr& table) { add_table_rows(output, *table); },
+          [&](std::string_view name) { return is_selected(name, true); });
     });
   }
 
@@ -223,6 +231,10 @@ class ShowRunner {
   ResultTable show_create_table() const {
     const Table& table = get_visible_table();
     const std::string& name = table.definition->name;
+    if (statement_.type == Form::kCreateSequence && !table.definition->sequence) {
+      throw_error(ErrorNumber::kNotSequence, "'{}.{}' is not a SEQUENCE", table.database_name,
+                  name);
+    }
     if (table.definition->kind == TableKind::kView) {
       context_.get_session_login().require_table_privileges(table.database_name, name,
                                                             kShowViewPrivilege);
@@ -235,6 +247,12 @@ class ShowRunner {
     if (statement_.type == Form::kCreateView) {
       throw_error(ErrorNumber::kWrongObjectType, "'{}.{}' is not of type 'VIEW'",
                   table.database_name, name);
+    }
+    SessionLogin& session = context_.get_session_login();
+    if (table.definition->kind == TableKind::kBase && !table.is_temporary() &&
+        (session.get_login().get_table_privileges(table.database_name, name) &
+         kDatabasePrivileges) == 0) {
+      session.require_table_privileges(table.database_name, name, kSelectPrivilege);
     }
     ResultTable result(parse_columns("Table,Create Table*"));
     if (lists_rows_) {  // Reading the auto-increment counter needs a transaction.
@@ -250,6 +268,13 @@ class ShowRunner {
     result.add_row(
         {name, apply_session_quoting(format_create_database(
                    database != nullptr ? *database : Database{name}, statement_.if_not_exists))});
+    return result;
+  }
+
+  ResultTable show_binlog_status() const {
+    context_.get_session_login().require_account_privilege(kBinlogMonitorPrivilege);
+    ResultTable result(parse_columns("File,Position#,Binlog_Do_DB,Binlog_Ignore_DB"));
+    result.add_row({get_binlog_end(context_).format_file_name(), kBinlogStartOffset, "", ""});
     return result;
   }
 
@@ -289,6 +314,35 @@ class ShowRunner {
     return result;
   }
 
+  // There is no cache of open tables, so this lists those that the session has locked.
+  ResultTable show_open_tables() const {
+    std::map<QualifiedName, std::uint64_t> lock_counts;
+    for (const TableLock& lock : context_.get_settings().table_locks) ++lock_counts[lock.table];
+    ResultTable result(parse_columns("Database,Table,In_use#,Name_locked#"));
+    const std::string_view database = statement_.table.database;
+    for (const auto& [table, lock_count] : lock_counts) {
+      if ((database.empty() || database == table.database) && is_selected(table.name, true))
+        result.add_row({table.database, table.name, lock_count, 0});
+    }
+    return result;
+  }
+
+  ResultTable show_profiles() const {
+    context_.get_frame().reads_profiles = true;
+    const bool lists_all = statement_.type == Form::kProfiles;
+    ResultTable result(
+        parse_columns(lists_all ? "Query_ID#,Duration%,Query*" : "Status,Duration%"));
+    const std::vector<ProfileHistory::Profile>& profiles = context_.get_profiles().list_profiles();
+    for (const ProfileHistory::Profile& profile : profiles) {
+      if (lists_all) {
+        result.add_row({profile.query_id, make_seconds_cell(profile.duration), profile.text});
+      } else if (profile.query_id == statement_.query_id.value_or(profiles.back().query_id)) {
+        result.add_row({"Executing", make_seconds_cell(profile.duration)});
+      }
+    }
+    return result;
+  }
+
   static ResultTable show_privileges() {
     ResultTable result(parse_columns("Privilege,Context,Comment"));
     for (const std::string_view name :
@@ -311,17 +365,21 @@ class ShowRunner {
   }
 
   ResultTable show_triggers() const {
-    return project_programs(
-        "TRIGGERS",
-        {{"TRIGGER_NAME", "Trigger"},
-         {"EVENT_MANIPULATION", "Event"},
-         {"EVENT_OBJECT_TABLE", "Table"},
-         {"ACTION_STATEMENT", "Statement"},
-         {"ACTION_TIMING", "Timing"},
-         {"CREATED", "Created"},
-         {"SQL_MODE", "sql_mode"},
-         {"DEFINER", "Definer"}},
-        2, [this](const RowOutput& output) { add_trigger_rows(output, get_visible_database()); });
+    return project_programs("TRIGGERS",
+                            {{"TRIGGER_NAME", "Trigger"},
+                             {"EVENT_MANIPULATION", "Event"},
+                             {"EVENT_OBJECT_TABLE", "Table"},
+                             {"ACTION_STATEMENT", "Statement"},
+                             {"ACTION_TIMING", "Timing"},
+                             {"CREATED", "Created"},
+                             {"SQL_MODE", "sql_mode"},
+                             {"DEFINER", "Definer"}},
+                            2, [this](RowOutput output) {
+                              output.is_table_selected = [this](std::string_view name) {
+                                return is_selected(name, /*is_case_sensitive=*/true);
+                              };
+                              add_trigger_rows(output, get_visible_database());
+                            });
   }
 
   ResultTable show_events() const {
@@ -432,6 +490,7 @@ class ShowRunner {
 // Whether MariaDB runs the statement as a SELECT.
 bool obeys_select_limit(const ast::Show& statement) {
   switch (statement.type) {
+    case Form::kBinlogStatus:
     case Form::kCreateDatabase:
     case Form::kCreateTable:
     case Form::kCreateUser:

@@ -10,6 +10,7 @@
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
+#include "sql/show/partition_text.h"
 #include "sql/storage_error.h"
 #include "sql/types/format.h"
 
@@ -32,7 +33,7 @@ std::string format_default_value(const ColumnDefinition& column, const TimeZone&
   if (type.id == TypeId::kBit) {
     return fmt::format("b'{:b}'", value.as_unsigned());
   }
-  std::string text = format_value(value, type, time_zone);
+  std::string text = format_value(value, ExpressionType(type), time_zone);
   if (type.is_numeric()) {
     return text;
   }
@@ -50,13 +51,11 @@ std::string format_default_value(const ColumnDefinition& column, const TimeZone&
 
 class TableFormatter {
  public:
-  TableFormatter(SessionContext& context, const Table& table)
-      : context_(context),
-        table_(table),
-        definition_(*table.definition),
-        mode_(context.get_sql_mode()) {}
+  TableFormatter(const Table& table, const TableFormat& format)
+      : format_(format), table_(table), definition_(*table.definition), mode_(format.sql_mode) {}
 
   std::string format_table() const {
+    if (definition_.sequence) return format_create_sequence(definition_);
     std::vector<std::string> lines;
     for (const ColumnDefinition& column : definition_.columns) {
       lines.push_back(format_column(column));
@@ -65,7 +64,7 @@ class TableFormatter {
       lines.push_back(format_index(index));
     }
     std::vector<ForeignKeyDefinition> foreign_keys = definition_.foreign_keys;
-    std::ranges::sort(foreign_keys, {}, &ForeignKeyDefinition::name);
+    std::ranges::stable_sort(foreign_keys, {}, &ForeignKeyDefinition::name);
     for (const ForeignKeyDefinition& foreign_key : foreign_keys) {
       lines.push_back(format_foreign_key(foreign_key));
     }
@@ -76,7 +75,7 @@ class TableFormatter {
     const bool has_options = !mode_.has(SqlMode::kNoTableOptions) && !mode_.has(SqlMode::kAnsi);
     return fmt::format("CREATE {}TABLE {} (\n  {}\n){}", table_.is_temporary() ? "TEMPORARY " : "",
                        quote_identifier(definition_.name), fmt::join(lines, ",\n  "),
-                       has_options ? format_options() : "");
+                       (has_options ? format_options() : "") + format_partitioning(definition_));
   }
 
  private:
@@ -91,8 +90,7 @@ class TableFormatter {
                        : type.id == TypeId::kTimestamp ? " NULL"
                                                        : "";
     text += visibility;
-    const std::optional<std::string> value =
-        format_default(column, context_.get_variables().time_zone);
+    const std::optional<std::string> value = format_default(column, format_.time_zone);
     if (value || (type.is_nullable && !column.is_auto_increment)) {
       text += " DEFAULT " + value.value_or("NULL");
     }
@@ -107,7 +105,7 @@ class TableFormatter {
     const Type& type = column.type;
     std::string text = quote_identifier(column.name) + ' ' + format_type(type);
     const bool implies_collation =
-        type.is_uuid() || (type.is_string() && type.get_charset() == Charset::kBinary);
+        type.is_fixed_binary() || (type.is_string() && type.get_charset() == Charset::kBinary);
     if (type.collation != nullptr && type.collation != definition_.collation &&
         !implies_collation) {
       text += fmt::format(" CHARACTER SET {} COLLATE {}", get_charset_name(type.get_charset()),
@@ -156,7 +154,8 @@ class TableFormatter {
                  : fmt::format(" ON {} {}", event, get_action_name(action));
     };
     return fmt::format("CONSTRAINT {} FOREIGN KEY ({}) REFERENCES {}{} ({}){}{}",
-                       quote_identifier(foreign_key.name), fmt::join(columns, ", "),
+                       foreign_key.name.empty() ? "" : quote_identifier(foreign_key.name),
+                       fmt::join(columns, ", "),
                        foreign_key.parent_database.empty()
                            ? ""
                            : quote_identifier(foreign_key.parent_database) + '.',
@@ -167,7 +166,7 @@ class TableFormatter {
 
   std::string format_options() const {
     std::string text = fmt::format(" ENGINE={}", get_engine_name(definition_.engine));
-    if (const auto next_value = find_next_auto_increment(context_, table_); next_value > 1) {
+    if (const auto next_value = format_.next_auto_increment; next_value > 1) {
       text += fmt::format(" AUTO_INCREMENT={}", *next_value);
     }
     const Collation& collation = *definition_.collation;
@@ -179,7 +178,7 @@ class TableFormatter {
            (definition_.comment.empty() ? "" : " COMMENT=" + quote_string(definition_.comment));
   }
 
-  SessionContext& context_;
+  const TableFormat& format_;
   const Table& table_;
   const TableDefinition& definition_;
   const SqlMode mode_;
@@ -204,8 +203,24 @@ std::string format_view_columns(const TableDefinition& view) {
 
 }  // namespace
 
+std::string format_create_table(const Table& table, const TableFormat& format) {
+  return TableFormatter(table, format).format_table();
+}
+
 std::string format_create_table(SessionContext& context, const Table& table) {
-  return TableFormatter(context, table).format_table();
+  return format_create_table(table, {context.get_sql_mode(), context.get_variables().time_zone,
+                                     find_next_auto_increment(context, table)});
+}
+
+std::string format_create_sequence(const TableDefinition& definition) {
+  const SequenceDefinition& sequence = *definition.sequence;
+  return fmt::format(
+      "CREATE SEQUENCE {} start with {} minvalue {} maxvalue {} increment by {} {} {} ENGINE={}{}",
+      quote_identifier(definition.name), sequence.start, sequence.minimum, sequence.maximum,
+      sequence.increment,
+      sequence.cache_size == 0 ? "nocache" : fmt::format("cache {}", sequence.cache_size),
+      sequence.cycles ? "cycle" : "nocycle", get_engine_name(definition.engine),
+      definition.comment.empty() ? "" : " COMMENT=" + quote_string(definition.comment));
 }
 
 std::string get_definer_name(SessionContext& context, std::string_view definer) {
@@ -213,26 +228,29 @@ std::string get_definer_name(SessionContext& context, std::string_view definer) 
   return login != nullptr ? login->get_qualified_name() : std::string(definer);
 }
 
-std::string format_definer_clause(SessionContext& context, std::string_view definer) {
-  const std::string name = get_definer_name(context, definer);
-  const std::size_t separator = name.rfind('@');
-  return fmt::format("DEFINER={}@{}", quote_identifier(name.substr(0, separator)),
-                     quote_identifier(name.substr(separator + 1)));
+std::string format_definer_clause(std::string_view definer_name) {
+  const std::size_t separator = definer_name.rfind('@');
+  return fmt::format("DEFINER={}@{}", quote_identifier(definer_name.substr(0, separator)),
+                     quote_identifier(definer_name.substr(separator + 1)));
 }
 
 std::string format_create_view(SessionContext& context, const Table& view) {
+  return format_create_view(view, get_definer_name(context, view.definition->view.definer),
+                            context.get_sql_mode());
+}
+
+std::string format_create_view(const Table& view, std::string_view definer_name, SqlMode mode) {
   const ViewDefinition& definition = view.definition->view;
   const std::string check_clause =
       definition.check_option == CheckOption::kNone
           ? ""
           : fmt::format(" WITH {} CHECK OPTION",
                         kCheckOptionNames[static_cast<std::size_t>(definition.check_option)]);
-  const std::string options =
-      fmt::format("ALGORITHM={} {} SQL SECURITY {} ", definition.get_algorithm_name(),
-                  format_definer_clause(context, definition.definer),
-                  definition.has_invoker_rights ? "INVOKER" : "DEFINER");
+  const std::string options = fmt::format(
+      "ALGORITHM={} {} SQL SECURITY {} ", definition.get_algorithm_name(),
+      format_definer_clause(definer_name), definition.has_invoker_rights ? "INVOKER" : "DEFINER");
   return fmt::format(
-      "CREATE {}VIEW {} AS {}{}", context.get_sql_mode().has(SqlMode::kAnsi) ? "" : options,
+      "CREATE {}VIEW {} AS {}{}", mode.has(SqlMode::kAnsi) ? "" : options,
       quote_identifier(view.definition->name) + format_view_columns(*view.definition),
       definition.query_text, check_clause);
 }

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "sql/types/charset.h"
+#include "sql/types/fixed_binary.h"
 
 namespace tenantdb::sql {
 
@@ -24,7 +25,7 @@ struct Collation {
   const WeightTable* weights;  // Null when strings order by their bytes.
   // Accents, then letter case, for a collation in which they break ties. Null when unused.
   std::array<const WeightTable*, 2> further_levels{};
-  bool is_uuid = false;  // See uuid.h.
+  const FixedBinaryType* fixed_binary = nullptr;
 
   bool is_case_sensitive() const { return !name.ends_with("_ci"); }
 
@@ -52,8 +53,10 @@ Charset get_charset(std::string_view name);
 const Collation& get_collation(std::string_view name);
 // Prefixes the character set to one of MariaDB's names that omit it, such as uca1400_ai_ci.
 std::string qualify_collation_name(std::string_view name, Charset charset);
-// The collation of the UUID type, which no statement can name.
-const Collation& get_uuid_collation();
+// The collations of the FixedBinaryTypes, which no statement can name.
+std::span<const Collation> list_fixed_binary_collations();
+// Returns the counterpart in Charset::kLegacySjis of a collation of sjis, and any other unchanged.
+const Collation& get_legacy_collation(const Collation& collation);
 const Collation& get_default_collation(Charset charset);
 // The collation named <charset>_bin, or binary.
 const Collation& get_bin_collation(Charset charset);

@@ -37,6 +37,10 @@ constexpr Collation kCollations[] = {
     {94, "latin1_spanish_ci", Charset::kLatin1, false, true, &kLatin1Spanish},
     {11, "ascii_general_ci", Charset::kAscii, true, true, &kAsciiGeneral},
     {65, "ascii_bin", Charset::kAscii, false, true, nullptr},
+    {1032, "latin1_swedish_nopad_ci", Charset::kLatin1, false, false, &kLatin1Swedish},
+    {1071, "latin1_nopad_bin", Charset::kLatin1, false, false, nullptr},
+    {1035, "ascii_general_nopad_ci", Charset::kAscii, false, false, &kAsciiGeneral},
+    {1089, "ascii_nopad_bin", Charset::kAscii, false, false, nullptr},
     {1069, "utf8mb4_general_nopad_ci", Charset::kUtf8mb4, false, false, &kUnicodeGeneral},
     {1070, "utf8mb4_nopad_bin", Charset::kUtf8mb4, false, false, nullptr},
     {1248, "utf8mb4_unicode_nopad_ci", Charset::kUtf8mb4, false, false, &kUnicode400},
@@ -55,8 +59,16 @@ constexpr Collation kCollations[] = {
 #include "sql/types/uca_collations.inc"
 };
 
-constexpr Collation kUuidCollation{
-    0x7FFF, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, true};
+constexpr Collation kLegacySjisCollations[] = {
+    {13, "sjis_japanese_ci", Charset::kLegacySjis, true, true, &kSjisDefault},
+    {88, "sjis_bin", Charset::kLegacySjis, false, true, nullptr},
+};
+
+constexpr Collation kFixedBinaryCollations[] = {
+    {0x7FFF, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, &kUuidType},
+    {0x7FFE, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, &kInet6Type},
+    {0x7FFD, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, &kInet4Type},
+};
 
 // MySQL 8's collations of Unicode 9, mapped to those of Unicode 14, so that its dumps import and
 // ours load into MariaDB 10.11.
@@ -165,11 +177,18 @@ const Collation& get_collation(std::string_view name) {
   return *collation;
 }
 
-const Collation& get_uuid_collation() {
-  return kUuidCollation;
+std::span<const Collation> list_fixed_binary_collations() {
+  return kFixedBinaryCollations;
+}
+
+const Collation& get_legacy_collation(const Collation& collation) {
+  return collation.charset == Charset::kSjis
+             ? *std::ranges::find(kLegacySjisCollations, collation.id, &Collation::id)
+             : collation;
 }
 
 const Collation& get_default_collation(Charset charset) {
+  if (charset == Charset::kLegacySjis) return kLegacySjisCollations[0];
   return *std::ranges::find(kCollations, charset, &Collation::charset);
 }
 

@@ -1,5 +1,4 @@
 #include "sql/types/conversion.h"
-#include "sql/types/uuid.h"
 
 #include <algorithm>
 #include <charconv>
@@ -12,7 +11,7 @@
 namespace tenantdb::sql {
 namespace {
 
-void warn_truncated(std::string_view target, Value value, const Type& type,
+void warn_truncated(std::string_view target, Value value, const ExpressionType& type,
                     const ConversionContext& context) {
   context.warn(ErrorNumber::kTruncatedWrongValue,
                fmt::format("Truncated incorrect {} value: '{}'", target,
@@ -20,8 +19,8 @@ void warn_truncated(std::string_view target, Value value, const Type& type,
 }
 
 // Warns unless a number, which took `length` bytes, and white space are all of the string.
-void check_consumed(std::string_view target, std::size_t length, Value value, const Type& type,
-                    const ConversionContext& context) {
+void check_consumed(std::string_view target, std::size_t length, Value value,
+                    const ExpressionType& type, const ConversionContext& context) {
   if (type.traits.is_variable_text) {
     if (length == 0 && target == "DECIMAL") {
       context.warn(ErrorNumber::kBadData,
@@ -33,12 +32,12 @@ void check_consumed(std::string_view target, std::size_t length, Value value, co
   }
 }
 
-bool is_numeric_text(Value value, const Type& type) {
+bool is_numeric_text(Value value, const ExpressionType& type) {
   return value.kind() == ValueKind::kString && !type.traits.is_hex_literal;
 }
 
 // The string that a numeric context reads.
-Value get_numeric_text(Value value, const Type& type) {
+Value get_numeric_text(Value value, const ExpressionType& type) {
   if (!type.traits.is_extracted_json) return value;
   const std::string_view json = value.as_string();
   if (json.starts_with('"')) return Value::from_string(json.substr(1, json.size() - 2));
@@ -47,7 +46,7 @@ Value get_numeric_text(Value value, const Type& type) {
 }
 
 // The same for a double or a decimal, which reads 2021-01-24 from DATE_ADD as 20210124.
-Value get_fractional_text(Value value, const Type& type, Arena& arena) {
+Value get_fractional_text(Value value, const ExpressionType& type, Arena& arena) {
   if (!type.traits.is_temporal_text) return get_numeric_text(value, type);
   std::string digits(value.as_string().starts_with('-') ? "-" : "");
   std::ranges::copy_if(value.as_string(), std::back_inserter(digits),
@@ -56,7 +55,8 @@ Value get_fractional_text(Value value, const Type& type, Arena& arena) {
 }
 
 // Unlike an assignment, this stops at a decimal point or an exponent.
-__int128 parse_integer_prefix(Value value, const Type& type, const ConversionContext& context) {
+__int128 parse_integer_prefix(Value value, const ExpressionType& type,
+                              const ConversionContext& context) {
   std::string_view rest = ascii::skip_spaces(value.as_string());
   const bool is_negative = ascii::consume(rest, '-');
   if (!is_negative) ascii::consume(rest, '+');
@@ -72,7 +72,7 @@ __int128 parse_integer_prefix(Value value, const Type& type, const ConversionCon
   return std::min(magnitude, limit) * (is_negative ? -1 : 1);
 }
 
-Value get_temporal_number(const CivilTime& time, const Type& type, Arena& arena) {
+Value get_temporal_number(const CivilTime& time, const ExpressionType& type, Arena& arena) {
   __int128 number = (time.year * 100 + time.month) * 100 + time.day;
   if (type.id != TypeId::kDate) {
     number = ((number * 100 + time.hour) * 100 + time.minute) * 100 + time.second;
@@ -85,7 +85,7 @@ Value get_temporal_number(const CivilTime& time, const Type& type, Arena& arena)
   return Value::from_decimal(Decimal::from_integer(number, scale), arena);
 }
 
-Value convert_to_datetime(Value value, const Type& from, TypeId to,
+Value convert_to_datetime(Value value, const ExpressionType& from, TypeId to,
                           const ConversionContext& context) {
   if (from.id == to) return value;
   const std::optional<std::int64_t> local = to_datetime(value, from, context);
@@ -108,7 +108,7 @@ void ConversionContext::note(ErrorNumber number, std::string message) const {
   diagnostics->add(Severity::kNote, number, std::move(message));
 }
 
-Value to_number(Value value, const Type& type, const ConversionContext& context) {
+Value to_number(Value value, const ExpressionType& type, const ConversionContext& context) {
   if (value.kind() == ValueKind::kDatetime || value.kind() == ValueKind::kTime) {
     return get_temporal_number(get_civil_time(value, type, *context.time_zone), type,
                                *context.arena);
@@ -119,7 +119,7 @@ Value to_number(Value value, const Type& type, const ConversionContext& context)
   return Value::from_unsigned(number);
 }
 
-__int128 to_integer(Value value, const Type& type, const ConversionContext& context) {
+__int128 to_integer(Value value, const ExpressionType& type, const ConversionContext& context) {
   if (value.is_integral()) return value.as_wide_integer();
   if (is_numeric_text(value, type)) {
     return parse_integer_prefix(get_numeric_text(value, type), type, context);
@@ -132,7 +132,7 @@ __int128 to_integer(Value value, const Type& type, const ConversionContext& cont
                     kMinSigned, kMaxUnsigned);
 }
 
-double to_double(Value value, const Type& type, const ConversionContext& context) {
+double to_double(Value value, const ExpressionType& type, const ConversionContext& context) {
   if (!is_numeric_text(value, type)) return get_approximation(to_number(value, type, context));
   value = get_fractional_text(value, type, *context.arena);
   const ParsedDouble parsed = parse_double(value.as_string());
@@ -140,7 +140,7 @@ double to_double(Value value, const Type& type, const ConversionContext& context
   return parsed.number;
 }
 
-Decimal to_decimal(Value value, const Type& type, const ConversionContext& context) {
+Decimal to_decimal(Value value, const ExpressionType& type, const ConversionContext& context) {
   if (value.kind() == ValueKind::kDouble) return Decimal::from_double(value.as_double());
   if (!is_numeric_text(value, type)) return to_number(value, type, context).as_decimal();
   value = get_fractional_text(value, type, *context.arena);
@@ -149,7 +149,8 @@ Decimal to_decimal(Value value, const Type& type, const ConversionContext& conte
   return parsed.number;
 }
 
-Decimal to_decimal_seconds(Value value, const Type& type, const ConversionContext& context) {
+Decimal to_decimal_seconds(Value value, const ExpressionType& type,
+                           const ConversionContext& context) {
   constexpr int kScale = 9;
   double whole = 0;
   const double fraction =
@@ -161,21 +162,22 @@ Decimal to_decimal_seconds(Value value, const Type& type, const ConversionContex
   return Decimal::from_integer(nanoseconds == 0 && fraction < 0 ? -1 : nanoseconds, kScale);
 }
 
-bool to_boolean(Value value, const Type& type, const ConversionContext& context) {
+bool to_boolean(Value value, const ExpressionType& type, const ConversionContext& context) {
   if (value.kind() == ValueKind::kDecimal) return !value.as_decimal().is_zero();
-  if (type.is_uuid()) return value.as_string() != kNilUuid;
+  if (type.is_fixed_binary()) return value.as_string() != type.collation->fixed_binary->zero_text;
   if (value.kind() == ValueKind::kDouble || value.kind() == ValueKind::kString) {
     return to_double(value, type, context) != 0;
   }
   return value.as_integer() != 0;
 }
 
-std::string_view to_text(Value value, const Type& type, const ConversionContext& context) {
+std::string_view to_text(Value value, const ExpressionType& type,
+                         const ConversionContext& context) {
   if (value.kind() == ValueKind::kString) return value.as_string();
   return context.arena->copy(format_value(value, type, *context.time_zone));
 }
 
-std::string_view to_text_in_charset(Value value, const Type& from, Charset to,
+std::string_view to_text_in_charset(Value value, const ExpressionType& from, Charset to,
                                     const ConversionContext& context) {
   const std::string_view text = to_text(value, from, context);
   if (from.get_charset() == to) return text;
@@ -190,8 +192,8 @@ std::string_view to_text_in_charset(Value value, const Type& from, Charset to,
   return converted.text;
 }
 
-std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool prefers_time,
-                                            const ConversionContext& context) {
+std::optional<ParsedTemporal> read_temporal(Value value, const ExpressionType& type,
+                                            bool prefers_time, const ConversionContext& context) {
   if (type.is_temporal()) {
     return ParsedTemporal{type.id == TypeId::kTimestamp ? TypeId::kDatetime : type.id,
                           get_civil_time(value, type, *context.time_zone), type.scale};
@@ -212,7 +214,7 @@ std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool 
   return result;
 }
 
-std::optional<ParsedTemporal> read_temporal_or_warn(Value value, const Type& type,
+std::optional<ParsedTemporal> read_temporal_or_warn(Value value, const ExpressionType& type,
                                                     bool prefers_time,
                                                     const ConversionContext& context) {
   const auto temporal = read_temporal(value, type, prefers_time, context);
@@ -244,20 +246,21 @@ bool is_forbidden_day(const CivilTime& time, SqlMode mode) {
          !mode.has(SqlMode::kAllowInvalidDates);
 }
 
-std::optional<std::int64_t> to_datetime(Value value, const Type& type,
+std::optional<std::int64_t> to_datetime(Value value, const ExpressionType& type,
                                         const ConversionContext& context) {
   if (type.id == TypeId::kDate || type.id == TypeId::kDatetime) return value.as_integer();
   const auto temporal = read_temporal_or_warn(value, type, false, context);
   return temporal ? std::optional(get_packed_datetime(*temporal, context)) : std::nullopt;
 }
 
-std::optional<std::int64_t> to_time(Value value, const Type& type,
+std::optional<std::int64_t> to_time(Value value, const ExpressionType& type,
                                     const ConversionContext& context) {
   const auto temporal = read_temporal_or_warn(value, type, true, context);
   return temporal ? std::optional(pack_time(temporal->time)) : std::nullopt;
 }
 
-std::string describe_value(Value value, const Type& type, const ConversionContext& context) {
+std::string describe_value(Value value, const ExpressionType& type,
+                           const ConversionContext& context) {
   constexpr std::size_t kMaxLength = 128;
   const std::string_view text =
       get_prefix(to_text(value, type, context), kMaxLength, type.get_charset());
@@ -265,27 +268,29 @@ std::string describe_value(Value value, const Type& type, const ConversionContex
       convert_charset(text, type.get_charset(), Charset::kUtf8mb4, *context.arena).text);
 }
 
-void check_uuid_operand(const Type& type) {
+void check_fixed_binary_operand(const Type& type) {
   if (!type.has_collation()) {
-    throw_error(ErrorNumber::kIllegalOperandTypes, "Illegal parameter data types uuid and {}",
-                get_type_name(type));
+    throw_error(ErrorNumber::kIllegalOperandTypes,
+                "Illegal parameter data type {} for a UUID or an IP address", get_type_name(type));
   }
 }
 
-Value to_uuid(Value value, const Type& from, const ConversionContext& context, bool warns) {
-  if (from.is_uuid()) return value;
-  check_uuid_operand(from);
-  const std::optional<std::string> text =
-      normalize_uuid(to_text(value, from, context), from.get_charset() == Charset::kBinary);
+Value to_fixed_binary(Value value, const ExpressionType& from, const Type& to,
+                      const ConversionContext& context, bool warns) {
+  if (from.collation == to.collation) return value;
+  check_fixed_binary_operand(from);
+  const std::optional<std::string> text = to.collation->fixed_binary->normalize_text(
+      to_text(value, from, context), from.get_charset() == Charset::kBinary);
   if (text) return Value::from_string(context.arena->copy(*text));
   if (warns) {
     context.warn(ErrorNumber::kTruncatedWrongValue,
-                 fmt::format("Incorrect uuid value: '{}'", describe_value(value, from, context)));
+                 fmt::format("Incorrect {} value: '{}'", get_type_name(to),
+                             describe_value(value, from, context)));
   }
   return {};
 }
 
-Value convert_value(Value value, const Type& from, const Type& to,
+Value convert_value(Value value, const ExpressionType& from, const Type& to,
                     const ConversionContext& context) {
   if (value.is_null()) return value;
   switch (to.get_value_kind()) {
@@ -301,9 +306,10 @@ Value convert_value(Value value, const Type& from, const Type& to,
     case ValueKind::kDouble:
       return Value::from_double(to_double(value, from, context));
     case ValueKind::kString:
-      if (to.is_uuid()) return to_uuid(value, from, context);
-      if (from.is_uuid() && to.get_charset() == Charset::kBinary) {
-        return Value::from_string(context.arena->copy(parse_uuid(value.as_string()).value_or("")));
+      if (to.is_fixed_binary()) return to_fixed_binary(value, from, to, context);
+      if (from.is_fixed_binary() && to.get_charset() == Charset::kBinary) {
+        return Value::from_string(
+            context.arena->copy(from.collation->fixed_binary->get_bytes(value.as_string())));
       }
       return Value::from_string(to_text_in_charset(value, from, to.get_charset(), context));
     case ValueKind::kDatetime:

@@ -14,7 +14,7 @@ void append_integer(std::string& output, Integer number) {
   output.append(buffer, std::to_chars(buffer, std::end(buffer), number).ptr - buffer);
 }
 
-void append_unsigned(std::string& output, std::uint64_t number, const Type& type) {
+void append_unsigned(std::string& output, std::uint64_t number, const ExpressionType& type) {
   if (type.id == TypeId::kBit && !type.traits.prints_value_digits) {
     for (std::uint32_t index = (type.length + 7) / 8; index-- > 0;) {
       output += static_cast<char>(number >> (8 * index));
@@ -32,14 +32,15 @@ void append_unsigned(std::string& output, std::uint64_t number, const Type& type
   }
 }
 
-std::string format_floating(double number, const Type& type) {
+std::string format_floating(double number, const ExpressionType& type) {
   if (type.scale < kFloatingScale) return format_double_fixed(number, type.scale);
   return type.id == TypeId::kFloat ? format_double(number, FLT_DIG) : format_double(number);
 }
 
 }  // namespace
 
-void append_text(std::string& output, Value value, const Type& type, const TimeZone& time_zone) {
+void append_text(std::string& output, Value value, const ExpressionType& type,
+                 const TimeZone& time_zone) {
   const std::size_t start = output.size();
   switch (value.kind()) {
     case ValueKind::kNull:
@@ -75,7 +76,7 @@ void append_text(std::string& output, Value value, const Type& type, const TimeZ
   }
 }
 
-std::string format_value(Value value, const Type& type, const TimeZone& time_zone) {
+std::string format_value(Value value, const ExpressionType& type, const TimeZone& time_zone) {
   std::string text;
   append_text(text, value, type, time_zone);
   return text;

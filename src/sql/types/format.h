@@ -2,16 +2,17 @@
 
 #include <string>
 
+#include "sql/types/expression_type.h"
 #include "sql/types/temporal.h"
 #include "sql/types/time_zone.h"
-#include "sql/types/type.h"
 
 namespace tenantdb::sql {
 
 // Appends the text protocol's form of a non-null value, in the type's character set. `time_zone`
 // applies to TIMESTAMP.
-void append_text(std::string& output, Value value, const Type& type, const TimeZone& time_zone);
-std::string format_value(Value value, const Type& type, const TimeZone& time_zone = {});
+void append_text(std::string& output, Value value, const ExpressionType& type,
+                 const TimeZone& time_zone);
+std::string format_value(Value value, const ExpressionType& type, const TimeZone& time_zone = {});
 
 // The fields of a non-null temporal value as a client sees them.
 CivilTime get_civil_time(Value value, const Type& type, const TimeZone& time_zone);

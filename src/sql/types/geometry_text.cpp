@@ -82,7 +82,7 @@ class WktReader {
 };
 
 void append_wkt(std::string& output, const Geometry& geometry, Kind parent) {
-  static const Type kCoordinateType = make_floating_type();
+  static const ExpressionType kCoordinateType = make_floating_type();
   if (parent == Kind::kCollection) {
     output += absl::AsciiStrToUpper(std::string(get_geometry_name(geometry.kind)));
   }

@@ -1,5 +1,4 @@
 #include "sql/types/type.h"
-#include "sql/types/uuid.h"
 
 #include <algorithm>
 #include <limits>
@@ -110,7 +109,7 @@ std::string format_type_arguments(const Type& type) {
   if (type.id == TypeId::kDecimal || (type.is_floating() && type.scale < kFloatingScale)) {
     return fmt::format("{},{}", type.length, type.scale);
   }
-  const bool has_length = !type.is_floating() && !type.is_large_object() && !type.is_uuid();
+  const bool has_length = !type.is_floating() && !type.is_large_object() && !type.is_fixed_binary();
   return has_length && type.id != TypeId::kNull ? std::to_string(type.length) : "";
 }
 
@@ -121,7 +120,7 @@ std::uint16_t get_protocol_id(const Collation& collation) {
   constexpr std::uint16_t kUtf8mb3UnicodeId = 192;
   constexpr std::uint16_t kUtf8mb4UnicodeId = 224;
   if (collation.id < kFirstUca1400Id) return collation.id;
-  if (collation.is_uuid) return get_default_collation(Charset::kAscii).id;
+  if (collation.fixed_binary != nullptr) return get_default_collation(Charset::kAscii).id;
   return collation.charset == Charset::kUtf8mb3 ? kUtf8mb3UnicodeId : kUtf8mb4UnicodeId;
 }
 
@@ -137,18 +136,6 @@ std::uint16_t get_protocol_flags(const Type& type) {
 }
 
 }  // namespace
-
-Type Type::get_column_type() const {
-  return {.id = id,
-          .is_unsigned = is_unsigned,
-          .is_zerofill = is_zerofill,
-          .is_nullable = is_nullable,
-          .geometry = geometry,
-          .scale = scale,
-          .length = traits.column_width != 0 ? traits.column_width : length,
-          .collation = collation,
-          .members = members};
-}
 
 ValueKind Type::get_value_kind() const {
   if (is_integer()) return is_unsigned ? ValueKind::kUnsigned : ValueKind::kInteger;
@@ -185,54 +172,68 @@ Type make_integer_type(TypeId id, bool is_unsigned, std::uint32_t display_width)
   if (display_width == 0) {
     display_width = get_traits(id).default_length - (is_unsigned && id != TypeId::kBigInt);
   }
-  return {.id = id, .is_unsigned = is_unsigned, .length = display_width};
+  Type type(id);
+  type.is_unsigned = is_unsigned;
+  type.length = display_width;
+  return type;
 }
 
 Type make_decimal_type(int precision, int scale, bool is_unsigned) {
-  return {.id = TypeId::kDecimal,
-          .is_unsigned = is_unsigned,
-          .scale = static_cast<std::uint8_t>(std::min(scale, 0xFF)),
-          .length = static_cast<std::uint32_t>(precision)};
+  Type type(TypeId::kDecimal);
+  type.is_unsigned = is_unsigned;
+  type.scale = static_cast<std::uint8_t>(std::min(scale, 0xFF));
+  type.length = static_cast<std::uint32_t>(precision);
+  return type;
 }
 
 Type make_floating_type(TypeId id) {
-  return {.id = id, .scale = kFloatingScale, .length = get_traits(id).default_length};
+  Type type(id);
+  type.scale = kFloatingScale;
+  type.length = get_traits(id).default_length;
+  return type;
 }
 
 Type make_bit_type(std::uint32_t bit_count) {
-  return {.id = TypeId::kBit, .is_unsigned = true, .length = bit_count};
+  Type type(TypeId::kBit);
+  type.is_unsigned = true;
+  type.length = bit_count;
+  return type;
 }
 
 Type make_year_type() {
-  return {.id = TypeId::kYear, .is_unsigned = true, .is_zerofill = true, .length = 4};
+  Type type(TypeId::kYear);
+  type.is_unsigned = true;
+  type.is_zerofill = true;
+  type.length = 4;
+  return type;
 }
 
 Type make_temporal_type(TypeId id, int scale) {
-  return {.id = id,
-          .scale = static_cast<std::uint8_t>(id == TypeId::kDate ? 0 : std::min(scale, 0xFF))};
+  Type type(id);
+  type.scale = static_cast<std::uint8_t>(id == TypeId::kDate ? 0 : std::min(scale, 0xFF));
+  return type;
 }
 
 Type make_string_type(TypeId id, const Collation& collation, std::uint32_t length) {
   const bool has_length = id == TypeId::kChar || id == TypeId::kVarchar;
-  return {.id = id, .length = has_length ? length : 0, .collation = &collation};
-}
-
-Type make_uuid_type() {
-  return make_string_type(TypeId::kChar, get_uuid_collation(), kNilUuid.size());
-}
-
-Type Type::with_full_width() const {
-  Type type = *this;
-  type.traits.column_width = 0;
-  if (id == TypeId::kTinyInt && !is_zerofill)
-    type.length = std::max(length, make_integer_type(id, is_unsigned).length);
+  Type type(id);
+  type.length = has_length ? length : 0;
+  type.collation = &collation;
   return type;
 }
 
+Type make_fixed_binary_type(const FixedBinaryType& kind) {
+  return make_string_type(
+      TypeId::kChar,
+      *std::ranges::find(list_fixed_binary_collations(), &kind, &Collation::fixed_binary),
+      kind.max_text_length);
+}
+
 Type make_geometry_type(GeometryKind kind) {
-  return {.id = TypeId::kLongText,
-          .geometry = kind,
-          .collation = &get_default_collation(Charset::kBinary)};
+  Type type(TypeId::kLongText);
+  type.geometry = kind;
+  type.collation = &get_default_collation(Charset::kBinary);
+  return type;
 }
 
 Type make_json_type() {
@@ -240,7 +241,8 @@ Type make_json_type() {
 }
 
 Type make_member_type(TypeId id, const Collation& collation, std::vector<std::string> members) {
-  Type type{.id = id, .collation = &collation};
+  Type type(id);
+  type.collation = &collation;
   for (std::string& member : members) {
     if (collation.charset != Charset::kBinary) member.resize(ascii::trim_padding(member).size());
     const auto length = static_cast<std::uint32_t>(count_characters(member, collation.charset));
@@ -261,49 +263,6 @@ Type make_string_type_for_length(const Collation& collation, std::uint64_t chara
     if (byte_count <= get_traits(id).default_length) return make_string_type(id, collation);
   }
   return make_string_type(TypeId::kLongText, collation);
-}
-
-std::uint8_t get_parameter_scale(Value value) {
-  if (value.kind() == ValueKind::kDecimal) {
-    return static_cast<std::uint8_t>(value.as_decimal().scale());
-  }
-  if (value.get_declared_scale() != 0) return value.get_declared_scale();
-  const bool is_temporal = value.kind() == ValueKind::kDatetime || value.kind() == ValueKind::kTime;
-  return is_temporal && value.as_integer() % kMicrosecondsPerSecond != 0 ? kMaxFractionDigits : 0;
-}
-
-Type get_literal_type(Value value, const Collation& collation) {
-  Type type;
-  if (value.is_integral()) {
-    const bool is_unsigned = value.kind() == ValueKind::kUnsigned;
-    const auto digit_count =
-        static_cast<std::uint32_t>(fmt::formatted_size("{}", value.as_wide_integer()));
-    type = make_integer_type(digit_count < 10 ? TypeId::kInt : TypeId::kBigInt, is_unsigned,
-                             digit_count + !is_unsigned);
-  } else if (value.kind() == ValueKind::kDecimal) {
-    const Decimal number = value.as_decimal();
-    const int scale = std::min(number.scale(), Decimal::kMaxScale);
-    type = make_decimal_type(std::max(number.count_integer_digits(), 1) + scale, scale);
-    if (number.scale() > scale)
-      type.traits.extended_scale = static_cast<std::uint8_t>(number.scale());
-  } else if (value.kind() == ValueKind::kDouble) {
-    type = make_floating_type();
-  } else if (value.get_hint() == ParameterHint::kUuid) {
-    return make_uuid_type().with_nullable(false);
-  } else if (value.kind() == ValueKind::kString) {
-    type = make_string_type_for_length(collation,
-                                       count_characters(value.as_string(), collation.charset));
-  } else if (value.is_date()) {
-    type = make_temporal_type(TypeId::kDate);
-  } else if (!value.is_null()) {
-    type = make_temporal_type(value.kind() == ValueKind::kTime ? TypeId::kTime : TypeId::kDatetime,
-                              get_parameter_scale(value));
-  }
-  type.is_nullable = value.is_null();
-  type.coercibility = value.is_null()    ? Coercibility::kIgnorable
-                      : type.is_string() ? Coercibility::kLiteral
-                                         : Coercibility::kNumeric;
-  return type;
 }
 
 void validate_column_type(const Type& type, std::string_view column_name) {
@@ -355,7 +314,7 @@ std::string format_type(const Type& type) {
 }
 
 std::string_view get_type_name(const Type& type) {
-  if (type.is_uuid()) return "uuid";
+  if (type.is_fixed_binary()) return type.collation->fixed_binary->name;
   if (type.is_geometry()) return get_geometry_name(type.geometry);
   const TypeTraits& traits = get_traits(type.id);
   const bool is_binary = type.get_charset() == Charset::kBinary && !traits.binary_name.empty();
@@ -391,7 +350,7 @@ Value get_implicit_default(const Type& type) {
     case ValueKind::kString:
       break;
   }
-  if (type.is_uuid()) return Value::from_string(kNilUuid);
+  if (type.is_fixed_binary()) return Value::from_string(type.collation->fixed_binary->zero_text);
   const bool is_padded = type.id == TypeId::kChar && type.get_charset() == Charset::kBinary;
   return Value::from_string({kZeroBytes, is_padded ? std::min(type.length, kMaxCharLength) : 0});
 }

@@ -2,13 +2,12 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "sql/types/collation.h"
-#include "sql/types/expression_traits.h"
 #include "sql/types/value.h"
 
 namespace tenantdb::sql {
@@ -69,7 +68,16 @@ enum class GeometryKind : std::uint8_t {
   kAny,
 };
 
+struct ExpressionType;
+
+// A data type, as a column or a routine's result declares it.
 struct Type {
+  Type() = default;
+  explicit Type(TypeId type_id) : id(type_id) {}
+  // These would drop the traits silently; see ExpressionType::get_column_type.
+  Type(const ExpressionType&) = delete;
+  Type& operator=(const ExpressionType&) = delete;
+
   TypeId id = TypeId::kNull;
   bool is_unsigned = false;
   bool is_zerofill = false;
@@ -82,7 +90,6 @@ struct Type {
   std::uint32_t length = 0;
   const Collation* collation = nullptr;                     // Set exactly when has_collation().
   std::shared_ptr<const std::vector<std::string>> members;  // ENUM and SET, in the type's charset.
-  ExpressionTraits traits;  // The defaults in a column's definition.
 
   bool is_integer() const { return id >= TypeId::kTinyInt && id <= TypeId::kBigInt; }
   bool is_floating() const { return id == TypeId::kFloat || id == TypeId::kDouble; }
@@ -90,8 +97,10 @@ struct Type {
   bool is_temporal() const { return id >= TypeId::kDate && id <= TypeId::kTimestamp; }
   bool is_string() const { return id >= TypeId::kChar && id <= TypeId::kJson; }
   bool is_large_object() const { return id >= TypeId::kTinyText && id <= TypeId::kJson; }
-  bool is_json() const { return id == TypeId::kJson || traits.has_json_check; }
-  bool is_uuid() const { return collation != nullptr && collation->is_uuid; }
+  bool is_fixed_binary() const {
+    return collation != nullptr && collation->fixed_binary != nullptr;
+  }
+  bool is_address() const { return is_fixed_binary() && collation->fixed_binary != &kUuidType; }
   bool is_geometry() const { return geometry != GeometryKind::kNone; }
   bool has_members() const { return id >= TypeId::kEnum; }
   bool has_collation() const { return id >= TypeId::kChar; }
@@ -101,27 +110,14 @@ struct Type {
   ValueKind get_value_kind() const;
   // The maximum number of characters in a value's text form.
   std::uint32_t get_display_length() const;
-  // The fractional digits in the text of a DECIMAL.
-  int get_display_scale() const {
-    return traits.extended_scale != 0 ? traits.extended_scale : scale;
-  }
   // The maximum number of decimal digits of a value in a numeric context.
   int get_precision() const;
 
-  // Widens a TINYINT to the display width of its range. Drivers read a TINYINT(1) as a Boolean.
-  Type with_full_width() const;
   Type with_nullable(bool nullable) const {
     Type type = *this;
     type.is_nullable = nullable;
     return type;
   }
-  // The type of a table column that holds this expression type's values.
-  Type get_column_type() const;
-};
-
-struct TypedValue {
-  Value value;
-  Type type;
 };
 
 // All return nullable types. A `display_width` of 0 selects the default.
@@ -134,17 +130,11 @@ Type make_temporal_type(TypeId id, int scale = 0);
 // `length` applies to kChar and kVarchar.
 Type make_string_type(TypeId id, const Collation& collation, std::uint32_t length = 0);
 Type make_json_type();
-Type make_uuid_type();
+Type make_fixed_binary_type(const FixedBinaryType& kind);
 Type make_geometry_type(GeometryKind kind);
 Type make_member_type(TypeId id, const Collation& collation, std::vector<std::string> members);
 // VARCHAR, or the smallest TEXT type when `character_count` is too large for it.
 Type make_string_type_for_length(const Collation& collation, std::uint64_t character_count);
-
-// The type of a literal or parameter. `collation` applies to a string. A temporal value is a
-// DATETIME or TIME with scale 0 or 6.
-Type get_literal_type(Value value, const Collation& collation);
-// The fractional digits that the type of a parameter with this value has.
-std::uint8_t get_parameter_scale(Value value);
 
 // Throws the error for a column of `type` whose length, precision, scale or members are invalid.
 void validate_column_type(const Type& type, std::string_view column_name);
@@ -161,10 +151,6 @@ std::optional<std::size_t> find_member(const Type& type, std::string_view name);
 
 // The value that a NOT NULL column without a default takes: 0, '', the zero date, the first member.
 Value get_implicit_default(const Type& type);
-
-// The type of a UNION column or of CASE over `types`; convert each input with make_conversion.
-// `operation` is for the error about collations that cannot be mixed.
-Type unify_types(std::span<const Type> types, std::string_view operation);
 
 // The type-dependent fields of a column definition packet.
 struct ColumnMetadata {

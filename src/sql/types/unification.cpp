@@ -10,7 +10,8 @@
 namespace tenantdb::sql {
 namespace {
 
-[[noreturn]] void throw_illegal_mix(std::span<const Type> types, std::string_view operation) {
+[[noreturn]] void throw_illegal_mix(std::span<const ExpressionType> types,
+                                    std::string_view operation) {
   static constexpr std::string_view kCoercibilityNames[] = {
       "EXPLICIT", "NONE", "IMPLICIT", "SYSCONST", "COERCIBLE", "NUMERIC", "IGNORABLE"};
   if (types.size() > 3) {
@@ -18,7 +19,7 @@ namespace {
                 "Illegal mix of collations for operation '{}'", operation);
   }
   std::string list;
-  for (const Type& type : types) {
+  for (const ExpressionType& type : types) {
     if (!list.empty()) list += types.size() == 2 ? " and " : ", ";
     list += fmt::format("({},{})", type.collation ? type.collation->name : "binary",
                         kCoercibilityNames[static_cast<int>(type.coercibility)]);
@@ -44,13 +45,13 @@ std::optional<UnifiedCollation> unify_pair(const UnifiedCollation& left,
   const Charset charset = left.collation->charset;
   const UnifiedCollation& stronger = right.coercibility < left.coercibility ? right : left;
   const bool is_tie = left.coercibility == right.coercibility;
-  if (charset != right.collation->charset) {
+  if (get_public_charset(charset) != get_public_charset(right.collation->charset)) {
     if (charset == Charset::kBinary) return is_tie ? left : stronger;
     if (right.collation->charset == Charset::kBinary) return is_tie ? right : stronger;
     if (absorbs_charset(left, right)) return left;
     return absorbs_charset(right, left) ? std::optional(right) : std::nullopt;
   }
-  if (!is_tie || left.collation == right.collation) return stronger;
+  if (!is_tie || left.collation->id == right.collation->id) return stronger;
   const bool is_left_bin = left.collation->weights == nullptr;
   const bool is_right_bin = right.collation->weights == nullptr;
   if (left.coercibility == Coercibility::kExplicit || (is_left_bin && is_right_bin)) {
@@ -61,14 +62,14 @@ std::optional<UnifiedCollation> unify_pair(const UnifiedCollation& left,
 }
 
 template <typename Projection>
-auto get_maximum(std::span<const Type> types, Projection projection) {
+auto get_maximum(std::span<const ExpressionType> types, Projection projection) {
   return std::invoke(projection, std::ranges::max(types, {}, projection));
 }
 
-Type unify_exact_numbers(std::span<const Type> types) {
+ExpressionType unify_exact_numbers(std::span<const ExpressionType> types) {
   const bool is_unsigned = std::ranges::all_of(types, &Type::is_unsigned);
   const bool has_mixed_signs = !is_unsigned && std::ranges::any_of(types, &Type::is_unsigned);
-  const TypeId id = get_maximum(types, [](const Type& type) {
+  const TypeId id = get_maximum(types, [](const ExpressionType& type) {
     return type.id == TypeId::kYear  ? TypeId::kSmallInt
            : type.id == TypeId::kBit ? TypeId::kBigInt
                                      : type.id;
@@ -81,18 +82,18 @@ Type unify_exact_numbers(std::span<const Type> types) {
   return make_integer_type(id, is_unsigned, integer_digit_count + !is_unsigned);
 }
 
-Type unify_floating_numbers(std::span<const Type> types) {
-  const bool fits_float = std::ranges::all_of(types, [](const Type& type) {
+ExpressionType unify_floating_numbers(std::span<const ExpressionType> types) {
+  const bool fits_float = std::ranges::all_of(types, [](const ExpressionType& type) {
     return type.id == TypeId::kFloat || type.id <= TypeId::kMediumInt || type.id == TypeId::kYear;
   });
-  Type result = make_floating_type(fits_float ? TypeId::kFloat : TypeId::kDouble);
+  ExpressionType result = make_floating_type(fits_float ? TypeId::kFloat : TypeId::kDouble);
   result.scale = get_maximum(types, &Type::scale);
   if (result.scale < kFloatingScale)
     result.length = types.size() == 1 ? types.front().length : result.length + result.scale;
   return result;
 }
 
-Type unify_strings(std::span<const Type> types, std::string_view operation) {
+ExpressionType unify_strings(std::span<const ExpressionType> types, std::string_view operation) {
   UnifiedCollation unified = unify_collations(types, operation, false);
   // A column of NULL literals is a binary string that gives no collation to numbers and dates.
   if (unified.coercibility == Coercibility::kIgnorable &&
@@ -100,39 +101,40 @@ Type unify_strings(std::span<const Type> types, std::string_view operation) {
     unified = {&get_default_collation(Charset::kUtf8mb4), Coercibility::kNumeric};
   }
   const bool is_binary = unified.collation->charset == Charset::kBinary;
-  const std::uint64_t length = get_maximum(types, [&](const Type& type) -> std::uint64_t {
+  const std::uint64_t length = get_maximum(types, [&](const ExpressionType& type) -> std::uint64_t {
     const std::uint64_t character_bytes = get_max_character_bytes(type.get_charset());
     if (type.is_large_object()) return type.get_display_length() / (is_binary ? 1 : 4);
     return type.get_display_length() * (is_binary ? character_bytes : 1);
   });
-  Type result = make_string_type_for_length(*unified.collation, length);
+  ExpressionType result = make_string_type_for_length(*unified.collation, length);
   const TypeId largest_id = get_maximum(
-      types, [](const Type& type) { return type.is_string() ? type.id : TypeId::kChar; });
+      types, [](const ExpressionType& type) { return type.is_string() ? type.id : TypeId::kChar; });
   if (largest_id >= TypeId::kTinyText) {
-    const bool is_json =
-        std::ranges::all_of(types, [](const Type& type) { return type.id == TypeId::kJson; });
+    const bool is_json = std::ranges::all_of(
+        types, [](const ExpressionType& type) { return type.id == TypeId::kJson; });
     const TypeId id = std::max({result.id, TypeId::kText, std::min(largest_id, TypeId::kLongText)});
     result = make_string_type(is_json ? TypeId::kJson : id, *unified.collation);
   }
   result.coercibility = unified.coercibility;
   result.traits.is_json_type_name = types.front().traits.is_json_type_name && !is_binary &&
                                     unified.coercibility == Coercibility::kLiteral;
-  result.traits.has_json_check = std::ranges::all_of(types, &Type::is_json);
+  result.traits.has_json_check = std::ranges::all_of(types, &ExpressionType::is_json);
   return result;
 }
 
 // Requires: no type is kNull.
-Type unify_non_null_types(std::span<const Type> types, std::string_view operation) {
-  const bool have_same_id =
-      std::ranges::all_of(types, [&](const Type& type) { return type.id == types.front().id; });
-  if (std::ranges::any_of(types, &Type::is_uuid)) return make_uuid_type();
+ExpressionType unify_non_null_types(std::span<const ExpressionType> types,
+                                    std::string_view operation) {
+  const bool have_same_id = std::ranges::all_of(
+      types, [&](const ExpressionType& type) { return type.id == types.front().id; });
+  if (std::ranges::any_of(types, &Type::is_fixed_binary)) return unify_fixed_binary_types(types);
   if (std::ranges::all_of(types, &Type::is_geometry)) {
     const GeometryKind kind = types.front().geometry;
     const bool have_same_kind =
         std::ranges::count(types, kind, &Type::geometry) == std::ssize(types);
     return make_geometry_type(have_same_kind ? kind : GeometryKind::kAny);
   }
-  Type result;
+  ExpressionType result;
   if (have_same_id && (types.front().id == TypeId::kBit || types.front().id == TypeId::kYear)) {
     result = std::ranges::max(types, {}, &Type::length);
   } else if (std::ranges::all_of(types, &Type::is_numeric)) {
@@ -146,22 +148,23 @@ Type unify_non_null_types(std::span<const Type> types, std::string_view operatio
   }
   result.coercibility = Coercibility::kNumeric;
   result.traits.is_boolean =
-      std::ranges::all_of(types, &ExpressionTraits::is_boolean, &Type::traits);
+      std::ranges::all_of(types, &ExpressionTraits::is_boolean, &ExpressionType::traits);
   return result;
 }
 
 }  // namespace
 
-UnifiedCollation unify_collations(std::span<const Type> types, std::string_view operation,
+UnifiedCollation unify_collations(std::span<const ExpressionType> types, std::string_view operation,
                                   bool is_for_comparison) {
   UnifiedCollation result{nullptr, Coercibility::kIgnorable};
   bool has_conflict = false;
-  for (const Type& type : types) {
+  for (const ExpressionType& type : types) {
     if (!type.has_collation() && type.id != TypeId::kBit) continue;
     UnifiedCollation next{
         type.has_collation() ? type.collation : &get_default_collation(Charset::kBinary),
         type.coercibility};
-    if (type.is_uuid()) next = {&get_default_collation(Charset::kAscii), Coercibility::kNumeric};
+    if (type.is_fixed_binary())
+      next = {&get_default_collation(Charset::kAscii), Coercibility::kNumeric};
     const auto unified = result.collation != nullptr ? unify_pair(result, next) : next;
     has_conflict = has_conflict || !unified;
     result = unified.value_or(result);
@@ -177,22 +180,26 @@ UnifiedCollation unify_collations(std::span<const Type> types, std::string_view 
   return result;
 }
 
-Type make_computed_decimal_type(int integer_digit_count, int scale, bool is_unsigned) {
+ExpressionType make_computed_decimal_type(int integer_digit_count, int scale, bool is_unsigned) {
   scale = std::min(scale, Decimal::kMaxScale);
   const int precision =
       std::clamp(std::max(integer_digit_count, 0) + scale, 1, Decimal::kMaxPrecision);
   return make_decimal_type(precision, scale, is_unsigned);
 }
 
-int count_integer_digits(const Type& type) {
+int count_integer_digits(const ExpressionType& type) {
   return type.get_precision() - (type.scale < kFloatingScale ? type.scale : 0);
 }
 
-Type unify_types(std::span<const Type> types, std::string_view operation) {
-  std::vector<Type> non_null_types;
+ExpressionType unify_types(std::span<const ExpressionType> types, std::string_view operation) {
+  std::vector<ExpressionType> non_null_types;
   std::ranges::copy_if(types, std::back_inserter(non_null_types),
-                       [](const Type& type) { return type.id != TypeId::kNull; });
-  if (non_null_types.empty()) return {.coercibility = Coercibility::kIgnorable};
+                       [](const ExpressionType& type) { return type.id != TypeId::kNull; });
+  if (non_null_types.empty()) {
+    ExpressionType type;
+    type.coercibility = Coercibility::kIgnorable;
+    return type;
+  }
   return unify_non_null_types(non_null_types, operation)
       .with_nullable(std::ranges::any_of(types, &Type::is_nullable));
 }

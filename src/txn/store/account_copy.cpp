@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kRedoTimeout = 30s;
 constexpr Duration kPreparationLifetime = 10s;
 constexpr Duration kWarmUpTimeout = 60ms;
+// After this wait for other accounts' warm-ups, a switch proceeds without one.
+constexpr Duration kWarmUpQueueTimeout = 500ms;
+// About 65,000 integer keys.
+constexpr std::size_t kMaxCachedKeyBytes = std::size_t{1} << 20;
 // Above an owner's share, so that a standby does not hold up its link.
 constexpr std::size_t kReplicaWalShareBytes = std::size_t{512} << 10;
 
@@ -227,7 +231,7 @@ bool AccountCopy::publish_sequencer(const std::shared_ptr<const Term>& term,
   if (term->is_active) {
     term_ = term;
     sequencer_ = sequencer;
-    is_sequencer_used_ = true;
+    is_sequencer_used_ = is_sequencer_used_ || sequencer != nullptr;
     return true;
   }
   return false;
@@ -281,6 +285,7 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
 }
 
 void AccountCopy::report_role_change() {
+  ++context_.role_version;
   if (has_schedule()) {
     context_.on_schedule_change(get_key());
   }
@@ -330,7 +335,18 @@ std::string AccountCopy::stop_recording_reads() {
   return storage ? storage->get_engine().get_read_recorder().stop_recording() : "";
 }
 
+std::string AccountCopy::list_cached_reads() {
+  const auto storage = storage_manager_.get_if_open();
+  return storage ? engine::encode_point_reads(
+                       storage->get_engine().list_cached_keys(kMaxCachedKeyBytes))
+                 : "";
+}
+
 Result<void> AccountCopy::repeat_reads(std::string_view reads, TimePoint deadline) {
+  if (!context_.repeated_read_permits.acquire_until(deadline)) {
+    return {};
+  }
+  const absl::Cleanup release_permit = [this] { context_.repeated_read_permits.release(); };
   TDB_ASSIGN(const auto storage, storage_manager_.open());
   return storage_manager_.report_table_read(txn::repeat_reads(
       context_.runtime, storage->get_engine().get_snapshot(), reads,
@@ -373,13 +389,12 @@ Result<void> AccountCopy::prepare_ownership(std::string_view exported_ahead) {
   // A transaction that is being staged may commit just before the fence.
   TDB_ASSIGN(const auto storage, storage_manager_.open());
   TDB_TRY(storage->get_preparer().advance_all());
+  const std::lock_guard preparation_guard(preparation_mutex_);
+  TDB_TRY(warm_caches_once());  // Without `sequencer_mutex_`, which a takeover needs.
   const std::lock_guard sequencer_guard(sequencer_mutex_);
   std::shared_ptr<Sequencer> sequencer = take_prepared_sequencer();
   if (sequencer == nullptr) {
     TDB_ASSIGN(sequencer, create_sequencer());
-    TDB_ASSIGN(const engine::Snapshot snapshot, get_snapshot());
-    TDB_TRY(storage_manager_.report_table_read(
-        warm_caches(context_.runtime, snapshot, context_.runtime.now() + kWarmUpTimeout)));
   }
   const Result<void> result = sequencer->get_transactions().import_ahead(exported_ahead);
   {
@@ -393,6 +408,20 @@ Result<void> AccountCopy::prepare_ownership(std::string_view exported_ahead) {
     return health;
   }
   return result;
+}
+
+Result<void> AccountCopy::warm_caches_once() {
+  Runtime& runtime = context_.runtime;
+  if (const std::lock_guard guard(lock_); prepared_sequencer_ != nullptr) {
+    return {};
+  }
+  if (!context_.warm_up_permits.acquire_until(runtime.now() + kWarmUpQueueTimeout)) {
+    return {};
+  }
+  const absl::Cleanup release_permit = [this] { context_.warm_up_permits.release(); };
+  TDB_ASSIGN(const engine::Snapshot snapshot, get_snapshot());
+  return storage_manager_.report_table_read(
+      warm_caches(runtime, snapshot, runtime.now() + kWarmUpTimeout));
 }
 
 std::shared_ptr<Sequencer> AccountCopy::take_prepared_sequencer(TimePoint time) {
@@ -460,7 +489,7 @@ Result<void> AccountCopy::trim_history(SequenceRange archived) {
 }
 
 Result<AccountContents> AccountCopy::get_contents() {
-  TDB_ASSIGN(const auto storage, storage_manager_.open());
+  TDB_ASSIGN(const auto storage, storage_manager_.open_temporarily());
   return storage->get_contents();
 }
 

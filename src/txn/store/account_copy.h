@@ -77,6 +77,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
 
   void start_recording_reads() override;
   std::string stop_recording_reads() override;
+  std::string list_cached_reads() override;
   Result<void> repeat_reads(std::string_view reads, TimePoint deadline) override;
   Result<void> append_records(std::string_view records) override;
   void commit_through(Sequence sequence) override { log_.decide_through(sequence, false); }
@@ -130,6 +131,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   // Waits for redo, and gives `term` to `sequencer`, or to a new one if that is null.
   Result<std::shared_ptr<Sequencer>> start_sequencer(const std::shared_ptr<const Term>& term,
                                                      std::shared_ptr<Sequencer> sequencer);
+  // Does nothing if a sequencer is prepared.
+  Result<void> warm_caches_once();
   // Returns null unless there is one that was last prepared by `time`.
   std::shared_ptr<Sequencer> take_prepared_sequencer(TimePoint time = kNoDeadline);
   Result<std::shared_ptr<Sequencer>> open_sequencer();
@@ -152,6 +155,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   std::atomic<TimePoint> ownership_start_time_;
   std::atomic<Epoch> first_owner_epoch_{};
   std::atomic<bool> was_quarantined_with_standby_ = false;
+  Mutex preparation_mutex_;  // Orders the calls of prepare_ownership(). Taken first.
+
   Mutex order_mutex_;      // Held by whoever changes the end of `log_`.
   Mutex sequencer_mutex_;  // Held while a sequencer is prepared, or opened or closed within a term.
 

@@ -81,13 +81,13 @@ Result<void> AccountState::apply_record(const changelog::Record& record) {
     database.position = get_successor(database.position);
   }
   TDB_TRY(record.visit_mutations([&](const Mutation& mutation) {
-    apply_mutation(database, mutation);
+    apply_mutation(database, mutation, header.sequence);
     schedule_version_ += may_change_schedule(header.database, mutation) ? 1 : 0;
     return Result<void>();
   }));
   if (header.is_staged()) {
     TDB_ASSIGN(const changelog::StagedWrites writes, changelog::decode_staged_writes(record));
-    apply_staged_writes(database, writes);
+    apply_staged_writes(database, writes, header.sequence);
     ++schedule_version_;
   }
   if (header.position != database.position || header.checksum != database.checksum) {
@@ -101,10 +101,15 @@ Result<void> AccountState::apply_record(const changelog::Record& record) {
   return {};
 }
 
-void AccountState::apply_mutation(DatabaseState& database, const Mutation& mutation) {
+void AccountState::apply_mutation(DatabaseState& database, const Mutation& mutation,
+                                  Sequence sequence) {
   switch (mutation.kind) {
     case Mutation::Kind::kWrite: {
-      SpaceTotals& totals = database.spaces[mutation.space].totals;
+      SpaceState& space = database.spaces[mutation.space];
+      if (mutation.before.has_value() != mutation.after.has_value()) {
+        space.key_count_sequence = sequence;
+      }
+      SpaceTotals& totals = space.totals;
       database.checksum -= totals.checksum;
       data_bytes_ -= totals.byte_count;
       totals.apply_write(mutation.space, mutation.key, mutation.before, mutation.after);
@@ -134,9 +139,11 @@ void AccountState::apply_mutation(DatabaseState& database, const Mutation& mutat
 }
 
 void AccountState::apply_staged_writes(DatabaseState& database,
-                                       const changelog::StagedWrites& writes) {
+                                       const changelog::StagedWrites& writes, Sequence sequence) {
   for (const changelog::SpaceChange& change : writes.spaces) {
-    SpaceTotals& totals = database.spaces[change.space].totals;
+    SpaceState& space = database.spaces[change.space];
+    space.key_count_sequence = sequence;
+    SpaceTotals& totals = space.totals;
     totals.checksum += change.totals.checksum;
     totals.key_count += change.totals.key_count;
     totals.byte_count += change.totals.byte_count;
@@ -268,7 +275,8 @@ Result<AccountState> AccountState::decode_metadata(std::string_view metadata,
     for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
       SpaceState& space = database.spaces[static_cast<SpaceId>(reader.read_varint())];
       space = {{reader.read_fixed<Checksum>(), reader.read_varint(), reader.read_varint()},
-               reader.read_varint()};
+               reader.read_varint(),
+               state.end_.head.sequence};
       database.checksum += space.totals.checksum;
       state.data_bytes_ += space.totals.byte_count;
     }

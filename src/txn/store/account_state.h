@@ -35,6 +35,7 @@ using changelog::SpaceTotals;
 struct SpaceState {
   SpaceTotals totals;
   std::uint64_t counter = 0;
+  Sequence key_count_sequence{};  // No later commit has changed the key count. Not stored.
 };
 
 struct DatabaseState {
@@ -75,8 +76,10 @@ class AccountState {
                                               std::string_view& log_manifest);
 
  private:
-  void apply_mutation(DatabaseState& database, const changelog::Mutation& mutation);
-  void apply_staged_writes(DatabaseState& database, const changelog::StagedWrites& writes);
+  void apply_mutation(DatabaseState& database, const changelog::Mutation& mutation,
+                      Sequence sequence);
+  void apply_staged_writes(DatabaseState& database, const changelog::StagedWrites& writes,
+                           Sequence sequence);
   void drop_space(DatabaseState& database, SpaceId space);
 
   LogEnd end_;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "base/task_group.h"
 #include "changelog/log_readers.h"
+#include "txn/store/segment_suffixes.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -427,10 +428,11 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string
     }
   }
   FileSystem& file_system = context_.file_system;
-  const std::lock_guard flush_guard(flush_mutex_);
+  std::unique_lock flush_lock(flush_mutex_);
   LinkedFiles linked;
   TDB_TRY(flush_locked(&linked.contents));
   std::set<std::string> omitted_names;
+  std::unique_ptr<changelog::LogSet> snapshot_logs;
   if (scope == SnapshotScope::kTablesOnly) {
     for (const changelog::HistoryFile& file : logs_->list_history_files()) {
       // A transaction that has committed since the flush is uncommitted in the snapshot.
@@ -442,8 +444,8 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string
     const std::string metadata = engine_->get_metadata();
     std::string_view manifest;
     TDB_TRY(AccountState::decode_metadata(metadata, manifest));
-    TDB_ASSIGN(const auto files, logs_->list_archived_files(manifest, omitted));
-    for (const changelog::SegmentFile& file : files) {
+    TDB_ASSIGN(snapshot_logs, logs_->open_manifest(manifest));
+    for (const changelog::SegmentFile& file : snapshot_logs->remove_archived_files(omitted)) {
       omitted_names.insert(file.name);
     }
   }
@@ -467,7 +469,19 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string
   for (const engine::SnapshotFile& file : engine_files.files) {
     linked.files.push_back({fmt::format("{}/{}", kEngineDirectory, file.name), file.size});
   }
+  flush_lock.unlock();
+  if (snapshot_logs != nullptr) {
+    link_segment_suffixes(context_, output_directory, omitted, *snapshot_logs, linked.files);
+  }
   return linked;
+}
+
+Result<void> AccountStorage::remove_omitted_history(SequenceRange omitted) {
+  const std::lock_guard flush_guard(flush_mutex_);
+  const bool has_removed_files = !logs_->remove_archived_files(omitted).empty();
+  TDB_ASSIGN(const bool has_cut_segments,
+             adopt_segment_suffixes(context_, directory_, omitted, *logs_));
+  return has_removed_files || has_cut_segments ? flush_locked() : Result<void>();
 }
 
 Result<std::optional<Error>> AccountStorage::restore_segment_sizes() {

@@ -112,6 +112,9 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   // Flushes, and links the files into the new directory `output_directory`.
   Result<LinkedFiles> link_files(const std::string& output_directory, SnapshotScope scope,
                                  SequenceRange omitted);
+  // Makes a received snapshot's manifest agree with the files that link_files() has returned for
+  // `omitted`. It may be repeated after an error or a crash.
+  Result<void> remove_omitted_history(SequenceRange omitted);
   // Extends missing and truncated change log segments with zeros, which readers report as damage.
   // Returns an error that names one such segment.
   Result<std::optional<Error>> restore_segment_sizes();

@@ -50,6 +50,43 @@ Result<void> repeat_read(const engine::Snapshot& snapshot, std::string_view key,
   return {};
 }
 
+// Reads from `flushed` what the latest commits of `snapshot` have written. Blocks.
+Result<void> read_recent_keys(Runtime& runtime, const engine::Snapshot& snapshot,
+                              const engine::Snapshot& flushed, TimePoint deadline) {
+  const auto has_time = [&] {
+    yield_thread_if_due();
+    return runtime.now() < deadline;
+  };
+  std::vector<std::string_view> keys;
+  std::set<Space> spaces;
+  std::set<DatabaseId> databases{kSystemDatabase};
+  snapshot.visit_recent_keys(kCommitCount, [&](std::string_view key) {
+    if (keys.size() < kMaxKeyCount && key.size() >= kSpacePrefixBytes) {
+      keys.push_back(key);
+      databases.insert(spaces.insert(get_key_space(key)).first->database);
+    }
+  });
+  for (const DatabaseId database : databases) {
+    if (has_time()) {
+      TDB_TRY(read_keys(flushed, {database, kCatalogSpace}, engine::Direction::kForward,
+                        kMaxCatalogKeyCount));
+    }
+  }
+  for (const Space space : spaces) {
+    if (has_time()) {
+      TDB_TRY(read_keys(flushed, space, engine::Direction::kReverse, 1));
+    }
+  }
+  std::ranges::sort(keys);
+  std::string buffer;
+  for (const std::string_view key : keys) {
+    if (has_time()) {
+      TDB_TRY(flushed.get(key, buffer));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot, TimePoint deadline) {
@@ -59,36 +96,15 @@ Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot, Tim
   if (!flushed || flushed->get_sequence() == Sequence{}) {
     return {};
   }
-  return runtime.run_blocking([&]() -> Result<void> {
-    std::vector<std::string_view> keys;
-    std::set<Space> spaces;
-    std::set<DatabaseId> databases{kSystemDatabase};
-    snapshot.visit_recent_keys(kCommitCount, [&](std::string_view key) {
-      if (keys.size() < kMaxKeyCount && key.size() >= kSpacePrefixBytes) {
-        keys.push_back(key);
-        databases.insert(spaces.insert(get_key_space(key)).first->database);
-      }
-    });
-    for (const DatabaseId database : databases) {
-      if (runtime.now() < deadline) {
-        TDB_TRY(read_keys(*flushed, {database, kCatalogSpace}, engine::Direction::kForward,
-                          kMaxCatalogKeyCount));
-      }
-    }
-    for (const Space space : spaces) {
-      if (runtime.now() < deadline) {
-        TDB_TRY(read_keys(*flushed, space, engine::Direction::kReverse, 1));
-      }
-    }
-    std::ranges::sort(keys);
-    std::string buffer;
-    for (const std::string_view key : keys) {
-      if (runtime.now() < deadline) {
-        TDB_TRY(flushed->get(key, buffer));
-      }
-    }
-    return {};
-  });
+  Result<void> result;
+  TaskGroup(runtime).spawn(
+      "warm caches",
+      [&] {
+        result = runtime.run_blocking(
+            [&] { return read_recent_keys(runtime, snapshot, *flushed, deadline); });
+      },
+      Placement::kBulkLoop);
+  return result;
 }
 
 Result<void> repeat_reads(Runtime& runtime, const engine::Snapshot& snapshot,

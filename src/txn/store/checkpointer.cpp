@@ -56,15 +56,39 @@ void Checkpointer::run_if_due() {
   }
 }
 
-Result<void> Checkpointer::run_now() {
+Result<void> Checkpointer::run_now(TimePoint flush_deadline) {
   ++waiter_count_;
   const std::lock_guard guard(mutex_);
   divide_log_budget();
   Result<void> result;
   context_.engine_environment.run_with_flush_permits(
-      kFullSpeedConcurrency, [&]() TDB_REQUIRES(mutex_) { result = run(/*shares_tails=*/false); });
+      kFullSpeedConcurrency, [&]() TDB_REQUIRES(mutex_) {
+        result =
+            run(/*shares_tails=*/flush_deadline != kNoDeadline && !flush_tails(flush_deadline));
+      });
   --waiter_count_;
   return result;
+}
+
+bool Checkpointer::flush_tails(TimePoint deadline) {
+  const CopyTable::Copies copies = copies_.list();
+  std::atomic<std::size_t> skipped_count = 0;
+  run_in_parallel(
+      context_.runtime, copies.size(), kFullSpeedConcurrency,
+      [&](std::size_t index) {
+        if (context_.runtime.now() >= deadline) {
+          ++skipped_count;
+        } else if (!context_.is_stopping && !copies[index]->get_log().is_deleted()) {
+          // The checkpoint repeats a flush that has failed, and reports its error.
+          std::ignore = copies[index]->get_checkpointer().flush_applied();
+        }
+      },
+      Placement::kBulkLoop);
+  if (skipped_count > 0) {
+    log_info("small changes stay in a shared checkpoint file: skipped_copy_count={}",
+             skipped_count.load());
+  }
+  return skipped_count == 0;
 }
 
 // A checkpoint frees the room that the disk budget keeps for it, and WAL segments.

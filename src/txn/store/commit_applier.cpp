@@ -16,6 +16,7 @@ constexpr std::size_t kBatchBytes = std::size_t{32} << 10;
 constexpr std::uint64_t kOwnThreadBytes = std::uint64_t{256} << 10;
 // Fragments are synced in the background at this fraction of the size at which an account flushes.
 constexpr std::uint64_t kFragmentSyncsPerFlush = 16;
+constexpr std::uint64_t kSmallCommitBytes = std::uint64_t{16} << 10;
 constexpr Duration kRetryInterval = 200ms;
 
 // Committed records are in the queue until they are applied, so a missing one is damage.
@@ -82,7 +83,7 @@ Result<void> CommitApplier::apply_committed(bool may_wait) {
   while (true) {
     if (may_wait && batch.empty()) {
       TDB_TRY(log_.check_health());
-      TDB_TRY(wait_for_flush_capacity(*storage));
+      TDB_TRY(wait_for_flush_capacity(*storage, /*commit_bytes=*/0));
       yield_if_due();
     }
     TDB_ASSIGN(const auto record, read_committed(reader, progress.committed));
@@ -169,15 +170,16 @@ Result<void> CommitApplier::apply_large_commit(const std::shared_ptr<AccountStor
   return {};
 }
 
-Result<void> CommitApplier::wait_for_flush_capacity(AccountStorage& storage) {
-  if (storage.get_unflushed_bytes() < 2 * context_.options.account_flush_bytes) {
+Result<void> CommitApplier::wait_for_flush_capacity(AccountStorage& storage,
+                                                    std::uint64_t commit_bytes) {
+  const std::uint64_t limit_bytes =
+      (commit_bytes < kSmallCommitBytes ? 3 : 2) * context_.options.account_flush_bytes;
+  if (storage.get_unflushed_bytes() < limit_bytes) {
     return {};
   }
   TDB_PROBE("store.waited_for_flush");
   const std::lock_guard guard(flush_waiters_mutex_);
-  return storage.get_unflushed_bytes() < 2 * context_.options.account_flush_bytes
-             ? Result<void>()
-             : storage_manager_.flush();
+  return storage.get_unflushed_bytes() < limit_bytes ? Result<void>() : storage_manager_.flush();
 }
 
 Result<void> CommitApplier::limit_queue() {

@@ -24,8 +24,9 @@ class CommitApplier final : public AccountLog::Applier {
   void apply_inline() override;
   void apply_in_background() override;
 
-  // Suspends while the unflushed commits are at twice their limit.
-  Result<void> wait_for_flush_capacity(AccountStorage& storage);
+  // Suspends while the unflushed commits are at twice their limit, or at three times for a small
+  // `commit_bytes`. Small commits thus continue while an import waits for a flush.
+  Result<void> wait_for_flush_capacity(AccountStorage& storage, std::uint64_t commit_bytes);
   // Lets unapplied records overflow to disk; suspends only while that lags far behind.
   Result<void> limit_queue();
 

@@ -26,11 +26,12 @@ class CopyCheckpointer {
   // flushed. The others, and those that cannot be flushed, are copied to backlog files. A full
   // disk is an error, unless `tolerates_full_disk` and the tail is small. Suspends.
   Result<CopyImage> run(bool tolerates_full_disk);
+  // The first step of run(). It leaves a closed copy closed. Suspends.
+  Result<void> flush_applied();
 
  private:
   bool is_backlog_image_current() const;
   bool is_tail_expired(const AccountLog::Capture& capture);
-  Result<void> flush_applied();
   Result<std::vector<Chunk>> copy_from_change_logs(Sequence after, Sequence through);
   Result<void> append_backlog(std::span<const Chunk> chunks, std::vector<Chunk>& backlog);
 

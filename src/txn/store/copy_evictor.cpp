@@ -36,8 +36,10 @@ void CopyEvictor::run() {
                                        kMinScanInterval, kMaxScanInterval);
   while (!context_.is_stopping) {
     scan_copies();
-    scan_requested_.wait_until(context_.runtime.now() +
-                               (is_over_budget_ ? std::min(interval, kRetryInterval) : interval));
+    const Duration delay = std::exchange(has_new_unused_copy_, false) ? kMinScanInterval
+                           : is_over_budget_ ? std::min(interval, kRetryInterval)
+                                             : interval;
+    scan_requested_.wait_until(context_.runtime.now() + delay);
     scan_requested_.reset();
   }
   entries_.clear();
@@ -84,7 +86,16 @@ bool CopyEvictor::update_entry(Entry& entry, TimePoint now) {
   copy.check_background_work();
   if (copy.take_usage()) {
     entry.use_time = now;
+    entry.has_been_used = true;
     entry.has_released_reservations = false;
+  } else if (!entry.has_been_used && now - entry.use_time < kMinScanInterval) {
+    has_new_unused_copy_ = true;  // Its reader usually makes several calls.
+  } else if (!entry.has_been_used) {
+    const Result<bool> is_closed = copy.try_close_storage(/*must_flush=*/false);
+    entry.has_been_used = !is_closed.ok();  // Checkpoints report the error.
+    if (is_closed.ok() && *is_closed) {
+      TDB_PROBE("store.unused_account_closed");
+    }
   } else if (now - entry.use_time >= context_.options.idle_timeout) {
     const Result<bool> is_closed = copy.try_close_storage(/*must_flush=*/true);
     if (!is_closed.ok()) {

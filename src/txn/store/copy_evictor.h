@@ -30,7 +30,8 @@ class CopyEvictor {
  private:
   struct Entry {
     std::shared_ptr<AccountCopy> copy;
-    TimePoint use_time;  // Of the first scan after its last use.
+    TimePoint use_time;          // Of the first scan after its last use.
+    bool has_been_used = false;  // Since it opened. See StorageManager::open_temporarily().
     bool has_released_reservations = false;
     OpenCost cost;
   };
@@ -47,6 +48,7 @@ class CopyEvictor {
   Event scan_requested_;
   std::map<CopyKey, Entry> entries_;  // Used by run() only.
   bool is_over_budget_ = false;       // Likewise.
+  bool has_new_unused_copy_ = false;  // Likewise.
   std::atomic<std::uint64_t> eviction_count_ = 0;
 
   mutable SpinLock lock_;

@@ -109,7 +109,7 @@ class HistoryReader {
   Result<std::unique_ptr<changelog::Reader>> open_logs() {
     std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open();
     if (!reads_quarantined_copy_ || !is_quarantined(log_)) {
-      TDB_ASSIGN(storage, storage_manager_.open());
+      TDB_ASSIGN(storage, storage_manager_.open_temporarily());
     }
     log_set_ = storage != nullptr ? &storage->get_logs() : nullptr;
     if (storage != nullptr) {
@@ -263,7 +263,7 @@ Result<std::unique_ptr<CommitStream>> open_stream(const History& history, Sequen
   }
   if (after < progress.applied && !is_quarantined(history.log) &&
       !history.log.is_queued(RecordIndex::get_first_after(after))) {
-    TDB_ASSIGN(const auto storage, history.storage_manager.open());
+    TDB_ASSIGN(const auto storage, history.storage_manager.open_temporarily());
     TDB_TRY(storage->get_logs().seek_after(after));
   }
   return stream;
@@ -271,7 +271,7 @@ Result<std::unique_ptr<CommitStream>> open_stream(const History& history, Sequen
 
 Result<std::unique_ptr<changelog::Reader>> open_log(const History& history, DatabaseId database,
                                                     LogPosition first) {
-  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  TDB_ASSIGN(const auto storage, history.storage_manager.open_temporarily());
   TDB_ASSIGN(auto reader, changelog::open_database_reader(storage->share_logs(), database, first));
   return std::make_unique<DamageReportingReader>(history, std::move(reader));
 }
@@ -291,7 +291,7 @@ std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after
 }
 
 Result<HistoryBounds> get_history_bounds(const History& history) {
-  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  TDB_ASSIGN(const auto storage, history.storage_manager.open_temporarily());
   // A former standby attaches at the last commit, whose hash is in its record.
   const std::uint64_t applied = to_number(history.log.get_applied_head().sequence);
   return HistoryBounds{
@@ -326,7 +326,7 @@ Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, Sn
   // A move away is the remedy for a full disk, and needs a flush and new directories.
   TDB_TRY(history.context.runtime.run_blocking(
       [&] { return history.context.snapshot_reserve.release_if_disk_is_full(); }));
-  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  TDB_ASSIGN(const auto storage, history.storage_manager.open_temporarily());
   TDB_TRY(history.storage_manager.restore_segment_sizes(*storage));
   auto pin = pin_history(history, history.log.get_applied_head().sequence);
   ScratchSpace& scratch = history.context.scratch;

@@ -10,6 +10,8 @@ namespace {
 
 // However low the limit, no write stalls for longer than this, unless it is staged.
 constexpr Duration kMaxThrottleDelay = 1s;
+// The lock request that follows this delay may also wait for one kMaxThrottleDelay of the holder.
+constexpr Duration kMaxDeferredDelay = 500ms;
 // All staged commits of an account together get at least this rate.
 constexpr std::uint64_t kMinStagedBytesPerSecond = std::uint64_t{2} << 20;
 constexpr Duration kCommitBurstDuration = 1s;
@@ -60,11 +62,13 @@ void OwnerPolicy::wake_waiters() {
   changed_.notify_all();
 }
 
-void OwnerPolicy::throttle_commit(std::uint64_t byte_count, bool is_staged, const Term& term) {
+void OwnerPolicy::throttle_commit(std::uint64_t byte_count, bool is_staged,
+                                  absl::FunctionRef<bool()> blocks_others, const Term& term) {
   const std::uint64_t bytes_per_second = bytes_per_second_.load(std::memory_order_relaxed);
   if (bytes_per_second == 0) {
     return;
   }
+  const bool is_deferred = blocks_others();
   const TimePoint now = runtime_.now();
   std::unique_lock lock(lock_);
   const auto take_turn = [&](TimePoint& next_time) {
@@ -81,9 +85,22 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, bool is_staged, cons
                                          std::max(bytes_per_second, kMinStagedBytesPerSecond));
     commit_time = next_staged_commit_time_ = std::max(now, next_staged_commit_time_) + cost;
   }
-  if (commit_time > now) {
+  if (is_deferred) {
+    deferred_turn_time_ =
+        std::min(std::max(commit_time, next_commit_time_), now + kMaxDeferredDelay);
+  } else if (commit_time > now) {
     changed_.wait_until(lock, commit_time,
                         [&] { return bytes_per_second_ == 0 || !term.is_active; });
+  }
+}
+
+void OwnerPolicy::wait_for_deferred_delay(const Term& term) {
+  if (!has_write_rate_limit()) {
+    return;
+  }
+  std::unique_lock lock(lock_);
+  if (const TimePoint turn_time = deferred_turn_time_; turn_time > runtime_.now()) {
+    changed_.wait_until(lock, turn_time, [&] { return bytes_per_second_ == 0 || !term.is_active; });
   }
 }
 

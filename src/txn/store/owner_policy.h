@@ -28,7 +28,10 @@ class OwnerPolicy {
   void wake_waiters();
 
   // Waits for the commit's turn under the rate limit, or until the limit or the term ends.
-  void throttle_commit(std::uint64_t byte_count, bool is_staged, const Term& term);
+  // If `blocks_others` returns true, wait_for_deferred_delay() waits instead.
+  void throttle_commit(std::uint64_t byte_count, bool is_staged,
+                       absl::FunctionRef<bool()> blocks_others, const Term& term);
+  void wait_for_deferred_delay(const Term& term);
   // Waits for the commit's turn under CommitLimits::max_commits_per_second, or until the term ends.
   void limit_commit_rate(std::uint64_t commits_per_second, const Term& term);
   // Waits for the commit's turn at the rate of the LargeCommitPacer, or until the term ends.
@@ -52,6 +55,7 @@ class OwnerPolicy {
   TimePoint next_small_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint next_staged_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint next_commit_time_ TDB_GUARDED_BY(lock_);
+  TimePoint deferred_turn_time_ TDB_GUARDED_BY(lock_);
   TimePoint last_turn_time_ TDB_GUARDED_BY(lock_);  // Of limit_commit_rate().
   TimePoint next_large_commit_time_ TDB_GUARDED_BY(lock_);
 };

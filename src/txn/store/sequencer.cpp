@@ -135,7 +135,7 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
   policy_.limit_large_commits(byte_count, *term_);
   policy_.limit_compaction_backlog(byte_count, storage_->get_engine(), *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
-  return applier_.wait_for_flush_capacity(*storage_);
+  return applier_.wait_for_flush_capacity(*storage_, byte_count);
 }
 
 Result<std::unique_ptr<StagedChanges>> Sequencer::stage_changes(const CommitRequest& request,
@@ -394,9 +394,9 @@ Result<void> Sequencer::wait_until_applied(Sequence sequence) {
   return {};
 }
 
-void Sequencer::throttle_writer(std::uint64_t byte_count) {
+void Sequencer::throttle_writer(std::uint64_t byte_count, absl::FunctionRef<bool()> blocks_others) {
   policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, requires_staging(byte_count),
-                          *term_);
+                          blocks_others, *term_);
 }
 
 void Sequencer::report_read_error(const Error& error) {
@@ -404,8 +404,8 @@ void Sequencer::report_read_error(const Error& error) {
 }
 
 SpaceStatistics Sequencer::get_space_statistics(Space space) {
-  const SpaceTotals totals = storage_->get_space(space).totals;
-  return {totals.key_count, totals.byte_count};
+  const SpaceState state = storage_->get_space(space);
+  return {state.totals.key_count, state.totals.byte_count, state.key_count_sequence};
 }
 
 std::uint64_t Sequencer::get_stored_counter(Space space) {

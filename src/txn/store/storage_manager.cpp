@@ -137,8 +137,12 @@ std::optional<AccountLog::Capture> StorageManager::capture_deferrable_tail() {
 }
 
 Result<std::shared_ptr<AccountStorage>> StorageManager::open() {
-  TDB_TRY(log_.check_health());
   is_used_.store(true, std::memory_order_relaxed);
+  return open_temporarily();
+}
+
+Result<std::shared_ptr<AccountStorage>> StorageManager::open_temporarily() {
+  TDB_TRY(log_.check_health());
   if (std::shared_ptr<AccountStorage> storage = get_if_open()) {
     return storage;
   }
@@ -513,7 +517,7 @@ Result<void> StorageManager::install_snapshot(bool tolerates_log_damage,
   }
   TDB_ASSIGN(auto storage, AccountStorage::open_snapshot(context_, directory_, head));
   if (!omitted.is_empty()) {
-    TDB_TRY(storage->flush({.archived = omitted, .pinned_after = omitted.through}));
+    TDB_TRY(storage->remove_omitted_history(omitted));
   }
   Result<void> engine_result;
   Result<void> log_result;

@@ -37,6 +37,8 @@ class StorageManager {
   std::shared_ptr<AccountStorage> get_if_open() const;
   // Replays the deferred commits before it returns a closed storage.
   Result<std::shared_ptr<AccountStorage>> open();
+  // As open(), but not a use: a storage that only these calls have opened soon closes again.
+  Result<std::shared_ptr<AccountStorage>> open_temporarily();
   // nullopt if closed.
   std::optional<OpenCost> estimate_open_cost() const;
   // Returns nullopt unless the log retains the tail, and that may stay outside the files.

@@ -107,7 +107,9 @@ class LocalStore final : public Store {
     }
   }
 
-  Result<void> run_checkpoint() override { return checkpointer_->run_now(); }
+  Result<void> run_checkpoint(TimePoint flush_deadline) override {
+    return checkpointer_->run_now(flush_deadline);
+  }
   FileSystem& get_file_system() override { return file_system_; }
   StoreIdentity get_identity() const override { return identity_; }
   Result<void> accept_wal_end() override { return wal_->reset_end_mark(); }
@@ -171,6 +173,7 @@ class LocalStore final : public Store {
     image.end.rewind_to(image.storage.flushed);
     const std::shared_ptr<AccountCopy> copy = AccountCopy::create(*context_, image);
     TDB_TRY(copies_.insert(copy, true));
+    ++context_->role_version;
     TDB_TRY(wal_->sync());
     return copy;
   }
@@ -180,6 +183,7 @@ class LocalStore final : public Store {
       copy->mark_deleted();
       TDB_TRY(wal_->sync());
       copies_.mark_deleted(copy);
+      ++context_->role_version;
     }
     return {};
   }
@@ -195,6 +199,8 @@ class LocalStore final : public Store {
     const CopyTable::Copies copies = evictor_->list_copies();
     return {copies.begin(), copies.end()};
   }
+
+  std::uint64_t get_role_version() const override { return context_->role_version; }
 
   void set_schedule_handler(std::function<void(CopyKey)> handler) override {
     const std::lock_guard guard(schedule_lock_);

@@ -39,6 +39,7 @@ struct StoreContext {
   std::function<void()> on_descriptor_shortage;
   std::function<void(CopyKey)> on_schedule_change;  // See Store::set_schedule_handler().
   std::atomic<bool> is_stopping = false;
+  std::atomic<std::uint64_t> role_version = 0;       // See Store.
   std::atomic<std::uint64_t> write_error_count = 0;  // See StoreStatistics.
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
@@ -49,6 +50,10 @@ struct StoreContext {
   LargeCommitPacer large_commit_pacer{options.large_commit_rate};
   // Limits the blocking threads that redo and replay occupy, so that clients' reads get some.
   Semaphore apply_thread_permits{64};
+  // A drain prepares hundreds of accounts at once. These limit the threads of warm_caches() and
+  // repeat_reads(), which would otherwise outnumber the event loops.
+  Semaphore warm_up_permits{2};
+  Semaphore repeated_read_permits{2};
 
   // Suspends while checkpoints lag so far behind that recovery time and memory would be unbounded.
   // It also waits while a full disk leaves the WAL without a spare segment.

@@ -491,6 +491,17 @@ SpaceStatistics LocalTransaction::get_space_statistics(Space space) {
   return is_temporary(space) ? SpaceStatistics() : shared_.pipeline.get_space_statistics(space);
 }
 
+Result<std::optional<std::uint64_t>> LocalTransaction::find_snapshot_key_count(Space space) {
+  TDB_TRY(acquire_snapshot());
+  // The statistics include a commit before any snapshot does. A dropped space has none.
+  const SpaceStatistics statistics = get_space_statistics(space);
+  if (has_writes() || statistics.key_count == 0 ||
+      statistics.key_count_sequence > read_view_->get_sequence()) {
+    return std::nullopt;
+  }
+  return statistics.key_count;
+}
+
 Result<std::uint64_t> LocalTransaction::estimate_key_count(Space space, KeyRange range) {
   engine::OwnedKeyRange part;
   assign_engine_range(part, space, range);
@@ -689,9 +700,23 @@ Result<void> LocalTransaction::raise_counter(Space space, std::uint64_t minimum)
   return {};
 }
 
+Result<void> LocalTransaction::reserve_counter(Space space, std::uint64_t max_value) {
+  set_idle(false);
+  TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
+  TDB_ASSIGN(const std::uint64_t value, shared_.counters.get_value(space));
+  if (value == 0) return {};
+  TDB_ASSIGN(const Sequence reservation,
+             shared_.counters.reserve_values({space, value}, max_value));
+  add_dependency(reservation);
+  return {};
+}
+
 Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockWait wait) {
   if (is_temporary(space)) {
     return {};
+  }
+  if (mode >= SpaceLockMode::kShared && wait != LockWait::kNoWait) {
+    wait_for_deferred_delay();
   }
   const bool follows_savepoint =
       !savepoints_.is_empty() && mode == SpaceLockMode::kMetadata && !locks_.holds_lock(space);
@@ -705,6 +730,12 @@ Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockW
     has_locked_data_ |= !space.is_catalog();
   }
   return shared_.gate.pass();
+}
+
+void LocalTransaction::wait_for_deferred_delay() {
+  if (!locks_.holds_data_locks()) {
+    shared_.pipeline.wait_for_deferred_delay();
+  }
 }
 
 Result<void> LocalTransaction::begin_replacement() {

@@ -70,6 +70,7 @@ class LocalTransaction final : public Transaction {
   bool holds_locks() const override {
     return !locks_.spaces.empty() || !locks_.metadata.spaces.empty();
   }
+  bool has_used_snapshot() const override { return read_view_ && !is_view_unused_; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
   std::uint64_t get_version() const override { return version_; }
   Sequence get_commit_sequence() const override { return commit_sequence_; }
@@ -104,6 +105,7 @@ class LocalTransaction final : public Transaction {
   Result<void> report_history(SpaceWatcher& watcher, Sequence after) override;
   Sequence get_latest_sequence() const override { return get_latest().get_sequence(); }
   SpaceStatistics get_space_statistics(Space space) override;
+  Result<std::optional<std::uint64_t>> find_snapshot_key_count(Space space) override;
   Result<std::uint64_t> estimate_key_count(Space space, KeyRange range) override;
 
   Result<void> write(Space space, std::string_view key, OptionalValue before,
@@ -121,6 +123,7 @@ class LocalTransaction final : public Transaction {
   Result<std::uint64_t> issue_counter_values(Space space, std::uint64_t count,
                                              std::uint64_t max_value) override;
   Result<void> raise_counter(Space space, std::uint64_t minimum) override;
+  Result<void> reserve_counter(Space space, std::uint64_t max_value) override;
   void reload_counter(Space space) override { shared_.counters.forget(space); }
 
   Result<void> lock_space(Space space, SpaceLockMode mode, LockWait wait) override;
@@ -190,6 +193,8 @@ class LocalTransaction final : public Transaction {
   Counters& get_counters(Space space);
   Result<std::uint64_t> change_counter(Space space, std::uint64_t minimum, std::uint64_t count);
   Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
+  // Takes the delay that a move's throttle could not impose on a lock's previous holders.
+  void wait_for_deferred_delay();
   Result<void> lock_statement_space(LockOwner& owner, Space space, SpaceLockMode mode);
   // Waits until the commits that it has read or whose locks it has got are visible.
   Result<void> wait_for_dependencies();

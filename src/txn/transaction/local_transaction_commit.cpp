@@ -15,7 +15,9 @@ Result<void> LocalTransaction::commit(const CommitLimits& limits, OptionalValue 
   Result<void> status = commit_changes(limits, outcome);
   release_resources();
   if (commit_sequence_ != Sequence{}) {
-    shared_.pipeline.throttle_writer(byte_count);
+    shared_.pipeline.throttle_writer(byte_count, [this] {
+      return options_.lock_group && shared_.locks.is_blocking(*options_.lock_group);
+    });
   }
   return status;
 }

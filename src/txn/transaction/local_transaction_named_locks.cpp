@@ -15,10 +15,14 @@ Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::ui
   TDB_TRY(named_locks_.check_capacity());
   require_confirmation();
   TDB_TRY(confirm_reads());
+  if (timeout > Duration::zero()) {
+    wait_for_deferred_delay();
+  }
   locks_.tag = holder_tag;
   TDB_TRY(
       shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
-                             {.statement = {timeout, statement_.cancelled, statement_.lock_wait}}));
+                             {.statement = {timeout, statement_.cancelled, statement_.lock_wait},
+                              .is_for_named_lock = true}));
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   named_locks_.add_acquisition(std::string(name));
   return {};

@@ -28,12 +28,7 @@ void LockReservations::remove_expired_entries() {
     if (entry.deadline > now) {
       return false;
     }
-    if (replacements_.erase(entry.session_id) != 0) {
-      if (expired_sessions_.size() >= kMaxExpiredSessionCount) {
-        expired_sessions_.erase(expired_sessions_.begin());
-      }
-      expired_sessions_.push_back(entry.session_id);
-    }
+    expire_replacement(entry.session_id);
     return true;
   });
 }
@@ -96,6 +91,15 @@ void LockReservations::remove_session(SessionId session_id) {
 void LockReservations::add_replacement(SessionId session_id) {
   extend_deadlines({&session_id, 1});
   replacements_.try_emplace(session_id);
+}
+
+void LockReservations::expire_replacement(SessionId session_id) {
+  if (replacements_.erase(session_id) != 0) {
+    if (expired_sessions_.size() >= kMaxExpiredSessionCount) {
+      expired_sessions_.erase(expired_sessions_.begin());
+    }
+    expired_sessions_.push_back(session_id);
+  }
 }
 
 bool LockReservations::take_expiry(SessionId session_id) {

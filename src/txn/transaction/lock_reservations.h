@@ -59,6 +59,8 @@ class LockReservations {
   // Makes it part of the ReplacementState.
   void note_replacement_wait(SessionId session_id) { replacements_[session_id].has_waited = true; }
   void remove_replacement(SessionId session_id) { replacements_.erase(session_id); }
+  // Records that the session's replacement, if it has one, has lost its position.
+  void expire_replacement(SessionId session_id);
   // Returns whether a reservation of the session's replacement has expired, and forgets that.
   bool take_expiry(SessionId session_id);
   // `positions` are those of all statements.

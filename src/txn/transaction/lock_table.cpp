@@ -9,6 +9,7 @@
 #include "base/wake_batch.h"
 #include "txn/transaction/gate.h"
 #include "txn/transaction/transfer.pb.h"
+#include "txn/transaction_manager.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -562,6 +563,9 @@ Result<LockOutcome> LockTable::acquire(Guard& guard, LockQueue& queue, LockOwner
   request.is_preferred_victim |= options.wait == LockWait::kWaitAsVictim;
   queue.add_waiter(request);
   if (const Result<void> status = wait_for_grant(guard, request, options); !status.ok()) {
+    if (status.has_error(ErrorCode::kCancelled)) {
+      expire_blocking_replacement(owner.session_id);
+    }
     queue.remove_waiter(request);
     return status.error();
   }
@@ -584,6 +588,7 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
     return report_deadlock();
   }
   ++wait_count_;
+  request.is_for_named_lock = options.is_for_named_lock;
   waiting_groups_[request.owner.group] = &request;
   const absl::Cleanup unregister = [&] { waiting_groups_.erase(request.owner.group); };
   if (reservations_.has_replacement(request.owner.session_id)) [[unlikely]] {
@@ -617,10 +622,26 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
       return make_error(ErrorCode::kLockTimeout, "lock wait timed out: timeout_ms={}",
                         to_milliseconds(timeout));
     }
+    if (now - start_time >= kCancellationPollInterval && !request.is_for_named_lock &&
+        report_conflicts(guard, state, now)) {
+      continue;
+    }
     request.wakeup.wait_until(guard, cancelled != nullptr
                                          ? std::min(deadline, now + kCancellationPollInterval)
                                          : deadline);
   }
+}
+
+bool LockTable::report_conflicts(Guard& guard, const LockWaitState& state, TimePoint now) {
+  if (!state.report_conflicts || now < conflict_report_time_) {
+    return false;
+  }
+  conflict_report_time_ = kNoDeadline;
+  const std::vector<LockConflict> conflicts = list_conflicts(waiting_groups_);
+  const auto report = [&] { state.report_conflicts(conflicts); };
+  call_unlocked(guard, report);
+  conflict_report_time_ = runtime_.now() + kCancellationPollInterval;
+  return true;
 }
 
 bool LockTable::resolve_deadlocks(const LockRequest& request) {
@@ -840,6 +861,11 @@ std::optional<std::uint64_t> LockTable::find_holder_tag(Space space, std::string
   return std::nullopt;
 }
 
+bool LockTable::is_blocking(TransactionId group) {
+  const Guard guard(lock_);
+  return has_waiter_for(waiting_groups_, group);
+}
+
 std::size_t LockTable::get_held_weight(const LockOwner& owner) {
   const Guard guard(lock_);
   return owner.weight;
@@ -950,6 +976,26 @@ void LockTable::cancel_reservations(SessionId session_id) {
   }
 }
 
+// The loss of a gateway cancels a statement too, and the gateway later runs it again.
+void LockTable::expire_blocking_replacement(SessionId session_id) {
+  if (!reservations_.has_replacement(session_id)) [[likely]] {
+    return;
+  }
+  const std::vector<LockReservation> positions = list_queue_positions();
+  const auto has_successor = [&](const LockReservation& position, const LockReservation& next) {
+    return position.session_id == session_id && next.space == position.space &&
+           next.session_id != session_id;
+  };
+  if (std::ranges::adjacent_find(positions, has_successor) != positions.end()) {
+    reservations_.expire_replacement(session_id);
+  }
+}
+
+bool LockTable::clear_replacement_expiry(SessionId session_id) {
+  const Guard guard(lock_);
+  return reservations_.take_expiry(session_id);
+}
+
 void LockTable::begin_replacement(SessionId session_id) {
   const Guard guard(lock_);
   reservations_.add_replacement(session_id);
@@ -968,7 +1014,7 @@ Result<void> LockTable::check_replacement(SessionId session_id) {
   const Guard guard(lock_);
   if (reservations_.take_expiry(session_id)) {
     return Error{ErrorCode::kLockTimeout,
-                 "the statement's lock reservation expired after the account changed servers"};
+                 "the statement lost its position in the lock queue during a move or a failure"};
   }
   return {};
 }
@@ -986,6 +1032,29 @@ ReplacementState LockTable::export_replacements() {
 void LockTable::import_replacements(ReplacementState state) {
   const Guard guard(lock_);
   reservations_.import_replacements(std::move(state));
+}
+
+// Each holder of a key or gap lock also holds its space.
+std::map<SessionId, SessionLocks> LockTable::list_session_locks() {
+  std::map<SessionId, SessionLocks> sessions;
+  absl::flat_hash_map<TransactionId, SessionId> sessions_by_group;
+  const Guard guard(lock_);
+  for (const auto& [space, locks] : spaces_) {
+    for (const LockQueue::Holder& holder : locks->queue.get_holders()) {
+      sessions_by_group[holder.group] = holder.owner->session_id;
+      sessions[holder.owner->session_id].holds_locks |=
+          !waiting_groups_.contains(holder.group) || holder.owner->weight > 0;
+    }
+  }
+  for (const auto& [group, request] : waiting_groups_) {
+    for (const TransactionId blocker : list_blocking_groups(*request)) {
+      if (const auto entry = sessions_by_group.find(blocker); entry != sessions_by_group.end()) {
+        sessions[request->owner.session_id].blockers.insert(entry->second);
+        sessions[entry->second].holds_locks = true;
+      }
+    }
+  }
+  return sessions;
 }
 
 void LockTable::close() {

@@ -34,6 +34,7 @@ namespace tenantdb::txn {
 namespace transfer {
 class Locks;
 }
+struct SessionLocks;
 
 // The locks in one space. It exists while its own queue is in use, which every holder of a key or
 // gap lock ensures with an intention lock.
@@ -116,6 +117,7 @@ struct LockOwner {
 struct LockWaitOptions {
   LockWait wait = LockWait::kWait;
   StatementOptions statement;
+  bool is_for_named_lock = false;
 };
 
 // One step of a locking scan, from the previous key to the next.
@@ -179,6 +181,8 @@ class LockTable {
   bool proves_locks_unused(const LockOwner& owner, TransactionId lost_id);
   LockHistory copy_history();
   void replace_history(LockHistory history);
+  // Whether a request waits for a lock of `group`.
+  bool is_blocking(TransactionId group);
   // The tag of an owner that holds `key`.
   std::optional<std::uint64_t> find_holder_tag(Space space, std::string_view key);
 
@@ -203,12 +207,15 @@ class LockTable {
   // Fails with kLockTimeout if other statements may have overtaken it.
   Result<void> check_replacement(SessionId session_id);
   void end_replacement(SessionId session_id);
+  bool clear_replacement_expiry(SessionId session_id);  // Returns whether there was one.
   ReplacementState export_replacements();
   void import_replacements(ReplacementState state);
 
   // Makes current and later waits fail with kNotOwner.
   void close();
 
+  // Its cost follows the numbers of holders of spaces and of waiters, not that of the keys.
+  std::map<SessionId, SessionLocks> list_session_locks();
   std::uint64_t get_wait_count() const { return wait_count_; }
   std::uint64_t get_deadlock_count() const { return deadlock_count_; }
 
@@ -237,9 +244,12 @@ class LockTable {
   Result<void> wait_for_grant(Guard& guard, LockRequest& request, const LockWaitOptions& options);
   Result<void> wait_for_gaps(Guard& guard, LockOwner& owner, SpaceLocks& locks,
                              std::string_view key, const LockWaitOptions& options);
+  // See LockWaitState::report_conflicts. Returns whether it has released the lock for that.
+  bool report_conflicts(Guard& guard, const LockWaitState& state, TimePoint now);
   // Returns false if `request` closes a cycle of waits and is the victim.
   bool resolve_deadlocks(const LockRequest& request);
   std::vector<LockReservation> list_queue_positions();
+  void expire_blocking_replacement(SessionId session_id);
   // Whether another group's escalated key locks conflict with the intention lock `mode`.
   bool conflicts_with_escalation(const LockOwner& owner, Space space, SpaceLockMode mode) const;
   Result<void> escalate_locks(Guard& guard, LockOwner& owner, LockOwner::HeldSpace& held,
@@ -263,6 +273,7 @@ class LockTable {
   // Taken before the locks in `metadata_locks_`.
   SpinLock lock_;
   bool is_closed_ = false;
+  TimePoint conflict_report_time_;  // No report is due before it.
   EarlyReleases early_releases_;
   LockHistory history_;
   LockReservations reservations_;

@@ -21,6 +21,7 @@ void ParkedTransactions::add_transactions(std::vector<Entry> entries) {
     for (Entry& entry : entries) {
       Session& session = sessions_[entry.transaction->get_session_id()];
       session.deadline = entry.deadline;
+      session.is_imported = entry.is_imported;
       session.transactions.push_back(std::move(entry.transaction));
     }
   }
@@ -58,9 +59,13 @@ void ParkedTransactions::extend_deadlines(std::span<const SessionId> session_ids
   }
 }
 
-void ParkedTransactions::roll_back_session(SessionId session_id) {
+void ParkedTransactions::roll_back_session(SessionId session_id, bool includes_imported) {
   std::unique_lock lock(lock_);
-  const auto removed = sessions_.extract(session_id);
+  const auto session = sessions_.find(session_id);
+  if (session == sessions_.end() || (session->second.is_imported && !includes_imported)) {
+    return;
+  }
+  const auto removed = sessions_.extract(session);
   lock.unlock();
 }
 

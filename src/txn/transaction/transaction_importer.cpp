@@ -166,7 +166,8 @@ Result<void> TransactionImporter::import_transactions(std::string_view exported,
   for (const transfer::Export::OpenTransaction& open : input.open_transactions()) {
     if (auto imported = stream_.transactions.extract(TransactionId{open.id()})) {
       entries.push_back({std::move(imported.mapped()),
-                         start_time + std::chrono::nanoseconds(open.resume_timeout_nanoseconds())});
+                         start_time + std::chrono::nanoseconds(open.resume_timeout_nanoseconds()),
+                         /*is_imported=*/true});
     } else {
       has_dropped_transactions = true;
     }

@@ -11,9 +11,17 @@ namespace tenantdb::txn {
 // The request for which each lock group waits.
 using WaitGraph = absl::btree_map<TransactionId, LockRequest*>;
 
+// The groups that hold what `request` waits for. None once it is granted.
+std::vector<TransactionId> list_blocking_groups(const LockRequest& request);
+
 // Returns the other requests of a cycle of waits that `request` closes, starting with the one that
 // waits for its group, or nothing. Only a new wait can close a cycle, so a search from each new
 // request finds them all.
 std::vector<LockRequest*> find_cycle(const WaitGraph& graph, const LockRequest& request);
+
+bool has_waiter_for(const WaitGraph& graph, TransactionId group);
+
+// Omits named locks. The time is linear in the requests and the holders of their locks.
+std::vector<LockConflict> list_conflicts(const WaitGraph& graph);
 
 }  // namespace tenantdb::txn

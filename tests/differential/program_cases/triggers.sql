@@ -63,6 +63,18 @@ CREATE VIEW v AS SELECT id, n FROM u
 INSERT INTO v (n) VALUES (1.25)
 CREATE TABLE copy LIKE u
 INSERT INTO copy (n) VALUES (1)
+CREATE TRIGGER copy_bd BEFORE DELETE ON copy FOR EACH ROW DO 1
+RENAME TABLE u TO swapped, copy TO u, swapped TO copy
+SELECT trigger_name FROM information_schema.triggers
+  WHERE event_object_schema = DATABASE() AND event_object_table = 'U'
+SELECT trigger_name FROM information_schema.triggers WHERE event_object_schema = UPPER(DATABASE())
+SELECT trigger_name FROM information_schema.triggers
+  WHERE event_object_schema = DATABASE() AND event_object_table = 'u' ORDER BY 1
+SELECT trigger_name, event_object_table FROM information_schema.triggers
+  WHERE event_object_schema = DATABASE() AND event_object_table LIKE 'c%' ORDER BY 1
+RENAME TABLE u TO swapped, copy TO u, swapped TO copy
+SELECT trigger_name, event_object_table FROM information_schema.triggers
+  WHERE trigger_schema = DATABASE() AND event_object_table <> 'log' ORDER BY 1
 SELECT entry FROM log ORDER BY id
 ALTER TABLE u DROP twice
 INSERT INTO u (n) VALUES (1)

@@ -2,10 +2,10 @@
 
 from differential.scenarios import (
     cascades, character_sets, databases, definitions, engines, grants, joined_writes, locking_reads,
-    parameters, spatial, time_zones, variables, views,
+    parameters, plans, spatial, time_zones, variables, views,
 )
 
 SCENARIOS = (cascades.SCENARIO, engines.SCENARIO, grants.SCENARIO, parameters.SCENARIO,
              time_zones.SCENARIO, variables.SCENARIO, views.SCENARIO, character_sets.SCENARIO,
              databases.SCENARIO, definitions.SCENARIO, joined_writes.SCENARIO,
-             locking_reads.SCENARIO, spatial.SCENARIO)
+             locking_reads.SCENARIO, plans.SCENARIO, spatial.SCENARIO)

@@ -30,3 +30,16 @@ SET foreign_key_checks = 0;
 CREATE TABLE unchecked (code INT NOT NULL, FOREIGN KEY (code) REFERENCES parents (optional) ON UPDATE CASCADE);
 CREATE TABLE altered (code INT NOT NULL);
 ALTER TABLE altered ADD FOREIGN KEY (code) REFERENCES parents (optional) ON UPDATE CASCADE;
+-- A self-reference is checked against the child's former column, with or without foreign_key_checks.
+CREATE TABLE nodes (id INT NOT NULL, parent INT NOT NULL, KEY (id), FOREIGN KEY (parent) REFERENCES nodes (id) ON UPDATE CASCADE);
+ALTER TABLE nodes MODIFY id INT NULL;
+ALTER TABLE nodes MODIFY id INT NULL, MODIFY parent INT NULL;
+SET foreign_key_checks = 1;
+ALTER TABLE nodes MODIFY id INT NULL, MODIFY parent INT NULL;
+ALTER TABLE nodes MODIFY parent INT NULL;
+ALTER TABLE nodes MODIFY id INT NULL;
+-- The table would lose the clustered index that a foreign key needs.
+CREATE TABLE trees (id INT PRIMARY KEY, parent INT, FOREIGN KEY (parent) REFERENCES trees (id));
+ALTER TABLE trees DROP PRIMARY KEY;
+CREATE TABLE forests (id INT NOT NULL, parent INT, UNIQUE KEY id (id), FOREIGN KEY (parent) REFERENCES forests (id));
+ALTER TABLE forests DROP KEY id;

@@ -7,3 +7,4 @@ SELECT INTERVAL(choice, 2, amount + 1) FROM counters;
 SET @calls = 0;
 SELECT ELT(choice, @calls := @calls + 1, @calls := @calls + 10) FROM counters;
 SELECT @calls;
+SELECT MAKE_SET(9223372036854775808.0, 'a', 'b'), MAKE_SET(9223372036854775808, 'a', 'b');

@@ -88,7 +88,7 @@ bool DirectoryService::deliver_request(const std::string& host,
   Process& root = scheduler_.get_root();
   Random& random = scheduler_.get_random();
   const bool is_cut_off = fabric_.is_blocked(host, kDirectoryHost);
-  root.sleep_for(fabric_.draw_latency() + random.draw_duration(100us, 3ms));
+  root.sleep_for(fabric_.draw_latency() + random.draw_duration(100us, 3ms) + request_delay_);
   if (is_cut_off || random.draw_chance(fault_probability_)) {
     if (random.draw_chance(0.3)) {
       return false;

@@ -37,6 +37,8 @@ class DirectoryService {
 
   // The probability that a request is delayed for seconds, sent twice or lost, or its reply lost.
   void set_fault_probability(double probability) { fault_probability_ = probability; }
+  // Each later request takes effect after this further time.
+  void set_request_delay(Duration delay) { request_delay_ = delay; }
   // As etcd at its quota: reads succeed, and writes fail with an unknown outcome.
   void set_full(bool is_full) { is_full_ = is_full; }
 
@@ -52,6 +54,7 @@ class DirectoryService {
   cluster::MemoryDirectory lost_contents_;
   bool has_lost_data_ = false;
   double fault_probability_ = 0;
+  Duration request_delay_{};
   bool is_full_ = false;
   std::size_t request_count_ = 0;
   std::size_t pending_commit_count_ = 0;

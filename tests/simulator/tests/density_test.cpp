@@ -84,6 +84,23 @@ TEST(DensityTest, AccountsWithClientsLoseTheirStandbyBeforeIdleOnes) {
   });
 }
 
+TEST(DensityTest, OnlyFrequentWritesOpenTheStandby) {
+  for (const Duration interval : {20ms, 500ms}) {
+    ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.root.sleep_for(2s);
+      Writer writer(cluster, "shop", interval);
+      cluster.root.sleep_for(80 * interval);
+      writer.stop();
+      std::size_t open_count = 0;
+      cluster.get_machine("s1").call("script", [&](Server& server) {
+        open_count = server.store->get_statistics().open_count;
+      });
+      EXPECT_EQ(open_count, interval == 20ms ? 1 : 0);
+    });
+  }
+}
+
 TEST(DensityTest, BacklogOfARestartedOwnerCausesNoTakeover) {
   ScriptedCluster::run(make_dense_scenario(2), [](ScriptedCluster& cluster) {
     create_idle_accounts(cluster);

@@ -446,5 +446,27 @@ TEST(FailoverTest, WritesResumeInAPartialPartitionDuringAPublication) {
   }
 }
 
+// Some pauses end while the takeover's write is pending, so the owner attaches once more. No
+// message on a connection of the new owner reaches it.
+TEST(FailoverTest, OwnerThatAttachesDuringATakeoverLearnsOfIt) {
+  for (Duration pause = 700ms; pause <= 1400ms; pause += 25ms) {
+    ScriptedCluster::run(make_scripted_scenario(3, 2), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.root.sleep_for(2s);
+      const std::string standby = cluster.get_record("shop").get_first_standby()->server;
+      cluster.fabric.block_connects(standby, "s0");
+      cluster.directory.set_request_delay(100ms);
+      cluster.get_machine("s0").pause(pause);
+      cluster.root.sleep_for(10s);
+      bool is_serving = false;
+      cluster.get_machine("s0").call("script", [&](Server& server) {
+        is_serving = std::ranges::any_of(server.node->list_copies(), &cluster::CopyStatus::serving);
+      });
+      EXPECT_EQ(is_serving, cluster.get_record("shop").owner.server == "s0")
+          << "pause_ms=" << to_milliseconds(pause);
+    });
+  }
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator

@@ -42,7 +42,7 @@ std::string start_move_and_cut_off_directory(ScriptedCluster& cluster) {
   std::string destination = find_server_without_copy(cluster);
   cluster.start_move("shop", destination).value();
   while (!allows_handover(get_copy_status(cluster, "s0").record)) {
-    cluster.root.sleep_for(200us);
+    cluster.root.sleep_for(20us);  // The whole cutover can take less than 200 µs.
   }
   cluster.cut_off_directory();
   return destination;

@@ -291,6 +291,43 @@ TEST(MoveTest, AThrottledLargeCommitDoesNotStallTheWritersOfItsRows) {
   });
 }
 
+// Each session locks the table, commits three times in the lock's group, and unlocks it.
+TEST(MoveTest, TheDelaysOfThrottledWritersUnderATableLockDoNotAddUp) {
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
+    constexpr txn::Space kSpace{kSystemDatabase, SpaceId{9}};
+    constexpr int kSessionCount = 6;
+    constexpr int kRoundCount = 5;
+    cluster.create_account("shop", "s0");
+    Duration max_latency{};
+    const TimePoint start_time = cluster.root.now();
+    cluster.get_machine("s0").call("sessions", [&](Server& server) {
+      const auto account = server.store->list_copies().front();
+      account->set_write_rate_limit(16 << 10);
+      const auto manager = account->get_transactions().value();
+      run_in_parallel(server.process, kSessionCount * kRoundCount, kSessionCount, [&](std::size_t) {
+        const TimePoint lock_time = server.process.now();
+        const auto holder = manager->begin({});
+        holder->begin_statement({}).value();
+        holder->lock_space(kSpace, txn::SpaceLockMode::kExclusive).value();
+        holder->end_statement().value();
+        max_latency = std::max(max_latency, server.process.now() - lock_time);
+        for (int index = 0; index < 3; ++index) {
+          const auto writer =
+              manager->begin({.is_single_statement = true, .lock_group = holder->get_lock_group()});
+          writer->begin_statement({}).value();
+          writer
+              ->put(kSpace, cluster.generate_bytes(8), std::nullopt, cluster.generate_bytes(20000))
+              .value();
+          writer->commit().value();
+        }
+        holder->rollback().value();
+      });
+    });
+    EXPECT_LT(to_seconds(max_latency), 2);
+    EXPECT_GT(to_seconds(cluster.root.now() - start_time), 0.5 * (kRoundCount - 1));
+  });
+}
+
 TEST(MoveTest, QueuesMovesBeyondThePinnedBytesBudget) {
   Scenario scenario = make_scripted_scenario(3, 1);
   scenario.cluster.pinned_bytes_budget = 8 * kMebibyte;

@@ -78,6 +78,130 @@ TEST(RebuildTest, LabelsLeadToAnAbsentDestination) {
   }
 }
 
+struct WitnessedAccount {
+  Machine& predecessor;
+  Machine& witness;
+};
+
+// Creates "shop" on s0 of three servers, and stops its standby.
+WitnessedAccount create_witnessed_account(ScriptedCluster& cluster) {
+  cluster.create_account("shop", "s0");
+  Machine& standby = cluster.get_machine(cluster.get_record("shop").standbys.at(0).server);
+  standby.cut_power(std::nullopt);
+  cluster.insert_key("shop", "on the witness").value();
+  cluster.root.sleep_for(2s);
+  return {standby, cluster.get_machine(cluster.get_record("shop").witness.value().location.server)};
+}
+
+void empty_directory(ScriptedCluster& cluster) {
+  cluster::MemoryDirectory contents;
+  cluster.directory.begin_data_loss(contents);
+}
+
+TEST(RebuildTest, RunningWitnessShowsWhetherItsAbsentPredecessorHasTakenOver) {
+  for (const bool has_taken_over : {false, true}) {
+    ScriptedCluster::run(make_scripted_scenario(3, 2), [&](ScriptedCluster& cluster) {
+      Machine& predecessor = create_witnessed_account(cluster).predecessor;
+      const AccountId id = cluster.get_record("shop").id;
+      std::vector<std::string> keys{"on the witness", "after the rebuild"};
+      if (has_taken_over) {
+        cluster.isolate_host("s0");
+        predecessor.start();
+        ASSERT_TRUE(cluster.wait_until([&] {
+          return cluster.insert_key_locally(predecessor.get_name(), id, "taken over").ok();
+        }));
+        keys.emplace_back("taken over");
+        predecessor.cut_power(std::nullopt);
+      }
+      empty_directory(cluster);
+      cluster.fabric.unblock_all_links();
+      cluster.root.sleep_for(3s);
+      EXPECT_EQ(rebuild(cluster).undecided_accounts.size(), has_taken_over ? 1 : 0);
+      if (has_taken_over) {
+        predecessor.start();
+        cluster.root.sleep_for(3s);
+        EXPECT_TRUE(rebuild(cluster).undecided_accounts.empty());
+      }
+      cluster.directory.end_data_loss();
+      cluster.root.sleep_for(3s);
+      EXPECT_TRUE(cluster.insert_key("shop", "after the rebuild").ok());
+      EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standbys.empty(); }));
+      EXPECT_EQ(cluster.count_missing_keys("shop", keys), 0);
+    });
+  }
+}
+
+TEST(RebuildTest, OperatorDecidesWhileTheWitnessIsAbsentOrHasRestarted) {
+  for (const bool restarts_witness : {false, true}) {
+    ScriptedCluster::run(make_scripted_scenario(3, 2), [&](ScriptedCluster& cluster) {
+      Machine& witness = create_witnessed_account(cluster).witness;
+      empty_directory(cluster);
+      witness.cut_power(restarts_witness ? std::optional<Duration>(10ms) : std::nullopt);
+      cluster.root.sleep_for(3s);
+      EXPECT_EQ(rebuild(cluster).undecided_accounts.size(), 1);
+      cluster.root.sleep_for(3s);
+      cluster
+          .call_node("s0",
+                     [](cluster::Node& node, TimePoint deadline) {
+                       return node.recover_account("shop", deadline);
+                     })
+          .value();
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.insert_key("shop", "recovered").ok(); }));
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"on the witness", "recovered"}), 0);
+    });
+  }
+}
+
+TEST(RebuildTest, WitnessSuppliesTheCommitsThatAnImageOfTheOwnerLacks) {
+  for (const bool predates_witness : {false, true}) {
+    ScriptedCluster::run(make_scripted_scenario(3, 2), [&](ScriptedCluster& cluster) {
+      Machine& owner = cluster.get_machine("s0");
+      cluster.create_account("shop", "s0");
+      Machine& standby = cluster.get_machine(cluster.get_record("shop").standbys.at(0).server);
+      cluster.root.sleep_for(2s);
+      std::unique_ptr<Disk> image = owner.get_disk().take_image();
+      cluster.insert_key("shop", "on the standby").value();
+      standby.cut_power(std::nullopt);
+      cluster.insert_key("shop", "on the witness").value();
+      if (!predates_witness) {
+        image = owner.get_disk().take_image();
+      }
+      cluster.insert_key("shop", "after the image").value();
+      empty_directory(cluster);
+      owner.cut_power(10ms);
+      owner.replace_disk(std::move(image));
+      standby.start();
+      cluster.root.sleep_for(3s);
+      EXPECT_TRUE(rebuild(cluster).undecided_accounts.empty());
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
+      EXPECT_EQ(cluster.count_missing_keys("shop",
+                                           {"on the standby", "on the witness", "after the image"}),
+                0);
+    });
+  }
+}
+
+TEST(RebuildTest, RecoveryOfAnOutdatedCopySurvivesACrashRightAfterIt) {
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
+    Machine& owner = cluster.get_machine("s0");
+    cluster.create_account("shop", "s0");
+    owner.call("script", [](Server& server) {
+      cluster::set_label_flag(*server.store->list_copies().at(0),
+                              &cluster::CopyLabel::may_be_outdated, true)
+          .value();
+    });
+    owner.kill(1ms);
+    ASSERT_TRUE(cluster.wait_until([&] { return owner.is_ready(); }));
+    ASSERT_TRUE(cluster.get_record("shop").needs_recovery);
+    cluster
+        .call_node("s0", [](cluster::Node& node,
+                            TimePoint deadline) { return node.recover_account("shop", deadline); })
+        .value();
+    owner.kill(1ms);
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.insert_key("shop", "key").ok(); }));
+  });
+}
+
 TEST(RebuildTest, NewOwnerSavesItsLabelBeforeItRetiresTheFormerOwner) {
   ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
     cluster.get_machine("s0").call("script", [](Server& server) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/directory/record_codec.h"
 #include "cluster/peer_protocol.h"
 #include "simulator/tests/scripted_cluster.h"
 
@@ -87,6 +88,90 @@ TEST(ReplacementTest, IdenticalCloneNeverServesBesideItsOriginal) {
     };
     ScriptedCluster::run(make_scripted_scenario(2 + seed % 3, 1), script, seed);
   }
+}
+
+std::size_t count_head_reports(ScriptedCluster& cluster) {
+  return cluster::Registry(cluster.directory.get_contents())
+      .list_entries(cluster::kHeadReportPrefix, kNoDeadline)
+      ->size();
+}
+
+// The only server and its clone both commit to "shop". Only the clone commits to "blog".
+Machine& diverge_from_clone(ScriptedCluster& cluster) {
+  cluster.create_account("shop", "s0");
+  cluster.create_account("blog", "s0");
+  cluster.root.sleep_for(10s);
+  cluster.fabric.block_link("s0", kDirectoryHost);
+  Machine& clone = start_identical_clone(cluster);
+  EXPECT_TRUE(cluster.wait_until([&] { return clone.is_ready(); }));
+  cluster.root.sleep_for(5s);
+  const AccountId id = cluster.get_record("shop").id;
+  cluster.insert_key_locally("s0", id, "original").value();
+  cluster.insert_key_locally("clone", id, "clone").value();
+  cluster.insert_key_locally("clone", cluster.get_record("blog").id, "clone").value();
+  return clone;
+}
+
+// Each seed cuts the power of the original or the clone at another directory write or moment.
+TEST(ReplacementTest, AccountStopsOnceTheOriginalReportsACommitThatItsCloneLacks) {
+  for (std::uint64_t seed = 0; seed < 32; ++seed) {
+    const auto script = [&](ScriptedCluster& cluster) {
+      Machine& clone = diverge_from_clone(cluster);
+      Machine& original = cluster.get_machine("s0");
+      original.has_duplicate = clone.has_duplicate = true;
+      const AccountId id = cluster.get_record("shop").id;
+      Machine& victim = seed % 4 < 2 ? original : clone;
+      if (seed < 16) {
+        victim.set_trigger(Action::kDirectoryCommit, 1 + seed / 4, [&] { victim.kill(1ms); });
+      }
+      // The original's next start is refused, rather than taking the name back.
+      original.set_advertised_host("elsewhere");
+      cluster.fabric.unblock_all_links();
+      cluster.fabric.block_link("clone", "s0");
+      if (seed >= 16) {
+        cluster.root.sleep_for(1500ms * ((seed - 16) / 4));
+        victim.cut_power(1ms);
+      }
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").needs_recovery; }))
+          << seed;
+      victim.clear_trigger();
+      original.decommission();
+      cluster.root.sleep_for(20s);
+      EXPECT_FALSE(cluster.insert_key_locally("clone", id, "stopped").ok()) << seed;
+      EXPECT_TRUE(cluster.insert_key_locally("clone", cluster.get_record("blog").id, "key").ok())
+          << seed;
+      cluster
+          .call_node("clone",
+                     [](cluster::Node& node, TimePoint deadline) {
+                       return node.recover_account("shop", deadline);
+                     })
+          .value();
+      EXPECT_TRUE(cluster.wait_until([&] { return count_head_reports(cluster) == 0; })) << seed;
+      EXPECT_TRUE(cluster.insert_key_locally("clone", id, "recovered").ok()) << seed;
+    };
+    ScriptedCluster::run(make_scripted_scenario(1, 1 + seed % 2), script, seed);
+  }
+}
+
+TEST(ReplacementTest, ReportStopsAnAccountThatHasGainedAStandbyAndFailedOver) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.get_machine("s1").kill(std::nullopt);
+    Machine& clone = diverge_from_clone(cluster);
+    cluster.fabric.block_link("s1", "s0");
+    cluster.fabric.block_link("s0", "s1");
+    cluster.get_machine("s1").start();
+    ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standbys.empty(); }));
+    clone.kill(std::nullopt);
+    ASSERT_TRUE(
+        cluster.wait_until([&] { return cluster.get_record("shop").owner.server == "s1"; }));
+    cluster.fabric.unblock_all_links();
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").needs_recovery; }));
+    cluster.get_machine("s0").decommission();
+    clone.start();
+    cluster.root.sleep_for(60s);
+    EXPECT_TRUE(cluster.get_record("shop").needs_recovery);
+    EXPECT_FALSE(cluster.get_record("blog").needs_recovery);
+  });
 }
 
 TEST(ReplacementTest, LeaseLastsWithoutTheDirectoryAndOneServer) {

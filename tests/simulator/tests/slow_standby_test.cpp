@@ -39,8 +39,23 @@ TEST(SlowStandbyTest, StandbyBehindASlowLinkIsReplaced) {
 }
 
 TEST(SlowStandbyTest, StandbyWithSlowSyncsIsReplaced) {
-  expect_replacement([](ScriptedCluster& cluster, const std::string& standby) {
-    cluster.get_machine(standby).get_disk().set_sync_time_factor(60);
+  for (Duration offset = 0ms; offset < 1s; offset += 200ms) {
+    expect_replacement([&](ScriptedCluster& cluster, const std::string& standby) {
+      cluster.root.sleep_for(offset);
+      cluster.get_machine(standby).get_disk().set_sync_time_factor(60);
+    });
+  }
+}
+
+TEST(SlowStandbyTest, IdleAccountKeepsItsSlowStandbyUntilItIsUsed) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    const std::string standby = create_shop(cluster);
+    cluster.root.sleep_for(70s);
+    cluster.fabric.set_send_delay(standby, 20ms);
+    EXPECT_FALSE(cluster.wait_until([&] { return !is_standby(cluster, standby); }, 8s));
+    EXPECT_TRUE(cluster.insert_key("shop", "key").ok());
+    EXPECT_TRUE(cluster.wait_until([&] { return !is_standby(cluster, standby); }, 200ms));
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }, 3s));
   });
 }
 
@@ -98,7 +113,7 @@ TEST(SlowStandbyTest, FlappingStandbyIsNotReadmitted) {
     const std::string standby = create_shop(cluster);
     const Writer writer(cluster, "shop", 20ms);
     for (int pause_count = 0; pause_count < 20; ++pause_count) {
-      EXPECT_TRUE(pause_count < 4 || !is_standby(cluster, standby)) << pause_count;
+      EXPECT_TRUE(pause_count < 2 || !is_standby(cluster, standby)) << pause_count;
       cluster.get_machine(standby).pause(500ms);
       cluster.root.sleep_for(2s);
     }

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "archive/layout.h"
 #include "cluster/ownership.h"
 #include "simulator/tests/scripted_cluster.h"
 
@@ -105,6 +108,9 @@ TEST(WitnessTest, CommitThatTheLostOwnerServedWithoutStaysAbsent) {
         }
         witness.kill(std::nullopt);
         second_owner.start();
+        // Its disk may be an old image, which only the witness could show.
+        EXPECT_FALSE(wait_until_writable(cluster, 5s));
+        witness.start();
       }
       cluster.root.sleep_for(10s);
       EXPECT_EQ(cluster.count_missing_keys("shop", {"in doubt"}), 1);
@@ -148,6 +154,33 @@ TEST(WitnessTest, RestartedWitnessServesOnlyAnOperatorsRecovery) {
   });
 }
 
+TEST(WitnessTest, TakeoverThatARestartOfTheWitnessInterruptsWaitsForAnOperator) {
+  ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.kill(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    cluster.insert_key("shop", "on the witness").value();
+    Machine& owner = cluster.get_machine("s0");
+    owner.cut_power(std::nullopt);
+    owner.replace_disk(std::make_unique<Disk>(cluster.scheduler, cluster.scenario.disk));
+    standby.start();
+    while (!cluster.get_record("shop").is_owner_incomplete) {
+      cluster.root.sleep_for(10us);
+    }
+    witness.kill(100ms);
+    owner.start();
+    EXPECT_FALSE(wait_until_writable(cluster, 20s));
+    cluster
+        .call_node(standby.get_name(),
+                   [](cluster::Node& node, TimePoint deadline) {
+                     return node.recover_account("shop", deadline);
+                   })
+        .value();
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"on the witness"}), 0);
+  });
+}
+
 TEST(WitnessTest, SuccessorOfALostWitnessInheritsItsLog) {
   ScriptedCluster::run(make_scenario(4), [](ScriptedCluster& cluster) {
     Machine& standby = create_shop(cluster);
@@ -179,6 +212,38 @@ TEST(WitnessTest, RestartedOwnerRecoversFromAnImageThatNoWatermarkReveals) {
     ASSERT_TRUE(wait_until_writable(cluster));
     EXPECT_EQ(cluster.count_missing_keys("shop", {"after the image"}), 0);
   });
+}
+
+TEST(WitnessTest, RestartedOwnerWaitsForASilentWitness) {
+  for (const bool does_witness_return : {true, false}) {
+    ScriptedCluster::run(make_scenario(4), [&](ScriptedCluster& cluster) {
+      create_shop(cluster).cut_power(std::nullopt);
+      Machine& witness = wait_for_witness(cluster);
+      Machine& owner = cluster.get_machine("s0");
+      cluster.insert_key("shop", "before the image").value();
+      cluster.fabric.block_link("s0", kDirectoryHost);
+      std::unique_ptr<Disk> image = owner.get_disk().take_image();
+      cluster.insert_key("shop", "after the image").value();
+      owner.cut_power(100ms);
+      witness.cut_power(std::nullopt);
+      owner.replace_disk(std::move(image));
+      cluster.fabric.unblock_all_links();
+      EXPECT_FALSE(wait_until_writable(cluster, 20s));
+      if (does_witness_return) {
+        witness.start();
+      } else {
+        cluster
+            .call_node("s0",
+                       [](cluster::Node& node, TimePoint deadline) {
+                         return node.recover_account("shop", deadline);
+                       })
+            .value();
+      }
+      ASSERT_TRUE(wait_until_writable(cluster));
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"before the image", "after the image"}),
+                does_witness_return ? 0 : 1);
+    });
+  }
 }
 
 TEST(WitnessTest, OwnerFromAnImageBeforeTheWitnessLeavesTheAccountToThePredecessor) {
@@ -248,6 +313,66 @@ TEST(WitnessTest, ArchiveReplacesThePredecessorUnlessItEndsBeforeTheWitnessBegin
   }
 }
 
+// Commits continue between an update's last segment and its snapshot.
+Scenario make_frequent_snapshot_scenario() {
+  Scenario scenario = make_scenario(4);
+  scenario.has_object_store = true;
+  scenario.archive.store.url = "simulated";
+  scenario.archive.upload_interval = 200ms;
+  scenario.archive.segment_bytes = 16 << 10;
+  scenario.archive.snapshot_interval = 1ms;
+  scenario.cluster.restore_delay = 1s;
+  return scenario;
+}
+
+// If both disks are lost, a takeover from such a snapshot would have no source for the commits
+// between the last segment and the start of the witness's log.
+TEST(WitnessTest, NoArchivedSnapshotIsAheadOfTheSegments) {
+  ScriptedCluster::run(make_frequent_snapshot_scenario(), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    const AccountId id = cluster.get_record("shop").id;
+    Writer writer(cluster, "shop", 2ms);
+    std::set<Sequence> snapshot_sequences;
+    for (int index = 0; index < 300; ++index) {
+      cluster.root.sleep_for(10ms);
+      standby.call("inspect", [&](Server& server) {
+        const auto objects = server.repository->list_objects(archive::get_account_prefix(id));
+        const archive::AccountListing listing = archive::parse_listing(id, objects.value());
+        const Sequence segment_end = archive::find_tip({.extents = listing.extents}).head.sequence;
+        for (const archive::Snapshot& snapshot : listing.snapshots) {
+          snapshot_sequences.insert(snapshot.head.sequence);
+          ASSERT_LE(snapshot.head.sequence, segment_end);
+        }
+      });
+    }
+    writer.stop();
+    EXPECT_GE(snapshot_sequences.size(), 2);
+  });
+}
+
+TEST(WitnessTest, TakeoverFromTheArchiveLeavesNoGapBeforeItsSnapshot) {
+  const Scenario scenario = make_frequent_snapshot_scenario();
+  for (Duration delay = 0ms; delay < 1s; delay += 250ms) {
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Writer writer(cluster, "shop", 2ms);
+      standby.cut_power(std::nullopt);
+      Machine& witness = wait_for_witness(cluster);
+      cluster.root.sleep_for(delay);
+      cluster.get_machine("s0").cut_power(std::nullopt);
+      writer.stop();
+      ASSERT_TRUE(wait_until_writable(cluster));
+      cluster.root.sleep_for(5s);
+      witness.call("inspect", [](Server& server) {
+        for (const auto& account : server.archiver->get_status().accounts) {
+          EXPECT_EQ(account.problem, "");
+        }
+      });
+      EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
 TEST(WitnessTest, LogIsBounded) {
   Scenario scenario = make_scenario(3);
   scenario.cluster.max_witness_bytes = 256 << 10;
@@ -290,6 +415,68 @@ TEST(WitnessTest, OwnerWithoutAnotherServerRecordsThatOrRefusesCommits) {
       EXPECT_TRUE(cluster.insert_key("shop", "after").ok());
     });
   }
+}
+
+// Returns whether the record of "shop" has `commits_alone` at any time within `duration`.
+bool watch_commits_alone(ScriptedCluster& cluster, Duration duration) {
+  for (const TimePoint end = cluster.root.now() + duration; cluster.root.now() < end;) {
+    if (cluster.get_record("shop").commits_alone) {
+      return true;
+    }
+    cluster.root.sleep_for(1ms);
+  }
+  return false;
+}
+
+TEST(WitnessTest, ServerThatHasReturnedIsEligibleAtOnce) {
+  // After a minute, its registration is out of date too.
+  for (const Duration downtime :
+       {2000ms, 2100ms, 2300ms, 2600ms, 3000ms, 9000ms, 18000ms, 70000ms}) {
+    ScriptedCluster::run(make_scenario(3), [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Machine& third = cluster.get_machine(standby.get_name() == "s1" ? "s2" : "s1");
+      standby.kill(std::nullopt);
+      third.cut_power(std::nullopt);
+      cluster.root.sleep_for(downtime);
+      standby.start();
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
+      third.start();
+      ASSERT_TRUE(cluster.wait_until([&] { return third.is_ready(); }));
+      cluster.root.sleep_for(100ms);
+      standby.kill(std::nullopt);
+      EXPECT_FALSE(watch_commits_alone(cluster, 3s));
+      EXPECT_TRUE(cluster.get_record("shop").witness);
+    });
+  }
+}
+
+TEST(WitnessTest, OwnZoneHoldsTheWitnessIfNoOtherAnswers) {
+  Scenario scenario = make_scenario(5);
+  scenario.cluster.peer_count = 1;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    for (const char* server : {"s0", "s1"}) {
+      cluster.get_machine(server).set_zone("near");
+      cluster.get_machine(server).kill(1ms);
+    }
+    cluster.root.sleep_for(3s);
+    create_shop(cluster);
+    for (const char* server : {"s2", "s3", "s4"}) {
+      cluster.get_machine(server).cut_power(std::nullopt);
+    }
+    EXPECT_FALSE(watch_commits_alone(cluster, 5s));
+    EXPECT_EQ(wait_for_witness(cluster).get_name(), "s1");
+  });
+}
+
+TEST(WitnessTest, ServersThatAnswerButStoreNothingAreTriedOnce) {
+  ScriptedCluster::run(make_scenario(4), [](ScriptedCluster& cluster) {
+    create_shop(cluster);
+    Writer writer(cluster, "shop", 20ms);
+    for (const char* server : {"s1", "s2", "s3"}) {
+      cluster.get_machine(server).get_disk().set_sync_time_factor(20'000);
+    }
+    EXPECT_TRUE(watch_commits_alone(cluster, 5s));
+  });
 }
 
 enum class Phase : std::uint8_t { kJoining, kLeaving, kMove, kTakeover };

@@ -220,7 +220,13 @@ class Session : public std::enable_shared_from_this<Session> {
   // P6, for the commit that `owner` has just acknowledged.
   void check_second_disk(Server& owner, Sequence sequence, TimePoint start_time) {
     const auto holder_count = std::ranges::count_if(world_.machines, [&](const Machine& machine) {
-      return machine.may_hold_commit(account_.id, sequence, start_time);
+      // An owner that is stopping still commits, but no longer lets its store be inspected.
+      return machine.may_hold_commit(account_.id, sequence, start_time) ||
+             (owner.process.get_name().starts_with(machine.get_name() + "#") &&
+              std::ranges::any_of(owner.store->list_copies(), [&](const auto& copy) {
+                return copy->get_key().account == account_.id &&
+                       copy->get_progress().durable >= sequence;
+              }));
     });
     TDB_CHECK(holder_count >= 2 || may_commit_alone(),
               "P6: a commit is on one disk, which the record does not allow: account={} process={}",

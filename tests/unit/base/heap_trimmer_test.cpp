@@ -28,7 +28,7 @@ TEST(HeapTrimmerTest, KeepsPagesThatAreBeingReused) {
 }
 
 // Frees `mebibyte_count` MiB, and expects call number `call_count` of trim_heap() to return them.
-void expect_trimmed_after(std::size_t mebibyte_count, std::size_t call_count) {
+void expect_trimmed_after(std::size_t mebibyte_count, std::size_t call_count, bool is_idle) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "sanitizers replace the allocator";
 #endif
@@ -38,17 +38,21 @@ void expect_trimmed_after(std::size_t mebibyte_count, std::size_t call_count) {
   HeapTrimmer trimmer;
   for (std::size_t index = 0; index < call_count; ++index) {
     EXPECT_GT(get_resident_mebibytes(), threshold_mebibytes);
-    trimmer.trim_heap();
+    trimmer.trim_heap(is_idle);
   }
   EXPECT_LT(get_resident_mebibytes(), threshold_mebibytes);
 }
 
 TEST(HeapTrimmerTest, ReturnsPagesThatStayUnused) {
-  expect_trimmed_after(24, HeapTrimmer::Samples().size());
+  expect_trimmed_after(24, HeapTrimmer::Samples().size(), /*is_idle=*/false);
 }
 
 TEST(HeapTrimmerTest, ReturnsPagesBeyondTheReserveAtOnce) {
-  expect_trimmed_after(100, 1);
+  expect_trimmed_after(100, 1, /*is_idle=*/false);
+}
+
+TEST(HeapTrimmerTest, IdleProcessKeepsASmallerReserve) {
+  expect_trimmed_after(24, 1, /*is_idle=*/true);
 }
 
 }  // namespace

@@ -209,11 +209,21 @@ TEST_F(RuntimeTest, AdmissionFinishesStartedWorkFirstAndKeepsGroupsTogether) {
     }
     --running_count;
   };
-  for (std::uint64_t index = 0; index < kFiberCount; ++index) {
-    tasks_.spawn_on_loop(0, "work", [&, index] { run_work(index % kGroupCount); });
+  // A fiber that has waited for 10 ms needs no admission, so a round with a slower start is void.
+  for (Duration wait_time = Duration::max(); wait_time >= 10ms;) {
+    has_work.reset();
+    started_groups.clear();
+    max_running_count = 0;
+    const TimePoint start_time = runtime_.now();
+    for (std::uint64_t index = 0; index < kFiberCount; ++index) {
+      tasks_.spawn_on_loop(0, "work", [&, index] { run_work(index % kGroupCount); });
+    }
+    tasks_.spawn_on_loop(0, "start", [&] {
+      has_work.set();
+      wait_time = runtime_.now() - start_time;
+    });
+    tasks_.join();
   }
-  tasks_.spawn_on_loop(0, "start", [&] { has_work.set(); });
-  tasks_.join();
   EXPECT_EQ(started_groups.size(), kFiberCount);
   EXPECT_TRUE(std::ranges::is_sorted(started_groups));
   EXPECT_LT(max_running_count, kFiberCount / 4);

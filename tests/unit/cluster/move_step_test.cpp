@@ -27,6 +27,22 @@ TEST(MoveStepTest, FailsIfEveryFeedEndsBeforeAProbeIsAnswered) {
   EXPECT_TRUE(move.get_failure());
 }
 
+TEST(MoveStepTest, FailsIfEveryFeedEndsAfterItHasPassedAProbe) {
+  const ClusterOptions options;
+  TimePoint now;
+  Move move(options, {.move = MoveRequest{MoveId{1}, "s1"}}, now);
+  const FeedStatus feed{.phase = FeedPhase::kFollowing, .probe_latency = 1ms};
+  for (std::uint64_t feed_index = 1; feed_index <= 10; ++feed_index) {
+    EXPECT_TRUE(feed_index > 5 || !move.get_failure());
+    for (int step = 0; step < 4; ++step) {
+      move.choose_step(now += 1s, {.feed = feed, .following_feed = FeedId{feed_index}}, false);
+    }
+    move.choose_step(now += 1s, make_lagging_view(10), false);
+    now += 10s;
+  }
+  EXPECT_THAT(move.get_failure().value_or(""), testing::HasSubstr("has lost its feed"));
+}
+
 TEST(MoveStepTest, FailsIfTheDestinationNeverCatchesUp) {
   const ClusterOptions options;
   Move move(options, {.move = MoveRequest{MoveId{1}, "s1"}}, {});
@@ -34,6 +50,18 @@ TEST(MoveStepTest, FailsIfTheDestinationNeverCatchesUp) {
     move.choose_step(TimePoint(second * 1s), make_lagging_view(1000 - 100 * (second % 5)), false);
   }
   EXPECT_THAT(move.get_failure().value_or(""), testing::HasSubstr("does not catch up"));
+}
+
+TEST(MoveStepTest, FailsIfTheDestinationsDiskStaysDegradedAlthoughTheLagShrinks) {
+  const ClusterOptions options;
+  Move move(options, {.move = MoveRequest{MoveId{1}, "s1"}}, {});
+  for (int second = 0; second < 120; ++second) {
+    EXPECT_TRUE(second > 110 || !move.get_failure());
+    ReplicaView view = make_lagging_view(1000 - 5 * second);
+    view.is_disk_degraded = second != 50;
+    move.choose_step(TimePoint(second * 1s), view, false);
+  }
+  EXPECT_THAT(move.get_failure().value_or(""), testing::HasSubstr("disk is degraded"));
 }
 
 TEST(MoveStepTest, ContinuesWhileTheLagShrinksInCommitsOrInBytes) {

@@ -90,7 +90,8 @@ TEST_F(RebuildPlanTest, UndecidedRecordNamesAWitnessThatOnlyItsOwnLabelKnows) {
   record.witness = {make_location("c"), Sequence{90}, make_location("b").copy_id};
   add_server("a");
   add_copy("b", make_record(1, "a", "b"), 1, 90);
-  add_server("c").witness_labels = {{.record = record, .is_witness = true}};
+  add_server("c").witness_logs = {
+      {.account_id = kId, .label = {.record = record, .is_witness = true}}};
   EXPECT_THAT(decide_owner(true), HasSubstr("last known owner is missing"));
   EXPECT_EQ(plan_.contents.accounts.at("shop").witness, record.witness);
 }

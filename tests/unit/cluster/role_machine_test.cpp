@@ -230,8 +230,35 @@ TEST(RoleMachineTest, ExcludedStandbyIsRemovedOnlyForAWitness) {
   };
   EXPECT_EQ(choose_witness(1s, std::nullopt), "review_standby");
   owner.handle(&RoleMachine::handle_standby_review, StandbyPlacement::kFinal);
-  EXPECT_EQ(choose_witness(owner.options.placement_interval, "c"), "write");
+  EXPECT_EQ(choose_witness(owner.options.placement_interval, "c"), "set_quorum");
+  EXPECT_EQ(owner.advance(), "write");
   EXPECT_EQ(owner.get_last<action::WriteRecord>().after->witness->location.server, "c");
+}
+
+TEST(RoleMachineTest, CommitsPauseUntilTheWriteOfANewWitnessIsOverdue) {
+  ScriptedServer owner("a", "ab--");
+  const auto is_paused = [&] { return owner.get_last<action::SetQuorum>().is_paused; };
+  owner.start_serving("b");
+  owner.observation.replicas.back().is_excluded = true;
+  EXPECT_EQ(owner.advance(1s), "read");
+  owner.answer_read();
+  EXPECT_EQ(owner.advance(), "choose_witness");
+  owner.answer_witness_choice("c");
+  EXPECT_EQ(owner.advance(), "set_quorum");
+  EXPECT_TRUE(is_paused());
+
+  owner.observation.acknowledged = Sequence{7};
+  EXPECT_EQ(owner.advance(), "");
+  owner.observation.committed = Sequence{7};
+  EXPECT_EQ(owner.advance(), "write");
+  const AccountRecord next = *owner.get_last<action::WriteRecord>().after;
+  EXPECT_EQ(next.min_owner_sequence, Sequence{7});
+
+  owner.handle(&RoleMachine::handle_directory_reply, Result<RoleMachine::DirectoryReply>(kNoReply));
+  owner.advance(owner.options.standby_timeout / 2);
+  EXPECT_TRUE(is_paused());
+  owner.advance(owner.options.standby_timeout / 2);
+  EXPECT_FALSE(is_paused());
 }
 
 TEST(RoleMachineTest, DestinationThatMissedTheHandoverComparesLogsBeforeItServes) {
@@ -267,12 +294,14 @@ TEST(RoleMachineTest, LaterRevisionVoidsTheHandoverOnBothSides) {
 TEST(RoleMachineTest, StandbyFollowsWhileItsTakeoverIsUnansweredAndClosesTheFeedIfItApplied) {
   ScriptedServer standby("b", "ab--");
   standby.follow_owner();
-  standby.observation = {.has_owner_failed = true};
+  standby.observation = {
+      .durable = Sequence{7}, .committed = Sequence{6}, .has_owner_failed = true};
   EXPECT_EQ(standby.advance(), "read");
   standby.answer_read();
   EXPECT_EQ(standby.advance(), "choose_witness");
   standby.answer_witness_choice("c");
   EXPECT_EQ(standby.advance(), "write");
+  EXPECT_EQ(standby.get_last<action::WriteRecord>().after->min_owner_sequence, Sequence{7});
   standby.handle(&RoleMachine::handle_directory_reply, kNoReply);
   const AccountRecord record = standby.machine.get_record();
   EXPECT_EQ(standby.handle(&RoleMachine::handle_attach, record, CopyId('b')), "close_feed");

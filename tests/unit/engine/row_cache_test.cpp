@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "base/system_runtime.h"
 
 namespace tenantdb::engine {
@@ -55,6 +57,17 @@ TEST_F(RowCacheTest, SweepFreesOnlyTheEntriesOfReleasedOwners) {
   const RowCache::Owner next = cache_.create_owner();
   insert_rows(next);
   EXPECT_EQ(count_rows(next), kRowCount);
+}
+
+TEST_F(RowCacheTest, ConcurrentListingsGetTheKeysOfTheirOwnersWithinTheLimit) {
+  const std::array owners{cache_.create_owner(), cache_.create_owner()};
+  insert_rows(owners[0]);
+  cache_.insert(owners[1].id, hash_key("other", 0), Sequence{1}, "value", [] { return true; });
+  run_in_parallel(runtime_, 16, 16, [&](std::size_t) {
+    EXPECT_EQ(cache_.list_keys(owners[0].id, 1 << 20).size(), kRowCount);
+    EXPECT_LE(cache_.list_keys(owners[0].id, 30).size(), 30);
+    EXPECT_EQ(cache_.list_keys(owners[1].id, 1 << 20), std::vector<std::string>{"other"});
+  });
 }
 
 }  // namespace

@@ -156,6 +156,16 @@ constexpr Script kScripts[] = {
      "UPDATE t SET body = REPEAT('x', 40000); COMMIT #1114; INSERT INTO log SELECT n FROM m; "
      "DROP TABLE m; SELECT RELEASE_ALL_LOCKS()",
      true},
+    {"Partitions",
+     "ALTER TABLE t PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN (2), "
+     "PARTITION b VALUES LESS THAN (3)); INSERT INTO t (id) VALUES (3) #1526; "
+     "CREATE TABLE u LIKE t; ALTER TABLE u REMOVE PARTITIONING; "
+     "ALTER TABLE t EXCHANGE PARTITION a WITH TABLE u; ALTER TABLE t DROP PARTITION b; "
+     "INSERT INTO log SELECT id FROM u UNION ALL SELECT id + 10 FROM t"},
+    {"Sequences",
+     "CREATE SEQUENCE s; INSERT INTO log VALUES (NEXTVAL(s) * 0); SET @v = LASTVAL(s); "
+     "BEGIN; INSERT INTO log VALUES (NEXTVAL(s) > @v); COMMIT; SET @v = LASTVAL(s); "
+     "SELECT NEXTVAL(s) > @v; SET @v = 0"},
     {"Triggers",
      "CREATE TRIGGER b BEFORE UPDATE ON t FOR EACH ROW "
      "SET NEW.body = @v := NEW.n + IFNULL(@v, 0), div_precision_increment = "

@@ -45,6 +45,22 @@ TEST_F(EvictionTest, CopiesCloseBeyondTheDescriptorBudget) {
   }
 }
 
+TEST_F(EvictionTest, ACopyThatOnlyAStreamHasOpenedClosesAgain) {
+  TestServer server(runtime_);
+  commit_row(server.create_owner(), "key", std::string(20'000, 'v')).value();
+  commit_row(server.create_owner(kOtherKey), "key").value();
+  server.get_store().run_checkpoint().value();
+  server.restart().value();
+  Account& account = server.get_copy();
+  account.become_owner({.epoch = Epoch{2}}).value();
+  EXPECT_EQ(read_rows(server.get_copy(kOtherKey)).size(), 1);
+  auto stream = account.open_stream(Sequence{0}, StreamEnd::kApplied).value();
+  EXPECT_GT(read_stream(*stream).value().size(), 20'000);
+  stream.reset();
+  wait_until([&] { return !account.get_statistics().is_open; });
+  EXPECT_TRUE(server.get_copy(kOtherKey).get_statistics().is_open);
+}
+
 TEST_F(EvictionTest, ACopyWithAnOpenTransactionStaysOpen) {
   TestServer server(runtime_, [](StoreOptions& options) { options.open_memory_bytes = 0; });
   run_transaction(server.create_owner(), [&](Transaction& transaction) {

@@ -127,6 +127,55 @@ TEST_F(ReplicationTest, InstallsASnapshotUnderItsTailAcrossARestart) {
   verify_history(standby_.get_store(), promoted).value();
 }
 
+class OmissionTest : public ReplicationTest {
+ protected:
+  void SetUp() override {
+    commit_rows(owner_, "key", 100, 500);
+    snapshot_ = owner_.create_snapshot(SnapshotScope::kWithHistory, kOmitted).value();
+    copy_snapshot_files(*snapshot_, create_destination(*snapshot_)).value();
+  }
+
+  Result<void> install_snapshot() {
+    return standby_.get_copy().install_snapshot(false, {}, kOmitted);
+  }
+
+  static std::string read_history(Account& account) {
+    return read_stream(*account.open_stream(kOmitted.through, StreamEnd::kApplied).value()).value();
+  }
+
+  static constexpr SequenceRange kOmitted{Sequence{0}, Sequence{97}};
+  std::unique_ptr<FileSnapshot> snapshot_;
+};
+
+TEST_F(OmissionTest, CutsSegmentsAtTheLastOmittedCommit) {
+  install_snapshot().value();
+  Account& promoted = standby_.restart_as_owner();
+  const AccountContents contents = promoted.verify_contents().value();
+  for (const DatabaseId database : {kShop.database, kLedger.database}) {
+    const auto status = std::ranges::find(contents.databases, database, &DatabaseStatus::id);
+    EXPECT_EQ(status->oldest_position, LogPosition{97});
+  }
+  EXPECT_EQ(promoted.get_history_bounds().value().removed, kOmitted.through);
+  EXPECT_EQ(read_history(promoted), read_history(owner_));
+
+  commit_rows(promoted, "after", 3, 500);
+  standby_.get_store().run_checkpoint().value();
+  standby_.restart_as_owner().verify_contents().value();
+  verify_history(server_.get_store(), owner_).value();
+}
+
+TEST_F(OmissionTest, RefusesADamagedSuffixAndInstallsItsNextTransfer) {
+  // In the first header's position, and in a later record.
+  for (const std::size_t offset : {offsetof(changelog::RecordHeader, position), std::size_t{900}}) {
+    invert_byte(standby_.find_files("-97.log").at(0), offset);
+    ASSERT_TRUE(install_snapshot().has_error(ErrorCode::kCorruption)) << offset;
+    standby_.restart().value();
+    copy_snapshot_files(*snapshot_, standby_.get_copy()).value();
+  }
+  install_snapshot().value();
+  EXPECT_EQ(read_history(standby_.get_copy()), read_history(owner_));
+}
+
 TEST_F(ReplicationTest, RefusesASnapshotWithADamagedFile) {
   commit_rows(owner_, "key", 20, 500);
   const auto snapshot = owner_.create_snapshot().value();

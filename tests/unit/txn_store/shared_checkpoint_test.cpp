@@ -139,6 +139,20 @@ TEST_F(SharedCheckpointTest, TheLargestTailsAreFlushedBeyondTheBudget) {
   EXPECT_GT(server.get_copy(make_key(12)).get_statistics().engine_bytes, 0);
 }
 
+TEST_F(SharedCheckpointTest, AFullCheckpointSharesTheTailsThatItCannotFlushByItsDeadline) {
+  for (const Duration timeout : {Duration::zero(), Duration(1h)}) {
+    TestServer server(runtime_);
+    commit_row(server.create_owner(), "key", "value").value();
+    server.get_store().run_checkpoint(runtime_.now() + timeout).value();
+    const StoreStatistics statistics = server.get_store().get_statistics();
+    EXPECT_EQ(statistics.shared_checkpoint_bytes > 0, timeout == Duration::zero());
+    EXPECT_EQ(statistics.wal_bytes_since_checkpoint, 0);
+    server.crash();
+    server.restart().value();
+    EXPECT_EQ(read_rows(server.get_copy()).at("key"), "value");
+  }
+}
+
 TEST_F(SharedCheckpointTest, ASnapshotAndAFullCheckpointWriteTheAccountsOwnFiles) {
   TestServer server(runtime_, enable_checkpoints);
   commit_row(server.create_owner(), "key", "own value").value();

@@ -77,6 +77,22 @@ class StagingTest : public StoreTest {
   TaskGroup tasks_{runtime_};
 };
 
+TEST_F(StagingTest, ASnapshotOmitsTheFragmentsOfACommitBeforeASegmentsSuffix) {
+  commit_large(owner_).value();
+  commit_rows(owner_, "archived", 2);
+  const SequenceRange omitted{Sequence{0}, owner_.get_progress().applied};
+  commit_rows(owner_, "recent", 2);
+  const auto snapshot = owner_.create_snapshot(SnapshotScope::kWithHistory, omitted).value();
+  const CopyOptions options{.snapshot_head = snapshot->get_contents().head};
+  Account& destination = *standby_.get_store().create_copy(kKey, options).value();
+  copy_snapshot_files(*snapshot, destination).value();
+  EXPECT_THAT(standby_.find_files(".fragments"), IsEmpty());
+
+  destination.install_snapshot(false, {}, omitted).value();
+  destination.verify_contents().value();
+  EXPECT_EQ(read_rows(destination, kLedger), read_rows(owner_, kLedger));
+}
+
 TEST_F(StagingTest, IsOneCommitOnTheOwnerAndOnAReplica) {
   commit_row(owner_, "before").value();
   commit_large(owner_).value();

@@ -151,7 +151,7 @@ Result<void> copy_snapshot_files(const FileSnapshot& snapshot, Account& destinat
     TDB_ASSIGN(const std::string contents,
                read_file(get_posix_file_system(), snapshot.get_directory() + "/" + file.name));
     TDB_ASSIGN(const auto output, destination.open_snapshot_file(file.name));
-    TDB_TRY(output->write_at(0, std::string_view(contents).substr(0, file.size)));
+    TDB_TRY(output->write_at(0, std::string_view(contents).substr(file.offset, file.size)));
     TDB_TRY(output->sync());
   }
   return {};

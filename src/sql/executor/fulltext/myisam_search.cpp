@@ -48,7 +48,7 @@ Relevances search_myisam_index(WordIndex& index, const MyIsamPattern& pattern,
 
 double match_unindexed_row(const FulltextSearch& search, const MyIsamPattern& pattern,
                            Execution& execution) {
-  const Type& type = search.unindexed_columns.front()->type();
+  const ExpressionType& type = search.unindexed_columns.front()->type();
   std::vector<WordList> columns;
   absl::btree_set<std::string> word_keys;
   OperatorMemory memory(execution);

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sql/executor/execution.h"
+
+namespace tenantdb::sql {
+
+// Call it after a SELECT or its EXPLAIN. The first SELECT of a table starts the transaction's
+// snapshot even if it needs no row of it, unless constants make its block empty. Under an empty
+// outer block or EXPLAIN, MariaDB still reads the rows of constant unique keys, and MIN and MAX.
+void acquire_snapshot_for_unevaluated_blocks(Execution& execution);
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,17 @@
+CREATE TABLE t (id INT PRIMARY KEY, body JSON);
+INSERT INTO t VALUES (1, '[{"a": 1, "b": [1, 2], "c": "x"}, {"a": "2.5", "b": [], "c": null}, {"c": {"d": true}}]'), (2, '[]'), (3, NULL);
+SELECT id, j.* FROM t, JSON_TABLE(body, '$[*]' COLUMNS (n FOR ORDINALITY, a DECIMAL(5,2) PATH '$.a', c VARCHAR(9) PATH '$.c', has_b INT EXISTS PATH '$.b')) j;
+SELECT id, j.* FROM t LEFT JOIN JSON_TABLE(t.body, '$[*]' COLUMNS (a TEXT PATH '$.a' DEFAULT 'none' ON EMPTY, c TEXT PATH '$.c' DEFAULT 'error' ON ERROR)) AS j ON TRUE;
+SELECT j.* FROM t JOIN JSON_TABLE(body, '$[*]' COLUMNS (n FOR ORDINALITY, NESTED PATH '$.b[*]' COLUMNS (m FOR ORDINALITY, b INT PATH '$'), NESTED PATH '$.c' COLUMNS (c JSON PATH '$'))) j;
+SELECT j.* FROM t, JSON_TABLE(body, '$[*]' COLUMNS (a TEXT PATH '$.a' ERROR ON EMPTY)) j;
+SELECT j.* FROM t, JSON_TABLE(body, '$[*]' COLUMNS (c TEXT PATH '$.c' ERROR ON ERROR)) j;
+SELECT * FROM JSON_TABLE('[true, false, 1.5, "2020-01-02"]', '$[*]' COLUMNS (a VARCHAR(20) PATH '$', d DATE PATH '$')) j WHERE a <> 'x';
+SELECT id FROM t WHERE id IN (SELECT n FROM JSON_TABLE('[1, 3, 5]', '$[*]' COLUMNS (n INT PATH '$')) j);
+SELECT id, (SELECT COUNT(*) FROM JSON_TABLE(t.body, '$[*]' COLUMNS (n FOR ORDINALITY)) j) AS element_count FROM t;
+SELECT * FROM JSON_TABLE('[1}', '$[*]' COLUMNS (n INT PATH '$')) j;
+SELECT * FROM JSON_TABLE('[1]', '$[*]' COLUMNS (n INT PATH '$', n INT PATH '$')) j;
+SELECT * FROM JSON_TABLE('[1]', '$[*]' COLUMNS (n INT PATH '$'));
+CREATE VIEW v AS SELECT id, n FROM t, JSON_TABLE(body, '$[*].b[*]' COLUMNS (n INT PATH '$')) j;
+SELECT * FROM v;
+UPDATE t, JSON_TABLE('[2]', '$[*]' COLUMNS (n INT PATH '$')) j SET body = '[7]' WHERE id = n;
+SELECT * FROM t;

@@ -1,0 +1,15 @@
+CREATE TABLE t (id INT PRIMARY KEY, k INT, n INT, KEY (k));
+INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4);
+SET sql_safe_updates = 1;
+UPDATE t SET n = 0;
+UPDATE t SET n = 0 WHERE n = 1;
+UPDATE t SET n = 5 WHERE n = 1 LIMIT 1;
+UPDATE t SET n = 6 WHERE k = 2;
+UPDATE t SET n = n + 1 WHERE id > 2;
+DELETE FROM t;
+DELETE FROM t LIMIT 1;
+DELETE FROM t WHERE n = 6;
+DELETE FROM t WHERE id = 4;
+UPDATE t a JOIN t b ON a.id = b.n SET b.k = 0;
+UPDATE t a JOIN t b ON a.id = b.id SET b.n = 9 WHERE a.id = 3;
+SELECT * FROM t;

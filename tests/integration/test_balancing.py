@@ -1,0 +1,93 @@
+"""`rebalance --auto`, and the CPU limit."""
+
+import time
+from collections import Counter
+from functools import partial
+
+import pymysql
+import pytest
+
+from harness import CommandError, query_rows, wait_until
+from harness.background import run_in_background
+from harness.writers import create_counter_account
+
+SETTINGS = {"moves.balancing_interval": "300ms"}
+BUSY_STATEMENT = "DO MD5(REPEAT(RAND(), 20000))"
+LONG_STATEMENT = (
+    "SET STATEMENT max_statement_time = 3 FOR "
+    "WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 900) "
+    "SELECT SUM(a.n * b.n + c.n * d.n) FROM numbers a, numbers b, numbers c, numbers d")
+
+
+def run_busy_statements(account, stop_event):
+    with account.connect(server="g0") as connection:
+        while not stop_event.is_set():
+            query_rows(connection, BUSY_STATEMENT)
+
+
+def list_balancing_moves(cluster):
+    entries = cluster.run_json("audit", "list")["entries"]
+    return [entry["parameters"] for entry in entries if entry["operator"] == "balancer"]
+
+
+def test_hot_server_gives_an_account_to_its_standby(make_cluster):
+    cluster = make_cluster(server_count=2, gateway_count=1, settings=SETTINGS)
+    accounts = [create_counter_account(cluster, "s0") for _ in range(2)]
+    for account in accounts:
+        cluster.run("account", "limits", account.name, "--cpu", "15%")
+    assert cluster.run_json("rebalance", "--auto", "show") == {"auto": False}
+    with run_in_background(*(partial(run_busy_statements, account) for account in accounts)):
+        wait_until(lambda: cluster.run_json("rebalance", "--dry-run")["moves"])
+        assert list_balancing_moves(cluster) == []
+        cluster.run("rebalance", "--auto", "on")
+        wait_until(lambda: {account.get_owner() for account in accounts} == {"s0", "s1"})
+    assert list_balancing_moves(cluster)[0]["reason"].startswith("cpu_count is")
+
+
+def test_accounts_spread_within_their_rules_although_servers_restart(make_cluster):
+    cluster = make_cluster(server_count=3, settings=SETTINGS, start=False)
+    for server in cluster.servers[:2]:
+        server.configure({"labels": ["region=eu"]})
+    cluster.start()
+    for index in range(15):
+        rule = ["--require", "region=eu"] if index < 8 else []
+        cluster.run("account", "create", f"site{index}", "--server", "s0", *rule, stdin="secret")
+    cluster.run("rebalance", "--auto", "on")
+    cluster.servers[1].restart()
+
+    def list_accounts():
+        return cluster.run_json("account", "list")["accounts"]
+
+    wait_until(lambda: max(Counter(row["server"] for row in list_accounts()).values()) <= 8)
+    assert all("s2" not in row["copies"] for row in list_accounts() if row["required_labels"])
+    with pytest.raises(CommandError, match="expected on, off or show"):
+        cluster.run("rebalance", "--auto", "yes")
+
+
+def test_cpu_limit_bounds_short_and_long_statements_after_a_move(make_cluster):
+    cluster = make_cluster(server_count=2, gateway_count=1)
+    account = create_counter_account(cluster, "s0")
+    for text, message in [("2", "such as 150%"), ("0%", "at least 1%"), ("1.5%", "whole")]:
+        with pytest.raises(CommandError, match=message):
+            cluster.run("account", "limits", account.name, "--cpu", text)
+    assert cluster.run_json("account", "limits", account.name, "--cpu", "10%")["cpu_percent"] == 10
+    account.move_to("s1")
+
+    def read_cpu_seconds():
+        return cluster.run_json("account", "usage", account.name)["cpu_seconds"]
+
+    def run_long_statement(stop_event):
+        with account.connect(server="g0") as connection:
+            query_rows(connection, LONG_STATEMENT)
+
+    for functions in ([partial(run_busy_statements, account)] * 4, [run_long_statement]):
+        start_time, start_seconds = time.monotonic(), read_cpu_seconds()
+        try:
+            with run_in_background(*functions):
+                time.sleep(2)
+                used_seconds = read_cpu_seconds() - start_seconds
+                elapsed_seconds = time.monotonic() - start_time
+        except pymysql.OperationalError as error:
+            assert error.args[0] == 1969
+        # The margin covers the burst, and time for which other programs had the CPU.
+        assert 0 < used_seconds < 0.1 * elapsed_seconds + 0.3
