@@ -125,6 +125,29 @@ def test_owner_without_a_second_server(make_cluster, allows_commits_alone):
     assert not get_placement(cluster)["commits_alone"]
 
 
+def test_new_owner_that_refuses_commits_fails_statements_with_internal_commits(make_cluster):
+    cluster = make_cluster(server_count=2, settings={"replication.allow_commits_alone": False})
+    account = create_shop(cluster)
+    account.execute(
+        "CREATE TABLE shop.notes (id INT AUTO_INCREMENT PRIMARY KEY)",
+        "INSERT INTO shop.orders VALUES (1)",
+    )
+    cluster.get_server("s0").kill()
+    wait_until(lambda: account.get_owner() == "s1")
+    assert account.execute("SELECT id FROM shop.orders") == [(1,)]
+    for statement in [
+        "SELECT id FROM shop.orders FOR UPDATE",
+        "UPDATE shop.orders SET id = 2",
+        "INSERT INTO shop.notes VALUES (NULL)",
+    ]:
+        with pytest.raises(pymysql.MySQLError, match="allow_commits_alone"):
+            account.execute("BEGIN", statement, "COMMIT")
+    cluster.get_server("s0").start()
+    wait_until(lambda: get_placement(cluster)["standby"])
+    account.execute("BEGIN", "UPDATE shop.orders SET id = 3", "COMMIT")
+    assert account.execute("SELECT id FROM shop.orders") == [(3,)]
+
+
 @pytest.mark.parametrize("has_witness", [True, False])
 def test_recovery_of_a_lost_server_says_what_each_account_lost(make_cluster, has_witness):
     cluster = make_cluster(server_count=2, settings=SLOW_REPAIR)

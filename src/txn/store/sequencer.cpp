@@ -21,6 +21,15 @@ constexpr std::size_t kWalShareBytes = std::size_t{128} << 10;
 constexpr std::uint64_t kStagingAmplification = 2;
 constexpr std::uint64_t kMaxIngestionFlushBytes = std::uint64_t{1} << 20;
 
+// Applies to internal commits too: one that cannot complete blocks every later locking statement.
+Result<void> check_redundancy(const AccountLog& log) {
+  if (log.get_redundancy().refuses_commits) {
+    return Error{ErrorCode::kResourceExhausted,
+                 "no second server can hold the commit: replication.allow_commits_alone=false"};
+  }
+  return {};
+}
+
 }  // namespace
 
 struct Sequencer::QueuedCommit {
@@ -127,10 +136,6 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
     return make_error(ErrorCode::kResourceExhausted,
                       "the account may not commit: commits_per_second=0");
   }
-  if (log_.get_redundancy().refuses_commits) {
-    return Error{ErrorCode::kResourceExhausted,
-                 "no second server can hold the commit: replication.allow_commits_alone=false"};
-  }
   policy_.limit_commit_rate(max_commits_per_second, *term_);
   policy_.limit_large_commits(byte_count, *term_);
   policy_.limit_compaction_backlog(byte_count, storage_->get_engine(), *term_);
@@ -170,6 +175,7 @@ Result<std::unique_ptr<StagedChanges>> Sequencer::stage_changes(const CommitRequ
 }
 
 Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {
+  TDB_TRY(check_redundancy(log_));
   if (request.staged != nullptr) {
     return sequence_staged(request, static_cast<FragmentWriter&>(*request.staged));
   }
@@ -244,6 +250,7 @@ Result<Sequence> Sequencer::sequence_staged(const CommitRequest& request, Fragme
 }
 
 Result<void> Sequencer::admit_fragment(std::size_t byte_count) {
+  TDB_TRY(check_redundancy(log_));
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
   // At twice this size, the sync would hold up the account's other commits.
   if (storage_->get_logs().get_fragments().get_unsynced_bytes() >=
