@@ -30,7 +30,7 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::open(SystemRuntime& runtim
   TDB_ASSIGN(auto access, server::ClusterAccess::open(runtime, options, /*keep_warm=*/false));
   // These roles can use neither etcd nor the admin API, and etcd would not say why.
   if (const net::PeerRole role = access->get_role(); role == net::PeerRole::kMonitor ||
-                                                     role == net::PeerRole::kPanel ||
+
                                                      role == net::PeerRole::kEtcd) {
     TDB_TRY(net::require_role(role, net::PeerRole::kOperator,
                               "tls.certificate=" + options.tls.certificate));

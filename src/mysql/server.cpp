@@ -11,7 +11,6 @@
 #include "mysql/owner/event_scheduler.h"
 #include "mysql/owner/forwarded_session.h"
 #include "mysql/owner/handover_report.h"
-#include "mysql/owner/operator_session.h"
 #include "mysql/protocol/replies.h"
 #include "net/stream_server.h"
 #include "txn/account.h"
@@ -138,7 +137,6 @@ class Server::Implementation {
     return statistics;
   }
 
-  Context& get_context() { return context_; }
   ResourceGovernor& get_governor() { return context_.governor; }
   SessionRegistry& get_session_registry() { return context_.registry; }
 
@@ -213,12 +211,6 @@ Result<void> Server::adopt_connection(std::unique_ptr<net::Stream> socket,
                                       std::shared_ptr<cluster::AccountRoute> account,
                                       std::string_view state) {
   return implementation_->adopt_connection(std::move(socket), std::move(account), state);
-}
-
-Result<void> Server::run_operator_statements(AccountId account_id, const std::string& login_name,
-                                             std::span<const std::string> statements) {
-  return mysql::run_operator_statements(implementation_->get_context(), account_id, login_name,
-                                        statements);
 }
 
 ResourceGovernor& Server::get_governor() const {

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -80,11 +79,6 @@ class Server {
   Result<void> adopt_connection(std::unique_ptr<net::Stream> socket,
                                 std::shared_ptr<cluster::AccountRoute> account,
                                 std::string_view state);
-
-  // Runs UTF-8 `statements` in order as `login_name`, without a password, on an account that this
-  // server owns. After kNotOwner, any of them may have taken effect.
-  Result<void> run_operator_statements(AccountId account_id, const std::string& login_name,
-                                       std::span<const std::string> statements);
 
   ServerStatistics get_statistics() const;
   ResourceGovernor& get_governor() const;

@@ -8,8 +8,8 @@
 namespace tenantdb::net {
 namespace {
 
-constexpr std::array<std::string_view, 8> kRoleNames = {"none",    "server", "gateway", "operator",
-                                                        "monitor", "etcd",   "viewer",  "panel"};
+constexpr std::array<std::string_view, 7> kRoleNames = {"none",    "server", "gateway", "operator",
+                                                        "monitor", "etcd",   "viewer"};
 
 }  // namespace
 

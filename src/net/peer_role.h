@@ -17,7 +17,6 @@ enum class PeerRole : std::uint8_t {
   kMonitor,   // Only metrics and health checks, which every role may read.
   kEtcd,
   kViewer,  // The admin operations that change nothing, and reads of the directory through servers.
-  kPanel,   // The HTTP API for control panels.
 };
 
 std::string_view get_role_name(PeerRole role);

@@ -189,7 +189,6 @@ Result<void> Service::open(bool replaces_gateway) {
   if (node_) {
     support_logs_->start(mysql_server_->get_governor());
     balancer_.emplace(*parts_, *rpc_, configuration_.labels, configuration_.balancing_interval);
-    panel_api_.emplace(*parts_, *rpc_, [this] { return state_ != State::kStarting; });
     TDB_TRY(rpc_->listen(configuration_.rpc_endpoint.listen));
   }
   return open_http_ports();
@@ -353,7 +352,6 @@ Result<void> Service::create_mysql_server() {
     parts_->governor = &mysql_server_->get_governor();
     parts_->sql_options = sql_options;
     parts_->sessions = &mysql_server_->get_session_registry();
-    parts_->mysql_server = mysql_server_.get();
     crash_reporter_.emplace(runtime_, *rpc_, *node_,
                             mysql_server_->get_governor().get_quarantine());
   }
@@ -365,8 +363,7 @@ Result<void> Service::open_http_ports() {
     TDB_ASSIGN(auto listener, access_->get_tls_network().listen(address));
     http_servers_.push_back(std::make_unique<net::HttpServer>(
         runtime_, std::move(listener), [this](net::HttpExchange& exchange) {
-          if (!serve_monitoring_request(exchange) &&
-              !(panel_api_ && panel_api_->serve_request(exchange))) {
+          if (!serve_monitoring_request(exchange)) {
             serve_operation(exchange, [&](Request& request) {
               return run_admin_request(exchange.get_target(), request);
             });

@@ -1,13 +1,9 @@
 """HTTP requests to the admin and monitoring ports of a local cluster."""
 
 import http.client
-import json
 import ssl
-from contextlib import closing
 from pathlib import Path
-from typing import Any, Optional
-
-from .cluster import Cluster
+from typing import Optional
 
 
 def make_tls_context(directory: Optional[Path], holder: str = "operator") -> ssl.SSLContext:
@@ -33,14 +29,3 @@ def send_request(
         return response.status, response.read().decode()
     finally:
         connection.close()
-
-
-def call_api(
-    cluster: Cluster, holder: str, method: str, target: str, body: Any = None
-) -> tuple[int, Any]:
-    context = make_tls_context(cluster.directory / "certificates", holder)
-    port = cluster.servers[-1].get_port("admin.listen")
-    with closing(http.client.HTTPSConnection("127.0.0.1", port, context=context)) as connection:
-        connection.request(method, target, None if body is None else json.dumps(body, indent=2))
-        response = connection.getresponse()
-        return response.status, json.loads(response.read())

@@ -82,6 +82,14 @@ constexpr Operation kOperations[] = {
     {"standby/move", move_standby, kAudited},
 };
 
+OperationResult catch_invalid_parameters(absl::FunctionRef<OperationResult()> function) {
+  try {
+    return function();
+  } catch (const std::invalid_argument& error) {
+    return Error{ErrorCode::kInvalidArgument, error.what()};
+  }
+}
+
 Result<void> require_operator(const net::HttpExchange& exchange) {
   Result<void> allowed =
       net::require_role(exchange.get_peer_role(), net::PeerRole::kOperator, "the caller");
@@ -120,20 +128,9 @@ OperationResult dispatch_operation(const Operation& operation, const ServerParts
 
 }  // namespace
 
-OperationResult catch_invalid_parameters(absl::FunctionRef<OperationResult()> function) {
-  try {
-    return function();
-  } catch (const std::invalid_argument& error) {
-    return Error{ErrorCode::kInvalidArgument, error.what()};
-  }
-}
-
 void serve_operation(net::HttpExchange& exchange,
                      const std::function<OperationResult(Request&)>& operation) {
-  send_result(exchange, read_and_run(exchange, operation));
-}
-
-void send_result(net::HttpExchange& exchange, const OperationResult& result) {
+  const OperationResult result = read_and_run(exchange, operation);
   // A response that cannot be sent closes the connection, and leaves nothing else to do.
   if (exchange.is_streaming()) {
     (void)exchange.finish_stream(result ? "" : encode_error(result.error()));

@@ -6,11 +6,6 @@
 
 namespace tenantdb::server {
 
-// Sends the response, or ends its stream.
-void send_result(net::HttpExchange& exchange, const OperationResult& result);
-// Turns the exceptions of protocol.h's accessors into an error.
-OperationResult catch_invalid_parameters(absl::FunctionRef<OperationResult()> function);
-
 // Refuses callers other than operators. Reads the request's parameters, runs `operation`, and sends
 // its result or its error.
 void serve_operation(net::HttpExchange& exchange,

@@ -49,11 +49,6 @@ OperationResult list_changes(const ServerParts& server, Request& request);
 OperationResult list_usage(const ServerParts& server, Request& request);
 OperationResult list_slow_queries(const ServerParts& server, Request& request);
 
-// These are safe to repeat.
-OperationResult put_database(const ServerParts& server, Request& request);
-OperationResult put_login(const ServerParts& server, Request& request);
-OperationResult list_account_logins(const ServerParts& server, Request& request);
-
 OperationResult survey_disk(const ServerParts& server, Request& request);
 OperationResult rejoin_cluster(const ServerParts& server, Request& request);
 OperationResult read_record(const ServerParts& server, Request& request);

@@ -101,7 +101,7 @@ Result<Permit> Request::acquire_permit(Runtime& runtime, Semaphore& permits) con
 }
 
 Result<void> Request::check_connected() const {
-  if (exchange_ != nullptr && exchange_->is_abandoned()) {
+  if (exchange_->is_abandoned()) {
     return make_error(ErrorCode::kCancelled, "the admin connection has closed");
   }
   return {};

@@ -22,9 +22,8 @@ struct ArchiveOptions;
 }  // namespace tenantdb::archive
 
 namespace tenantdb::mysql {
-class Server;
 class SessionRegistry;
-}  // namespace tenantdb::mysql
+}
 
 namespace tenantdb::server {
 
@@ -47,7 +46,6 @@ struct ServerParts {
   std::string data_directory;
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;
-  mysql::Server* mysql_server = nullptr;
   SupportLogs* logs = nullptr;
   sql::SqlOptions sql_options;
   cluster::Directory* directory = nullptr;
@@ -83,8 +81,6 @@ class Request {
  public:
   // Reads the parameters from the start of the body.
   static Result<Request> read(net::HttpExchange& exchange);
-  // One that another server has forwarded. Its operation may use nothing but the parameters.
-  explicit Request(json::object parameters) : parameters_(std::move(parameters)) {}
 
   const json::object& get_parameters() const { return parameters_; }
   const net::HttpExchange& get_exchange() const { return *exchange_; }
@@ -101,7 +97,7 @@ class Request {
  private:
   explicit Request(net::HttpExchange& exchange) : exchange_(&exchange) {}
 
-  net::HttpExchange* exchange_ = nullptr;
+  net::HttpExchange* exchange_;
   json::object parameters_;
   std::string attachment_start_;
 };
