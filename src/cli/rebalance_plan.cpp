@@ -16,7 +16,6 @@ constexpr double kTolerance = 0.1;
 // in a small cluster do not outweigh the number of accounts.
 constexpr double kMinBytesPerServer = 1 << 30;
 constexpr double kMinCommitsPerServer = 1000;
-constexpr double kMinCpusPerServer = 0.1;
 // A move to the standby copies nothing, so it is preferred to a slightly better one.
 constexpr double kStandbyPreference = 1.5;
 constexpr double kMinGain = 1e-15;
@@ -29,26 +28,22 @@ class Scale {
         ++account_count_;
         disk_bytes_ += static_cast<double>(account.disk_bytes);
         commit_rate_ += static_cast<double>(account.commits_per_second);
-        cpu_count_ += account.cpu_count;
       }
     }
     const auto server_count = static_cast<double>(servers.size());
     disk_bytes_ = std::max(disk_bytes_, kMinBytesPerServer * server_count);
     commit_rate_ = std::max(commit_rate_, kMinCommitsPerServer * server_count);
-    cpu_count_ = std::max(cpu_count_, kMinCpusPerServer * server_count);
   }
 
   double get_weight(const OwnedAccount& account) const {
     return 1 / account_count_ + static_cast<double>(account.disk_bytes) / disk_bytes_ +
-           static_cast<double>(account.commits_per_second) / commit_rate_ +
-           account.cpu_count / cpu_count_;
+           static_cast<double>(account.commits_per_second) / commit_rate_;
   }
 
  private:
   double account_count_ = 0;
   double disk_bytes_ = 0;
   double commit_rate_ = 0;
-  double cpu_count_ = 0;
 };
 
 struct WeighedServer {
@@ -149,7 +144,7 @@ std::vector<PlannedMove> plan_standby_rebalance(const std::vector<ServerInventor
   for (const ServerInventory& server : servers) {
     for (const OwnedAccount& account : server.accounts) {
       owners[account.name] = &server;
-      accounts_by_standby[account.standby].emplace_back(account).cpu_count = 0;
+      accounts_by_standby[account.standby].push_back(account);
     }
   }
   std::vector<ServerInventory> standbys;

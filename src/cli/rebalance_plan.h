@@ -13,7 +13,6 @@ struct OwnedAccount {
   std::string standby;  // Empty without one.
   std::uint64_t disk_bytes = 0;
   std::uint64_t commits_per_second = 0;
-  double cpu_count = 0;  // CPU seconds per second, on its owner.
   cluster::Labels required_labels;
 };
 
@@ -33,7 +32,7 @@ struct PlannedMove {
 
 // Plans at most `max_move_count` moves, each from a heavy server to the lightest one, until every
 // server's weight is within a tenth of the mean or no move helps. An account's weight is the sum of
-// its shares of all accounts, of all disk bytes, of all commits and of all CPU time. No account
+// its shares of all accounts, of all disk bytes and of all commits. No account
 // moves twice or to a server without its labels, and no server receives more than half of its
 // available disk space.
 std::vector<PlannedMove> plan_rebalance(std::vector<ServerInventory> servers,

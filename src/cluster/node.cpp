@@ -105,8 +105,6 @@ class Node::Implementation final : public Membership::Host {
   WitnessService witness_service;
   ArchiveTakeover archive_takeover;
   ReplicaService replica_service;
-  mutable SpinLock load_lock;
-  ServerLoad latest_load TDB_GUARDED_BY(load_lock);
 
  private:
   void assign_copies(std::vector<CopyInventory::Assignment> assignments,
@@ -472,10 +470,6 @@ void Node::Implementation::run_housekeeping() {
   while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
     const TimePoint previous_time = std::exchange(sample_time, runtime.now());
     const ServerLoad load = context.load.take_sample(sample_time - previous_time);
-    {
-      const std::lock_guard guard(load_lock);
-      latest_load = load;
-    }
     if (context.has_finished_controller.exchange(false)) {
       std::ignore = controllers.list_controllers();  // It forgets them.
     }
@@ -864,20 +858,6 @@ Result<void> Node::set_placement(const std::string& account_name, const Placemen
 
 Result<std::vector<ServerRecord>> Node::list_peers() {
   return implementation_->peers.list_peers();
-}
-
-Result<std::string> Node::resolve_peer_address(const std::string& server, TimePoint deadline) {
-  return implementation_->routes.get_addresses().resolve_address(server, deadline);
-}
-
-ServerLoad Node::get_load() const {
-  const std::lock_guard guard(implementation_->load_lock);
-  return implementation_->latest_load;
-}
-
-bool Node::accepts_accounts() const {
-  return implementation_->replication.check_admission().ok() &&
-         !implementation_->disks.is_degraded();
 }
 
 std::optional<std::string> Node::find_peer_address(const std::string& server) const {

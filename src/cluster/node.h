@@ -116,12 +116,6 @@ class Node {
                              TimePoint deadline);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
-  // Reads the directory unless the address is cached.
-  Result<std::string> resolve_peer_address(const std::string& server, TimePoint deadline);
-  // As of the last second, without the disk fields.
-  ServerLoad get_load() const;
-  // False while it is draining, cordoned, stopping or degraded.
-  bool accepts_accounts() const;
   // The cached address of `server`. Never suspends.
   std::optional<std::string> find_peer_address(const std::string& server) const;
 

@@ -385,9 +385,6 @@ Settings bind_settings(Configuration& configuration) {
   bind_storage_settings(settings, configuration.store);
   bind_archive_settings(settings, configuration.archive);
   bind_cluster_settings(settings, configuration.cluster);
-  settings.add_duration("moves.balancing_interval", configuration.balancing_interval, 100ms,
-                        "How often a server compares its load with its peers' under `rebalance "
-                        "--auto on`. It acts after three comparisons.");
   settings.add_duration("moves.latency_allowance", configuration.store.io_latency_allowance, 0s,
                         "Copies, compactions, flushes and file removal slow down while WAL syncs "
                         "take twice as long as usual, plus this.");

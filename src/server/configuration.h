@@ -42,7 +42,6 @@ struct Configuration {
   // turn it on where the process has its CPUs to itself. See journal/request-path.md.
   Duration busy_poll_time{};
   Duration handover_timeout = 30s;
-  Duration balancing_interval = 5s;
   std::optional<std::uint64_t> server_memory_bytes;  // By default, most of the available memory.
 
   Endpoint sql_endpoint{"127.0.0.1:3306"};

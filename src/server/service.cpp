@@ -113,9 +113,6 @@ Service::~Service() {
   if (directory_monitor_) {
     directory_monitor_->stop();
   }
-  if (balancer_) {
-    balancer_->stop();
-  }
   if (archiver_) {
     archiver_->request_stop();
   }
@@ -188,7 +185,6 @@ Result<void> Service::open(bool replaces_gateway) {
   TDB_TRY(create_mysql_server());
   if (node_) {
     support_logs_->start(mysql_server_->get_governor());
-    balancer_.emplace(*parts_, *rpc_, configuration_.labels, configuration_.balancing_interval);
     TDB_TRY(rpc_->listen(configuration_.rpc_endpoint.listen));
   }
   return open_http_ports();
@@ -199,7 +195,6 @@ Result<void> Service::start() {
     directory_monitor_->wait_for_access_control();
     TDB_TRY(node_->start(kNoDeadline));
     space_collector_.emplace(runtime_, *store_);
-    balancer_->start();
     if (archive_) {
       archive::ArchiveOptions options = configuration_.archive;
       options.retention_age = configuration_.store.log_retention_age;

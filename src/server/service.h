@@ -9,7 +9,6 @@
 #include "base/system_runtime.h"
 #include "mysql/server.h"
 #include "server/admin/operations.h"
-#include "server/balancing/balancer.h"
 #include "server/certificate_expiry.h"
 #include "server/configuration.h"
 #include "server/crash_reporter.h"
@@ -87,7 +86,6 @@ class Service {
   std::optional<CrashReporter> crash_reporter_;           // Empty in a gateway.
   std::optional<ServerParts> parts_;                      // Empty in a gateway.
   std::optional<PendingSpaceCollector> space_collector_;  // Empty in a gateway.
-  std::optional<Balancer> balancer_;                      // Empty in a gateway.
   std::unique_ptr<archive::Archiver> archiver_;
   std::vector<std::unique_ptr<net::HttpServer>> http_servers_;
 };

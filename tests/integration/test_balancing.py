@@ -30,40 +30,6 @@ def list_balancing_moves(cluster):
     return [entry["parameters"] for entry in entries if entry["operator"] == "balancer"]
 
 
-def test_hot_server_gives_an_account_to_its_standby(make_cluster):
-    cluster = make_cluster(server_count=2, gateway_count=1, settings=SETTINGS)
-    accounts = [create_counter_account(cluster, "s0") for _ in range(2)]
-    for account in accounts:
-        cluster.run("account", "limits", account.name, "--cpu", "15%")
-    assert cluster.run_json("rebalance", "--auto", "show") == {"auto": False}
-    with run_in_background(*(partial(run_busy_statements, account) for account in accounts)):
-        wait_until(lambda: cluster.run_json("rebalance", "--dry-run")["moves"])
-        assert list_balancing_moves(cluster) == []
-        cluster.run("rebalance", "--auto", "on")
-        wait_until(lambda: {account.get_owner() for account in accounts} == {"s0", "s1"})
-    assert list_balancing_moves(cluster)[0]["reason"].startswith("cpu_count is")
-
-
-def test_accounts_spread_within_their_rules_although_servers_restart(make_cluster):
-    cluster = make_cluster(server_count=3, settings=SETTINGS, start=False)
-    for server in cluster.servers[:2]:
-        server.configure({"labels": ["region=eu"]})
-    cluster.start()
-    for index in range(15):
-        rule = ["--require", "region=eu"] if index < 8 else []
-        cluster.run("account", "create", f"site{index}", "--server", "s0", *rule, stdin="secret")
-    cluster.run("rebalance", "--auto", "on")
-    cluster.servers[1].restart()
-
-    def list_accounts():
-        return cluster.run_json("account", "list")["accounts"]
-
-    wait_until(lambda: max(Counter(row["server"] for row in list_accounts()).values()) <= 8)
-    assert all("s2" not in row["copies"] for row in list_accounts() if row["required_labels"])
-    with pytest.raises(CommandError, match="expected on, off or show"):
-        cluster.run("rebalance", "--auto", "yes")
-
-
 def test_cpu_limit_bounds_short_and_long_statements_after_a_move(make_cluster):
     cluster = make_cluster(server_count=2, gateway_count=1)
     account = create_counter_account(cluster, "s0")

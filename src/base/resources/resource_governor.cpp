@@ -195,7 +195,6 @@ void ResourceGovernor::update_rates(TimePoint now, Duration interval) {
     rate += weight * (amount / to_seconds(interval) - rate);
   };
   const std::lock_guard guard(mutex_);
-  double used_cpu_count = 0;
   for (auto& [name, account] : accounts_) {
     const UsageTotals added{account.usage->cpu_nanoseconds.exchange(0),
                             account.usage->read_bytes.exchange(0),
@@ -205,7 +204,6 @@ void ResourceGovernor::update_rates(TimePoint now, Duration interval) {
     update_rate(account.rates.read_bytes_per_second, static_cast<double>(added.read_bytes));
     update_rate(account.rates.written_bytes_per_second, static_cast<double>(added.written_bytes));
     account.latest_cpu_count = cpu_seconds / to_seconds(interval);
-    used_cpu_count += account.rates.cpu_count;
     if (collects_totals_ && added.cpu_nanoseconds + added.read_bytes + added.written_bytes > 0) {
       UsageTotals& totals = totals_[name];
       totals.cpu_nanoseconds += added.cpu_nanoseconds;
@@ -219,7 +217,6 @@ void ResourceGovernor::update_rates(TimePoint now, Duration interval) {
   absl::erase_if(accounts_, [&](const auto& entry) {
     return now - entry.second.last_use_time > kUnusedAccountLifetime;
   });
-  used_cpu_count_ = used_cpu_count;
   update_cpu_shares();
 }
 

@@ -54,8 +54,6 @@ class ResourceGovernor {
   ~ResourceGovernor();
 
   UsageReport get_usage(const std::string& account_name) const;
-  // The sum of UsageReport::cpu_count over all accounts.
-  double get_used_cpu_count() const { return used_cpu_count_; }
   // By account, since the last call of take_totals().
   absl::flat_hash_map<std::string, UsageTotals> take_totals();
   UsageTotals get_totals(const std::string& account_name) const;
@@ -100,7 +98,6 @@ class ResourceGovernor {
   std::atomic<std::int64_t> memory_budget_;
   std::atomic<std::int64_t> requested_bytes_ = 0;
   std::atomic<std::uint64_t> eviction_count_ = 0;
-  std::atomic<double> used_cpu_count_ = 0;
   std::atomic<bool> collects_totals_ = false;
   PreemptionTicker ticker_;
   RequestWorkers workers_;

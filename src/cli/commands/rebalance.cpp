@@ -6,7 +6,6 @@
 #include "cli/rebalance_plan.h"
 #include "cluster/directory/placement.h"
 #include "cluster/ownership.h"
-#include "server/balancing/balancer.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -16,7 +15,6 @@ constexpr Duration kStandbyReturnTimeout = 5s;
 
 struct RebalanceOptions {
   bool is_dry_run = false;
-  std::optional<std::string> automatic_mode;
   std::uint64_t max_move_count = 1000;
   std::uint64_t parallel_move_count = 8;
 };
@@ -44,7 +42,7 @@ Result<std::vector<ServerInventory>> read_inventories(const ClusterClient& clust
         inventory.accounts.push_back(
             {get_text(copy, "account"), find_text(copy, "standby").value_or(""),
              get_number(copy, "disk_bytes"), get_number(copy, "commits_per_second"),
-             copy.at("cpu_percent").to_number<double>() / 100,
+
              find_texts(copy, "required_labels").value_or(cluster::Labels())});
       }
     }
@@ -129,28 +127,7 @@ json::array describe_moves(const std::vector<PlannedMove>& moves, std::string_vi
   return rows;
 }
 
-// A server writes the setting, so that its audit log has the change.
-Result<void> run_automatic_mode(Context& context, const std::string& mode) {
-  if (mode != "on" && mode != "off" && mode != "show") {
-    return make_error(ErrorCode::kInvalidArgument, "invalid --auto '{}': expected on, off or show",
-                      mode);
-  }
-  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  if (mode != "show") {
-    TDB_TRY(cluster->call_any_server({"balancing/set", {{"is_enabled", mode == "on"}}}));
-  }
-  TDB_ASSIGN(const bool is_enabled,
-             server::read_automatic_balancing(cluster->get_access().get_directory(),
-                                              cluster->make_deadline()));
-  print_result(context, {{"auto", is_enabled}},
-               fmt::format("Automatic balancing is {}.", is_enabled ? "on" : "off"));
-  return {};
-}
-
 Result<void> run_rebalance(Context& context, const RebalanceOptions& options) {
-  if (options.automatic_mode) {
-    return run_automatic_mode(context, *options.automatic_mode);
-  }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(auto inventories, read_inventories(*cluster));
   const std::vector<PlannedMove> moves = plan_rebalance(inventories, options.max_move_count);
@@ -196,11 +173,6 @@ void add_rebalance_command(Command root) {
       root.add_subcommand("rebalance", "Even out accounts, disk use and load between servers");
   RebalanceOptions& options = rebalance.set_action(run_rebalance);
   rebalance.add_flag("--dry-run", options.is_dry_run, "Only print the plan");
-  rebalance
-      .add_parameter(
-          "--auto", options.automatic_mode,
-          "on, off or show: whether hot and full servers give accounts away by themselves")
-      .exclude_option("--dry-run");
   rebalance.add_parameter("--max-moves", options.max_move_count, "The most moves to plan");
   rebalance.add_parameter("--parallel", options.parallel_move_count, "The most moves at a time")
       .set_range(1, 256);

@@ -57,7 +57,6 @@ constexpr Operation kOperations[] = {
     {"archive/restore", restore_from_archive, kAudited},
     {"archive/status", get_archive_status, kViewer},
     {"audit/list", list_changes, kViewer},
-    {"balancing/set", set_automatic_balancing, kAudited},
     {"copies/list", list_copies, kViewer},
     {"directory/rejoin", rejoin_cluster, kAudited},
     {"directory/survey", survey_disk, kAudited},

@@ -43,7 +43,6 @@ OperationResult uncordon_server(const ServerParts& server, Request& request);
 OperationResult forget_cordoned_accounts(const ServerParts& server, Request& request);
 OperationResult log_server_removal(const ServerParts& server, Request& request);
 OperationResult list_copies(const ServerParts& server, Request& request);
-OperationResult set_automatic_balancing(const ServerParts& server, Request& request);
 
 OperationResult list_changes(const ServerParts& server, Request& request);
 OperationResult list_usage(const ServerParts& server, Request& request);

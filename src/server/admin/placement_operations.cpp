@@ -6,7 +6,6 @@
 #include "base/resources/resource_governor.h"
 #include "cluster/directory/registry.h"
 #include "server/admin/placement_rule.h"
-#include "server/balancing/balancer.h"
 
 namespace tenantdb::server {
 namespace {
@@ -84,13 +83,6 @@ OperationResult set_placement(const ServerParts& server, Request& request) {
     server.archiver->request_refresh();
   }
   TDB_TRY(result);
-  return json::object();
-}
-
-OperationResult set_automatic_balancing(const ServerParts& server, Request& request) {
-  TDB_TRY(write_automatic_balancing(*server.directory,
-                                    get_flag(request.get_parameters(), "is_enabled"),
-                                    server.runtime.now() + kOperationTimeout));
   return json::object();
 }
 
