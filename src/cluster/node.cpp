@@ -300,7 +300,6 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
 void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> assignments,
                                          const ServerRecord& server) {
   replication.is_draining = server.draining;
-  replication.cordon_end_time = server.cordon_end_time;
   // One conflict fails a whole transaction of confirmations. In this order, servers that start
   // together begin with disjoint records, and those shared with one peer are adjacent.
   std::vector<std::tuple<bool, std::vector<std::string>, std::size_t>> order;
@@ -591,9 +590,9 @@ Result<void> Node::Implementation::check_destination(const AccountController& co
   TDB_ASSIGN(const ServerRecord record, retry_until(deadline, [&] {
                return registry.get_server(server, writer.make_deadline());
              }));
-  if (record.draining || is_cordoned(record, runtime.get_wall_time())) {
-    return make_error(ErrorCode::kFailedPrecondition, "the destination is {}: server={}",
-                      record.draining ? "draining" : "cordoned", server);
+  if (record.draining) {
+    return make_error(ErrorCode::kFailedPrecondition, "the destination is draining: server={}",
+                      server);
   }
   return check_labels(server, record.identity.labels,
                       controller.get_state().status.record.required_labels);
@@ -868,15 +867,6 @@ Result<void> Node::set_draining(bool draining, TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_TRY(node.retry_until(deadline, [&] { return node.registration.set_draining(draining); }));
   node.replication.is_draining = draining;
-  node.replication.admission_time = TimePoint::min();
-  node.wake_controllers();
-  return {};
-}
-
-Result<void> Node::set_cordon_end_time(WallTime time, TimePoint deadline) {
-  Implementation& node = *implementation_;
-  TDB_TRY(node.retry_until(deadline, [&] { return node.registration.set_cordon_end_time(time); }));
-  node.replication.cordon_end_time = time;
   node.replication.admission_time = TimePoint::min();
   node.wake_controllers();
   return {};

@@ -122,10 +122,8 @@ class Node {
   // A draining server receives no copies, moves its accounts away and has its standbys replaced, by
   // itself and across restarts. It is drained when list_copies() is empty.
   Result<void> set_draining(bool draining, TimePoint deadline);
-  // See ServerRecord::cordon_end_time. It lasts across restarts, and a time in the past ends it.
-  Result<void> set_cordon_end_time(WallTime time, TimePoint deadline);
-  // Refuses copies and accounts for `duration`, or until one of the two calls above. Servers that
-  // do that before they are drained or cordoned together hand nothing to each other.
+  // Refuses copies and accounts for `duration`, or until set_draining(). Servers that
+  // do that before they are drained together hand nothing to each other.
   void pause_admission(Duration duration);
   // Replaces ClusterOptions::certificate_expiry.
   void set_certificate_expiry(WallTime time);

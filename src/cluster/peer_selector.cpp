@@ -42,7 +42,6 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
       const auto failure = failure_times_.find(server.identity.name);
       return (failure != failure_times_.end() && now < failure->second + avoidance_duration) ||
              std::ranges::count(excluded_servers, server.identity.name) != 0 ||
-             cluster::is_cordoned(server, wall_time) ||
              (requires_member_lists && !server.supports_member_lists) ||
              (requires_other_zone && server.identity.zone == identity_.zone);
     });
@@ -55,27 +54,10 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
       return std::move(*peer);
     }
   }
-  return make_error(ErrorCode::kResourceExhausted,
-                    "the other servers are unreachable, full, cordoned or draining, or have "
-                    "unconfirmed disks: server={}",
-                    identity_.name);
-}
-
-Result<bool> PeerSelector::is_cordoned(const std::string& server) {
-  const std::lock_guard guard(mutex_);
-  if (runtime_.now() >= cordon_expiry_time_) {
-    cordon_end_times_.clear();
-    cordon_expiry_time_ = runtime_.now() + kCacheDuration;
-  }
-  if (!cordon_end_times_.contains(server)) {
-    const Result<ServerRecord> record = registry_.get_server(
-        server, runtime_.now() + registry_.get_timeout(options_.directory_timeout));
-    if (!record.has_error(ErrorCode::kNotFound)) {
-      TDB_TRY(record);
-    }
-    cordon_end_times_[server] = record.ok() ? record->cordon_end_time : WallTime();
-  }
-  return runtime_.get_wall_time() < cordon_end_times_[server];
+  return make_error(
+      ErrorCode::kResourceExhausted,
+      "the other servers are unreachable, full or draining, or have unconfirmed disks: server={}",
+      identity_.name);
 }
 
 void PeerSelector::avoid_server(const std::string& server) {
@@ -99,7 +81,6 @@ std::vector<ServerRecord> PeerSelector::list_witness_peers(
   std::ranges::copy_if(list_successors(required_labels), std::back_inserter(servers),
                        [&](const ServerRecord& server) {
                          return server.supports_member_lists &&
-                                !cluster::is_cordoned(server, runtime_.get_wall_time()) &&
                                 std::ranges::count(excluded_servers, server.identity.name) == 0;
                        });
   return select_peers(identity_.zone, servers, options_.peer_count, runtime_.get_wall_time());

@@ -28,8 +28,6 @@ class PeerSelector {
   Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers,
                                   bool requires_other_zone, bool requires_member_lists = false,
                                   const Labels& required_labels = {});
-  // By a registration that is at most a second old. False for a server that was removed.
-  Result<bool> is_cordoned(const std::string& server);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers(const Labels& required_labels = {});
   // The same, among those that can hold a witness and are not excluded.
@@ -70,8 +68,6 @@ class PeerSelector {
   Mutex mutex_;  // Held during a read, which its waiters then share.
   Listing successors_ TDB_GUARDED_BY(mutex_);
   Listing whole_ring_ TDB_GUARDED_BY(mutex_);  // Servers with a label may be anywhere on it.
-  std::map<std::string, WallTime> cordon_end_times_ TDB_GUARDED_BY(mutex_);
-  TimePoint cordon_expiry_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
   std::map<std::string, TimePoint> failure_times_ TDB_GUARDED_BY(mutex_);
 };
 

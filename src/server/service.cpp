@@ -165,7 +165,6 @@ Result<void> Service::open(bool replaces_gateway) {
   if (kind_ == ProcessKind::kServer) {
     TDB_TRY(open_storage());
     parts_->directory = &access_->get_directory();
-    parts_->data_directory = configuration_.store.directory;
     parts_->archive_options = &configuration_.archive;
     parts_->archive = archive_.get();
     parts_->logs = &support_logs_.emplace(runtime_, parts_->file_system,

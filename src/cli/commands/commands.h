@@ -23,7 +23,6 @@ void add_import_command(Command root);
 void add_export_command(Command root);
 void add_move_commands(Command root);
 void add_drain_commands(Command root);
-void add_cordon_commands(Command root);
 void add_directory_commands(Command root);
 void add_rebalance_command(Command root);
 void add_log_commands(Command root);

@@ -32,7 +32,7 @@ Result<void> check_remaining_servers(const ClusterClient& cluster,
     server.draining |= std::ranges::count(names, server.identity.name) != 0;
   }
   if (std::ranges::none_of(servers, [&](const cluster::ServerRecord& server) {
-        return cluster::accepts_copies(server, now) && !cluster::is_cordoned(server, now);
+        return cluster::accepts_copies(server, now);
       })) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot drain server={}: no other server accepts accounts",

@@ -4,7 +4,6 @@
 #include "cli/commands/commands.h"
 #include "cli/move_tracker.h"
 #include "cli/rebalance_plan.h"
-#include "cluster/directory/placement.h"
 #include "cluster/ownership.h"
 
 namespace tenantdb::cli {
@@ -19,12 +18,10 @@ struct RebalanceOptions {
   std::uint64_t parallel_move_count = 8;
 };
 
-// Servers that are down, cordoned or draining take no part.
+// Servers that are down or draining take no part.
 Result<std::vector<ServerInventory>> read_inventories(const ClusterClient& cluster) {
   TDB_ASSIGN(auto servers, cluster.list_servers());
-  std::erase_if(servers, [&](const cluster::ServerRecord& server) {
-    return server.draining || cluster::is_cordoned(server, cluster.get_runtime().get_wall_time());
-  });
+  std::erase_if(servers, [](const cluster::ServerRecord& server) { return server.draining; });
   const auto responses = cluster.query_servers(servers, {"copies/list"});
   const auto peer_responses = cluster.query_servers(servers, {"server/peers"});
   std::vector<ServerInventory> inventories;

@@ -3,9 +3,7 @@
 #include <map>
 
 #include "cli/commands/commands.h"
-#include "cluster/directory/placement.h"
 #include "cluster/ownership.h"
-#include "server/units.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -20,7 +18,7 @@ struct StatusOptions {
 };
 
 json::object describe_server(const cluster::ServerRecord& server,
-                             const Result<json::object>& response, WallTime now) {
+                             const Result<json::object>& response) {
   const cluster::ServerIdentity& identity = server.identity;
   json::object row = {{"name", identity.name},
                       {"pid", identity.pid},
@@ -30,11 +28,7 @@ json::object describe_server(const cluster::ServerRecord& server,
                       {"rpc_address", identity.peer_address},
                       {"admin_address", identity.admin_address},
                       {"labels", encode_texts(identity.labels)},
-                      {"draining", server.draining},
-                      {"cordoned_until", nullptr}};
-  if (cluster::is_cordoned(server, now)) {
-    row["cordoned_until"] = server::format_time(server.cordon_end_time);
-  }
+                      {"draining", server.draining}};
   if (!response) {
     row["state"] = response.has_error(ErrorCode::kTimeout) ? "unresponsive" : "down";
     row["error"] = response.error().message;
@@ -47,8 +41,6 @@ json::object describe_server(const cluster::ServerRecord& server,
   row.erase("degraded_accounts");
   if (server.draining && row.at("state") == "ready") {
     row["state"] = "draining";
-  } else if (cluster::is_cordoned(server, now) && row.at("state") == "ready") {
-    row["state"] = "cordoned";
   }
   return row;
 }
@@ -195,8 +187,7 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   auto responses = cluster->query_servers(servers, {"server/status"});
   json::array rows;
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    rows.push_back(
-        describe_server(servers[index], responses[index], cluster->get_runtime().get_wall_time()));
+    rows.push_back(describe_server(servers[index], responses[index]));
   }
   const json::array gateways = list_gateways(responses);
   DegradedAccounts accounts;

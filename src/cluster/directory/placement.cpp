@@ -75,7 +75,7 @@ Result<std::string> choose_first_owner(std::vector<ServerRecord> servers,
   TDB_TRY(check_placement_rule(servers, required_labels, /*copy_count=*/1));
   const WallTime now = runtime.get_wall_time();
   std::erase_if(servers, [&](const ServerRecord& server) {
-    return is_cordoned(server, now) || !has_labels(server.identity.labels, required_labels);
+    return !has_labels(server.identity.labels, required_labels);
   });
   remove_unconfirmed_disks(servers, now);
   while (const std::optional<std::string> name =
@@ -87,10 +87,9 @@ Result<std::string> choose_first_owner(std::vector<ServerRecord> servers,
     }
     servers.erase(server);
   }
-  return Error{
-      ErrorCode::kUnavailable,
-      "no server accepts accounts: each is down, cordoned, draining or short of disk space, or "
-      "has a new disk that `tenantdb drain SERVER --cancel` must confirm"};
+  return Error{ErrorCode::kUnavailable,
+               "no server accepts accounts: each is down, draining or short of disk space, or "
+               "has a new disk that `tenantdb drain SERVER --cancel` must confirm"};
 }
 
 std::vector<ServerRecord> select_peers(const std::string& zone,

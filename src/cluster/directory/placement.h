@@ -30,9 +30,6 @@ enum class StandbyPlacement : std::uint8_t {
 
 // Whether `server` is running, is not draining and has disk space for further copies.
 bool accepts_copies(const ServerRecord& server, WallTime now);
-inline bool is_cordoned(const ServerRecord& server, WallTime now) {
-  return now < server.cordon_end_time;
-}
 // Fails with kFailedPrecondition unless `copy_count` servers that are not draining have
 // `required_labels`. A cluster with fewer servers than that needs the labels on all of them.
 Result<void> check_placement_rule(std::span<const ServerRecord> servers,

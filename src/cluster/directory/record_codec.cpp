@@ -285,7 +285,6 @@ std::string encode_record(const ServerRecord& record) {
   message.set_standby_count(record.load.standby_count);
   message.set_commits_per_second(record.load.commits_per_second);
   message.set_draining(record.draining);
-  message.set_cordon_end_time_us(record.cordon_end_time.time_since_epoch().count());
   message.mutable_labels()->Assign(record.identity.labels.begin(), record.identity.labels.end());
   message.set_supports_member_lists(record.supports_member_lists);
   message.set_update_time_us(record.update_time.time_since_epoch().count());
@@ -337,7 +336,6 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                .standby_count = message.standby_count(),
                .commits_per_second = message.commits_per_second()},
       .draining = message.draining(),
-      .cordon_end_time = WallTime(std::chrono::microseconds(message.cordon_end_time_us())),
       .supports_member_lists = message.supports_member_lists(),
       .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
       .directory_term = message.directory_term(),

@@ -227,9 +227,6 @@ struct ServerRecord {
   ServerIdentity identity;
   ServerLoad load;
   bool draining = false;
-  // Until then the server takes no copies and owns no account that a standby can take. Owners wait
-  // for its copies instead of replacing them.
-  WallTime cordon_end_time{};
   // False for release 0.3.0 and earlier, which know neither a second standby nor a witness.
   bool supports_member_lists = true;
   WallTime update_time{};

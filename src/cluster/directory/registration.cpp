@@ -408,13 +408,6 @@ Result<void> Registration::set_draining(bool draining) {
   return result.has_error(ErrorCode::kAborted) ? write_record(std::move(record)) : result;
 }
 
-Result<void> Registration::set_cordon_end_time(WallTime time) {
-  const std::lock_guard guard(mutex_);
-  ServerRecord record = record_;
-  record.cordon_end_time = time;
-  return write_record(std::move(record));
-}
-
 Result<void> Registration::report_load(const ServerLoad& load, Revision placement_revision) {
   const std::lock_guard guard(mutex_);
   const bool has_new_placement = placement_revision > saved_revision_;

@@ -74,7 +74,6 @@ class Registration {
   Result<void> clear_rollback();
   // `draining` == false also confirms the disk.
   Result<void> set_draining(bool draining);
-  Result<void> set_cordon_end_time(WallTime time);
   // Rewrites the record if that is due. `load` need not have its disk fields set.
   // `placement_revision` is the highest revision of the records of this server's accounts.
   Result<void> report_load(const ServerLoad& load, Revision placement_revision);

@@ -230,7 +230,6 @@ ServerRecord make_registration(const RegistrationFacts& facts,
   ServerRecord record = current ? *current : make_first_registration(facts, now);
   const ServerRecord previous = facts.registration.value_or(ServerRecord{});
   record.draining = previous.draining;
-  record.cordon_end_time = previous.cordon_end_time;
   record.unknown_fields = previous.unknown_fields;
   record.former_disks = previous.former_disks;
   if (facts.registration) {

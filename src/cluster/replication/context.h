@@ -43,7 +43,6 @@ struct ReplicationContext {
 
   std::atomic<bool> is_draining = false;
   std::atomic<bool> is_handing_over = false;                 // Before a planned stop.
-  std::atomic<WallTime> cordon_end_time{};                   // See ServerRecord.
   std::atomic<TimePoint> admission_time = TimePoint::min();  // See Node::pause_admission().
   std::atomic<std::uint64_t> sent_bytes = 0;
   TermTable terms;
@@ -56,8 +55,6 @@ struct ReplicationContext {
   TaskPool urgent_catch_ups{tasks, "catch-up", Placement::kCurrentLoop, 1024};
   TaskPool other_catch_ups{tasks, "catch-up", Placement::kCurrentLoop, 512};
   TaskPool copy_checks{tasks, "copy check", Placement::kBulkLoop, 256};
-
-  bool is_cordoned() const { return runtime.get_wall_time() < cordon_end_time.load(); }
 
   // The servers that get no new copy from this one.
   std::vector<std::string> list_unfit_peers() const {
@@ -85,16 +82,14 @@ struct ReplicationContext {
   }
 
   // Fails with kPermissionDenied while this server takes no further copies or accounts.
-  // A cordon only saves work, so it does not apply to the only way of recovering an account.
-  Result<void> check_admission(bool ignores_cordon = false) const {
+  Result<void> check_admission() const {
     if (is_draining || is_handing_over) {
       return make_error(ErrorCode::kPermissionDenied, "the server is {}: server={}",
                         is_draining ? "draining" : "stopping", identity.name);
     }
-    if (!ignores_cordon && (is_cordoned() || runtime.now() < admission_time.load())) {
-      return make_error(ErrorCode::kPermissionDenied, "the server is {}: server={}",
-                        is_cordoned() ? "cordoned" : "about to be drained or cordoned",
-                        identity.name);
+    if (runtime.now() < admission_time.load()) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the server is about to be drained: server={}", identity.name);
     }
     return options.copy_count == 1 ? registration.check_disk_confirmation() : Result<void>();
   }

@@ -318,11 +318,9 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
       status_.backlog_bytes > kMaxBacklogBytes;
   const bool has_status_changed =
       status_.is_peer_draining != heartbeat.is_peer_draining ||
-      status_.is_peer_cordoned != heartbeat.is_peer_cordoned ||
       status_.is_peer_disk_confirmed != heartbeat.is_peer_disk_confirmed ||
       status_.has_replay_backlog != has_backlog;
   status_.is_peer_draining = heartbeat.is_peer_draining;
-  status_.is_peer_cordoned = heartbeat.is_peer_cordoned;
   status_.is_peer_disk_confirmed = heartbeat.is_peer_disk_confirmed;
   status_.has_replay_backlog = has_backlog;
   const bool is_stalled = is_following_ && check_stall(progress.durable, context_.runtime.now());

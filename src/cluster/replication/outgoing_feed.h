@@ -25,7 +25,6 @@ struct FeedStatus {
   Duration round_trip{};
   // ReplicaTracker also sets it for a server that lacks one of the account's required labels.
   bool is_peer_draining = false;
-  bool is_peer_cordoned = false;
   std::optional<Labels> peer_labels;          // Once the replica has answered.
   bool is_peer_disk_confirmed = false;        // False until the first heartbeat.
   std::optional<bool> supports_member_lists;  // See ServerRecord; once the replica has answered.

@@ -24,7 +24,6 @@ Error make_stop_error() {
 void update_feeds(OutgoingLink& link, const Heartbeat& heartbeat, const Heartbeat& previous) {
   std::vector<FeedId> ids = link.take_heartbeat_requests();
   if (heartbeat.is_peer_draining != previous.is_peer_draining ||
-      heartbeat.is_peer_cordoned != previous.is_peer_cordoned ||
       heartbeat.is_peer_disk_confirmed != previous.is_peer_disk_confirmed) {
     ids = link.list_feeds();
   }
@@ -180,8 +179,7 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
     answered.set();
     if (now >= update_time) {
       update_time = now + kFeedUpdateInterval - options.heartbeat_interval / 2;
-      const Heartbeat heartbeat{round_trip, reply.draining(), !reply.has_unconfirmed_disk(),
-                                reply.is_cordoned()};
+      const Heartbeat heartbeat{round_trip, reply.draining(), !reply.has_unconfirmed_disk()};
       update_feeds(link, heartbeat, std::exchange(last_heartbeat, heartbeat));
       if (check_idle(server, link.has_feeds())) {
         break;

@@ -21,7 +21,6 @@ struct Heartbeat {
   Duration round_trip;
   bool is_peer_draining = false;
   bool is_peer_disk_confirmed = false;
-  bool is_peer_cordoned = false;
 };
 
 // The only kind of endpoint on an outgoing link.

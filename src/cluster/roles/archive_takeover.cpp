@@ -58,7 +58,7 @@ Result<AccountRecord> ArchiveTakeover::check_abandoned(StoredWitness& witness) {
 Result<void> ArchiveTakeover::take_over(StoredWitness& witness) {
   ReplicationContext& replication = context_.replication;
   TDB_ASSIGN(const AccountRecord record, check_abandoned(witness));
-  TDB_TRY(replication.check_admission(/*ignores_cordon=*/true));
+  TDB_TRY(replication.check_admission());
   const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
   const auto restore_copy = [&]() -> Result<std::shared_ptr<txn::Account>> {
     TDB_ASSIGN(auto copy, replication.options.history_archive->restore_copy(

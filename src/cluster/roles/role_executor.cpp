@@ -57,24 +57,6 @@ Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRec
   return DirectoryReply{outcome->applied, std::move(outcome->record)};
 }
 
-// Fails if the copies on the cordoned ones of `absent_servers` make up for the missing standbys.
-Result<void> check_cordons(NodeContext& context, const AccountRecord& record,
-                           const std::vector<std::string>& absent_servers) {
-  if (record.witness && find_predecessor(record) == nullptr) {
-    return {};  // The absent copy could no longer take over with the witness's log.
-  }
-  std::ptrdiff_t missing_count =
-      get_copy_count(record, context.get_options().copy_count) - 1 - std::ssize(record.standbys);
-  for (const std::string& server : absent_servers) {
-    TDB_ASSIGN(const bool is_cordoned, context.peers.is_cordoned(server));
-    if (is_cordoned && --missing_count == 0) {
-      return make_error(ErrorCode::kResourceExhausted,
-                        "waiting for the copy on a cordoned server: server={}", server);
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 RoleExecutor::RoleExecutor(NodeContext& context, Actor& actor, RoleMachine& machine,
@@ -187,8 +169,8 @@ Departure RoleExecutor::find_departure() {
   const bool is_draining =
       context_.replication.is_draining ||
       !has_labels(context_.replication.identity.labels, machine_.get_record().required_labels);
-  const bool is_urgent = has_worse_disk || context_.replication.is_handing_over ||
-                         context_.replication.is_cordoned() || copies_.get_replacement_reason();
+  const bool is_urgent =
+      has_worse_disk || context_.replication.is_handing_over || copies_.get_replacement_reason();
   if (!replicas_ || !(is_draining || is_urgent)) {
     departure_time_.reset();
     return Departure::kNone;
@@ -337,31 +319,12 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
 void RoleExecutor::perform(const action::ChooseServer& action) {
   std::vector<std::string> excluded_servers = context_.replication.list_unfit_peers();
   std::ranges::copy(action.excluded_servers, std::back_inserter(excluded_servers));
-  start_request([&context = context_, excluded_servers, action, record = machine_.get_record(),
-                 absent_servers = list_absent_servers()]() -> Event {
-    const auto choose_server = [&]() -> Result<std::string> {
-      TDB_TRY(check_cordons(context, record, absent_servers));
-      return context.peers.choose_peer(excluded_servers, action.requires_other_zone,
-                                       action.requires_member_lists, record.required_labels);
-    };
-    return
-        [server = choose_server()](RoleMachine& machine) { machine.handle_server_choice(server); };
+  start_request([&context = context_, excluded_servers, action,
+                 labels = machine_.get_record().required_labels]() -> Event {
+    return [server = context.peers.choose_peer(excluded_servers, action.requires_other_zone,
+                                               action.requires_member_lists, labels)](
+               RoleMachine& machine) { machine.handle_server_choice(server); };
   });
-}
-
-std::vector<std::string> RoleExecutor::list_absent_servers() {
-  std::vector<std::string> servers;
-  const AccountRecord& record = machine_.get_record();
-  if (replicas_ && find_departure() != Departure::kToAnyServer) {
-    for (const ReplicaView& replica : replicas_->list_views(record)) {
-      // A server that refuses the feed has no copy to continue.
-      if (!is_standby(record, replica.location) && !replica.feed.is_peer_draining &&
-          !(replica.error && replica.error->code == ErrorCode::kPermissionDenied)) {
-        servers.push_back(replica.location.server);
-      }
-    }
-  }
-  return servers;
 }
 
 void RoleExecutor::perform(const action::ChooseWitness& action) {

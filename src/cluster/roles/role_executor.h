@@ -57,8 +57,6 @@ class RoleExecutor {
   CommitWatermark get_inherited_log() const;
   bool are_standbys_degraded() const;
   Departure find_departure();
-  // The servers of the candidates whose copies an owner may wait for instead of making new ones.
-  std::vector<std::string> list_absent_servers();
   // Runs `request` in the background, and dispatches the event that it returns.
   void start_request(std::function<Event()> request);
   txn::Account& get_account() const { return *copies_.get_named_copy(); }

@@ -16,7 +16,7 @@ namespace tenantdb::cluster {
 // Why an owner should move its account away.
 enum class Departure : std::uint8_t {
   kNone,
-  kToStandby,    // Its server is stopping, cordoned or degraded, or its copy must be rebuilt.
+  kToStandby,    // Its server is stopping, its disk is degraded, or its copy must be rebuilt.
   kToAnyServer,  // Its server is draining, or lacks a required label.
   kByFailover,   // Its disk is too slow for a cutover.
 };

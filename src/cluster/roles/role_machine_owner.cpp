@@ -297,8 +297,7 @@ void RoleMachine::renew_candidate(const std::string& server) {
 void RoleMachine::move_away() {
   ownership_->choice_time = input_.now + options_.placement_interval;
   for (const ReplicaView& replica : input_.replicas) {
-    if (replica.following_feed && !replica.feed.is_peer_draining &&
-        !replica.feed.is_peer_cordoned) {
+    if (replica.following_feed && !replica.feed.is_peer_draining) {
       return write_move(replica.location.server, RecordChange::kOther);
     }
   }

@@ -38,9 +38,6 @@ OperationResult set_placement(const ServerParts& server, Request& request);
 OperationResult list_peers(const ServerParts& server, Request& request);
 OperationResult set_draining(const ServerParts& server, Request& request);
 OperationResult pause_admission(const ServerParts& server, Request& request);
-OperationResult cordon_server(const ServerParts& server, Request& request);
-OperationResult uncordon_server(const ServerParts& server, Request& request);
-OperationResult forget_cordoned_accounts(const ServerParts& server, Request& request);
 OperationResult log_server_removal(const ServerParts& server, Request& request);
 OperationResult list_copies(const ServerParts& server, Request& request);
 

@@ -43,7 +43,6 @@ struct ServerParts {
   std::unique_ptr<Semaphore> large_row_output_permits;
   sql::NewAccountDefaults account_defaults;
   // These are set before the first request.
-  std::string data_directory;
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;
   SupportLogs* logs = nullptr;

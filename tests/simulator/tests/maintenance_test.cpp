@@ -10,39 +10,6 @@ bool wait_until_converged(ScriptedCluster& cluster) {
   return cluster.wait_until([&] { return cluster.is_converged("shop"); }, 120s);
 }
 
-void set_cordon(ScriptedCluster& cluster, const std::string& server, Duration duration) {
-  const WallTime end_time =
-      cluster.root.get_wall_time() + std::chrono::ceil<std::chrono::microseconds>(duration);
-  cluster
-      .call_node(server,
-                 [&](cluster::Node& node, TimePoint deadline) {
-                   return node.set_cordon_end_time(end_time, deadline);
-                 })
-      .value();
-}
-
-TEST(MaintenanceTest, CopyOfACordonedServerIsAwaitedThroughARestartOfTheOwner) {
-  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
-    cluster.create_account("shop", "s0");
-    const cluster::AccountRecord before = cluster.get_record("shop");
-    Writer writer(cluster, "shop", 50ms);
-    set_cordon(cluster, "s0", 1h);
-    ASSERT_TRUE(
-        cluster.wait_until([&] { return cluster.get_record("shop").owner != before.owner; }));
-    cluster.get_machine("s0").cut_power(90s);
-    cluster.root.sleep_for(30s);
-    cluster.get_machine(before.standbys.front().server).cut_power(1s);
-    cluster.root.sleep_for(50s);
-    const cluster::AccountRecord during = cluster.get_record("shop");
-    EXPECT_TRUE(during.witness);
-    EXPECT_EQ(during.candidates, std::vector{before.owner});
-    ASSERT_TRUE(wait_until_converged(cluster));
-    EXPECT_EQ(cluster.get_record("shop").standbys, std::vector{before.owner});
-    writer.stop();
-    EXPECT_EQ(writer.count_missing_keys(), 0);
-  });
-}
-
 // Each run loses power on one machine, at another time after the former owner has returned.
 TEST(MaintenanceTest, ReusedCopyLosesNoCommitWhicheverMachineFailsMeanwhile) {
   for (const std::string victim : {"", "s0", "s1", "s2"}) {
