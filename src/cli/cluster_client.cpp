@@ -117,19 +117,6 @@ Result<json::object> ClusterClient::call_server(const std::string& server_name,
   return client.call(request);
 }
 
-Result<json::object> ClusterClient::call_any_server(const AdminRequest& request) const {
-  TDB_ASSIGN(auto servers, list_servers());
-  std::ranges::sort(servers, std::greater(), &cluster::ServerRecord::update_time);
-  Result<json::object> response = Error{ErrorCode::kUnavailable, "the cluster has no server"};
-  for (const cluster::ServerRecord& server : servers) {
-    response = make_client(server.identity.name, server.identity.admin_address).call(request);
-    if (response || !is_transient(response.error())) {
-      break;
-    }
-  }
-  return response;
-}
-
 Result<OwnerResponse> ClusterClient::call_owner(const std::string& account_name,
                                                 AdminRequest request,
                                                 std::optional<AccountId> id) const {

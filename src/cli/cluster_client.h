@@ -56,8 +56,6 @@ class ClusterClient {
   // With `id`, the request goes to that account under whichever name it has by then.
   Result<OwnerResponse> call_owner(const std::string& account_name, AdminRequest request,
                                    std::optional<AccountId> id = {}) const;
-  // Tries the servers until one answers, starting with the one that has reported last.
-  Result<json::object> call_any_server(const AdminRequest& request) const;
   // Calls all `servers` in parallel, and returns their results in order.
   std::vector<Result<json::object>> call_servers(const std::vector<cluster::ServerRecord>& servers,
                                                  const AdminRequest& request) const;

@@ -867,17 +867,12 @@ Result<void> Node::set_draining(bool draining, TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_TRY(node.retry_until(deadline, [&] { return node.registration.set_draining(draining); }));
   node.replication.is_draining = draining;
-  node.replication.admission_time = TimePoint::min();
   node.wake_controllers();
   return {};
 }
 
 void Node::set_certificate_expiry(WallTime time) {
   implementation_->disks.set_certificate_expiry(time);
-}
-
-void Node::pause_admission(Duration duration) {
-  implementation_->replication.admission_time = implementation_->runtime.now() + duration;
 }
 
 Result<void> Node::hand_over_accounts(TimePoint deadline) {

@@ -122,9 +122,6 @@ class Node {
   // A draining server receives no copies, moves its accounts away and has its standbys replaced, by
   // itself and across restarts. It is drained when list_copies() is empty.
   Result<void> set_draining(bool draining, TimePoint deadline);
-  // Refuses copies and accounts for `duration`, or until set_draining(). Servers that
-  // do that before they are drained together hand nothing to each other.
-  void pause_admission(Duration duration);
   // Replaces ClusterOptions::certificate_expiry.
   void set_certificate_expiry(WallTime time);
   // Before a planned stop: hands each account that has a standby over to it, and refuses

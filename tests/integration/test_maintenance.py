@@ -1,8 +1,6 @@
-"""A drain of several servers, and a server that returns late."""
+"""A server that returns late."""
 
 from pathlib import Path
-
-import pytest
 
 from harness import Cluster, CommandError, wait_until
 from harness.writers import create_counter_account, keep_counting
@@ -23,20 +21,6 @@ def list_copy_directories(cluster: Cluster, server: str) -> set[Path]:
 
 def wait_until_healthy(cluster: Cluster) -> None:
     wait_until(lambda: cluster.run("status", "--check"), ignored=(CommandError,))
-
-
-def test_servers_that_are_drained_together_receive_nothing_from_each_other(make_cluster):
-    cluster = make_cluster(server_count=4, gateway_count=1)
-    cluster.run("drain", "s2", "s3")
-    accounts = [create_counter_account(cluster, server) for server in ("s0", "s1", "s0", "s1")]
-    cluster.run("drain", "s2", "s3", "--cancel")
-    with keep_counting(accounts):
-        assert cluster.run_json("drain", "s0", "s1")["state"] == "drained"
-    assert all(sorted(copies) == ["s2", "s3"] for copies in get_copies(cluster).values())
-    for server in cluster.servers[:2]:
-        assert server.read_metrics()["tenantdb_moves_completed_total"] == 2
-    with pytest.raises(CommandError, match="no other server"):
-        cluster.run("drain", "s2", "s3")
 
 
 def test_server_that_returns_after_its_replacement_reuses_its_copies(make_cluster):

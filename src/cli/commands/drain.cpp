@@ -1,10 +1,6 @@
-#include <fmt/format.h>
-
 #include <algorithm>
 
-#include "base/task_group.h"
 #include "cli/commands/commands.h"
-#include "cli/server_group.h"
 #include "cluster/directory/placement.h"
 
 namespace tenantdb::cli {
@@ -15,40 +11,18 @@ constexpr Duration kSilenceTimeout = 60s;
 
 struct ServerOptions {
   std::string name;
+  bool cancels = false;
   bool is_forced = false;
 };
 
-struct DrainOptions {
-  std::vector<std::string> names;
-  bool cancels = false;
-};
-
-// Fails unless the other servers can take the copies of the servers `names`.
-Result<void> check_remaining_servers(const ClusterClient& cluster,
-                                     const std::vector<std::string>& names) {
-  TDB_ASSIGN(auto servers, cluster.list_servers());
+Result<void> check_other_server_accepts(const ClusterClient& cluster, const std::string& name) {
+  TDB_ASSIGN(const auto servers, cluster.list_servers());
   const WallTime now = cluster.get_runtime().get_wall_time();
-  for (cluster::ServerRecord& server : servers) {
-    server.draining |= std::ranges::count(names, server.identity.name) != 0;
-  }
   if (std::ranges::none_of(servers, [&](const cluster::ServerRecord& server) {
-        return cluster::accepts_copies(server, now);
+        return server.identity.name != name && cluster::accepts_copies(server, now);
       })) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot drain server={}: no other server accepts accounts",
-                      fmt::join(names, ","));
-  }
-  for (const std::string& name : names) {
-    TDB_ASSIGN(const auto records,
-               cluster.get_registry().list_accounts_on_server(name, cluster.make_deadline()));
-    for (const cluster::AccountRecord& record : records) {
-      if (const Result<void> result = cluster::check_placement_rule(servers, record.required_labels,
-                                                                    1 + record.standbys.size());
-          !result) {
-        return make_error(result.error().code, "cannot drain server={}: account={}: {}", name,
-                          record.name, result.error().message);
-      }
-    }
+                      "cannot drain server={}: no other server accepts accounts", name);
   }
   return {};
 }
@@ -97,46 +71,48 @@ Result<std::uint64_t> wait_until_drained(const ClusterClient& cluster, const std
     }
     progress_bar.update(
         total_count - progress->remaining_count, total_count,
-        fmt::format("{}: {} copies remain{}", name, progress->remaining_count, progress->detail));
+        fmt::format("{} copies remain{}", progress->remaining_count, progress->detail));
     if (const auto server = cluster.get_server(name); server && !server->draining) {
       return make_error(ErrorCode::kCancelled, "the drain of server={} was cancelled", name);
     }
   }
 }
 
-Result<void> run_drain(Context& context, const DrainOptions& options) {
+Result<void> run_drain(Context& context, const ServerOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  const std::string names = fmt::format("{}", fmt::join(options.names, ", "));
-  const bool is_single = options.names.size() == 1;
-  json::object result = {{"server", options.names.front()},
-                         {"servers", encode_texts(options.names)}};
   if (options.cancels) {
-    TDB_TRY(call_each_server(*cluster, options.names, {"server/drain", {{"draining", false}}}));
-    result["state"] = "ready";
-    print_result(context, result,
-                 fmt::format("{} {} accounts again.", names, is_single ? "accepts" : "accept"));
+    TDB_TRY(cluster->call_server(options.name, {"server/drain", {{"draining", false}}}));
+    print_result(context, {{"server", options.name}, {"state", "ready"}},
+                 fmt::format("{} accepts accounts again.", options.name));
     return {};
   }
   const TimePoint start_time = cluster->get_runtime().now();
-  TDB_TRY(check_remaining_servers(*cluster, options.names));
-  TDB_TRY(withdraw_servers(*cluster, options.names, {"server/drain", {{"draining", true}}}));
-  std::vector<Result<std::uint64_t>> copy_counts(options.names.size(), 0);
-  run_in_parallel(cluster->get_runtime(), copy_counts.size(), copy_counts.size(),
-                  [&](std::size_t index) {
-                    copy_counts[index] = wait_until_drained(*cluster, options.names[index]);
-                  });
-  std::uint64_t copy_count = 0;
-  for (const Result<std::uint64_t>& count : copy_counts) {
-    TDB_TRY(count);
-    copy_count += *count;
-  }
+  TDB_TRY(check_other_server_accepts(*cluster, options.name));
+  TDB_TRY(cluster->call_server(options.name, {"server/drain", {{"draining", true}}}));
+  TDB_ASSIGN(const std::uint64_t copy_count, wait_until_drained(*cluster, options.name));
   const double duration_ms = to_milliseconds(cluster->get_runtime().now() - start_time);
-  result.insert({{"state", "drained"}, {"copy_count", copy_count}, {"duration_ms", duration_ms}});
-  print_result(context, result,
-               fmt::format("{} {} drained: {} copies left {} in {}.", names,
-                           is_single ? "is" : "are", copy_count, is_single ? "it" : "them",
+  print_result(context,
+               {{"server", options.name},
+                {"state", "drained"},
+                {"copy_count", copy_count},
+                {"duration_ms", duration_ms}},
+               fmt::format("{} is drained: {} copies left it in {}.", options.name, copy_count,
                            format_cell(duration_ms, CellFormat::kMilliseconds)));
   return {};
+}
+
+// Returns whether a running server has logged the removal.
+bool log_removal(const ClusterClient& cluster, const ServerOptions& options) {
+  auto servers = cluster.list_servers();
+  if (!servers) {
+    return false;
+  }
+  std::ranges::sort(*servers, std::greater(), &cluster::ServerRecord::update_time);
+  return std::ranges::any_of(*servers, [&](const cluster::ServerRecord& server) {
+    return cluster.make_client(server.identity.name, server.identity.admin_address)
+        .call({"server/removed", {{"server", options.name}, {"forced", options.is_forced}}})
+        .ok();
+  });
 }
 
 Result<void> run_remove(Context& context, const ServerOptions& options) {
@@ -151,11 +127,7 @@ Result<void> run_remove(Context& context, const ServerOptions& options) {
   }
   TDB_TRY(cluster->get_registry().remove_server(options.name, cluster->make_deadline(),
                                                 options.is_forced));
-  const bool is_logged =
-      cluster
-          ->call_any_server(
-              {"server/removed", {{"server", options.name}, {"forced", options.is_forced}}})
-          .ok();
+  const bool is_logged = log_removal(*cluster, options);
   print_result(context, {{"server", options.name}, {"state", "removed"}, {"logged", is_logged}},
                fmt::format("Removed {} from the directory.{}", options.name,
                            is_logged ? "" : " No server answered, so no log records this."));
@@ -165,12 +137,10 @@ Result<void> run_remove(Context& context, const ServerOptions& options) {
 }  // namespace
 
 void add_drain_commands(Command root) {
-  Command drain = root.add_subcommand("drain", "Move every owner and standby off servers");
-  DrainOptions& drain_options = drain.set_action(run_drain);
-  drain.add_parameter("SERVER", drain_options.names, "The servers")
-      .accept_several_values()
-      .set_required();
-  drain.add_flag("--cancel", drain_options.cancels, "Let the servers hold accounts again");
+  Command drain = root.add_subcommand("drain", "Move every owner and standby off a server");
+  ServerOptions& drain_options = drain.set_action(run_drain);
+  drain.add_parameter("SERVER", drain_options.name, "The server").set_required();
+  drain.add_flag("--cancel", drain_options.cancels, "Let the server hold accounts again");
 
   Command remove = root.add_subcommand("remove-server", "Forget a drained and stopped server");
   ServerOptions& remove_options = remove.set_action(run_remove);

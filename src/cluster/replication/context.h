@@ -42,8 +42,7 @@ struct ReplicationContext {
   const ClusterOptions& options;
 
   std::atomic<bool> is_draining = false;
-  std::atomic<bool> is_handing_over = false;                 // Before a planned stop.
-  std::atomic<TimePoint> admission_time = TimePoint::min();  // See Node::pause_admission().
+  std::atomic<bool> is_handing_over = false;  // Before a planned stop.
   std::atomic<std::uint64_t> sent_bytes = 0;
   TermTable terms;
   Mutex verification_mutex;  // Held while a CopyCheck reads a whole copy.
@@ -86,10 +85,6 @@ struct ReplicationContext {
     if (is_draining || is_handing_over) {
       return make_error(ErrorCode::kPermissionDenied, "the server is {}: server={}",
                         is_draining ? "draining" : "stopping", identity.name);
-    }
-    if (runtime.now() < admission_time.load()) {
-      return make_error(ErrorCode::kPermissionDenied,
-                        "the server is about to be drained: server={}", identity.name);
     }
     return options.copy_count == 1 ? registration.check_disk_confirmation() : Result<void>();
   }

@@ -70,7 +70,6 @@ constexpr Operation kOperations[] = {
     {"move/start", start_move, kAudited},
     {"move/wait", wait_for_move, kViewer},
     {"server/drain", set_draining, kAudited},
-    {"server/pause_admission", pause_admission},
     {"server/peers", list_peers, kViewer},
     {"server/removed", log_server_removal, kAudited},
     {"snapshot/create", export_snapshot, kAudited},

@@ -37,7 +37,6 @@ OperationResult move_standby(const ServerParts& server, Request& request);
 OperationResult set_placement(const ServerParts& server, Request& request);
 OperationResult list_peers(const ServerParts& server, Request& request);
 OperationResult set_draining(const ServerParts& server, Request& request);
-OperationResult pause_admission(const ServerParts& server, Request& request);
 OperationResult log_server_removal(const ServerParts& server, Request& request);
 OperationResult list_copies(const ServerParts& server, Request& request);
 
