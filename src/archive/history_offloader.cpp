@@ -65,16 +65,6 @@ Result<Sequence> find_readable_start(Repository& repository, AccountId id,
   return listing.is_purged ? head.sequence : std::max(after, chain.get_readable_start());
 }
 
-Result<std::shared_ptr<txn::Account>> create_restored_copy(
-    Repository& repository, const ArchivedAccount& source, txn::Store& store, txn::CopyKey key,
-    const std::string& metadata, const CancellationCheck& check_cancelled) {
-  const auto snapshot_head = source.base ? std::optional(source.base->head) : std::nullopt;
-  TDB_ASSIGN(auto copy,
-             store.create_copy(key, {.metadata = metadata, .snapshot_head = snapshot_head}));
-  TDB_TRY(fill_copy(repository, source, source.chain.end.sequence, store, *copy, check_cancelled));
-  return copy;
-}
-
 }  // namespace
 
 HistoryOffloader::HistoryOffloader(Repository& repository, txn::Store& store, net::RpcNode& rpc,
@@ -148,27 +138,12 @@ Result<std::shared_ptr<txn::Account>> HistoryOffloader::restore_copy(
                       "the archive ends too early: sequence={} min_sequence={}", to_number(target),
                       to_number(min_sequence));
   }
-  return create_restored_copy(repository_, source, store_, key, metadata, check_cancelled);
-}
-
-Result<std::shared_ptr<txn::Account>> HistoryOffloader::restore_later_copy(
-    txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
-    txn::Account* local_copy, const std::function<Result<void>()>& check_cancelled) {
-  TDB_TRY(repository_.check_marker());
-  TDB_ASSIGN(const ArchivedAccount source,
-             find_last_state(repository_, key.account, {servers.begin(), servers.end()}));
-  const Head end = source.chain.end;
-  if (local_copy == nullptr && end == Head{}) {
-    return make_error(ErrorCode::kNotFound, "the archive has no commit: account_id={:016x}",
-                      to_number(key.account));
-  }
-  if (local_copy != nullptr && end.sequence <= local_copy->get_progress().sequenced.sequence) {
-    TDB_ASSIGN(const Head head, end == Head{} ? end : find_head(*local_copy, end.sequence));
-    if (head == end) {
-      return std::shared_ptr<txn::Account>();
-    }
-  }
-  return create_restored_copy(repository_, source, store_, key, metadata, check_cancelled);
+  TDB_ASSIGN(auto copy, store_.create_copy(
+                            key, {.metadata = metadata,
+                                  .snapshot_head = source.base ? std::optional(source.base->head)
+                                                               : std::nullopt}));
+  TDB_TRY(fill_copy(repository_, source, target, store_, *copy, check_cancelled));
+  return copy;
 }
 
 template <typename T>

@@ -30,9 +30,6 @@ class HistoryOffloader final : public cluster::HistoryArchive {
   Result<std::shared_ptr<txn::Account>> restore_copy(
       txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
       Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) override;
-  Result<std::shared_ptr<txn::Account>> restore_later_copy(
-      txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
-      txn::Account* local_copy, const std::function<Result<void>()>& check_cancelled) override;
   Result<Head> find_head(txn::Account& copy, Sequence sequence) override;
 
  private:

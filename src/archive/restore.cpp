@@ -3,8 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
-#include <limits>
-
 #include "archive/packs.h"
 #include "archive/placement.h"
 #include "archive/restore_evidence.h"
@@ -186,21 +184,6 @@ Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId acco
                       to_number(account));
   }
   return state;
-}
-
-Result<ArchivedAccount> find_last_state(Repository& repository, AccountId account,
-                                        std::set<std::string> servers) {
-  constexpr Sequence kMaxSequence{std::numeric_limits<std::uint64_t>::max()};
-  Result<ArchivedAccount> state = find_latest_state(repository, account, servers, kMaxSequence);
-  TDB_ASSIGN(const auto published_states, read_published_states(repository));
-  bool is_incomplete = state.has_error(ErrorCode::kNotFound);
-  for (const auto& [server, published] : published_states) {
-    servers.insert(server);
-    const auto position = published.accounts.find(account);
-    is_incomplete |= state.ok() && position != published.accounts.end() &&
-                     position->second.head.sequence > state->chain.end.sequence;
-  }
-  return is_incomplete ? find_latest_state(repository, account, servers, kMaxSequence) : state;
 }
 
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,

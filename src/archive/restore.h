@@ -34,10 +34,6 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time);
 Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId account,
                                           const std::set<std::string>& servers,
                                           Sequence min_sequence);
-// The state after the last archived commit. Reads the packs of all servers only if those of
-// `servers` leave a gap, or end before a published position.
-Result<ArchivedAccount> find_last_state(Repository& repository, AccountId account,
-                                        std::set<std::string> servers);
 // Returns the commit before the first one after `time`. Reads and checks the log up to it.
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time);

@@ -13,7 +13,6 @@
 #include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/replica_service.h"
 #include "cluster/replication/witness_service.h"
-#include "cluster/roles/archive_recovery.h"
 #include "cluster/roles/archive_takeover.h"
 #include "cluster/roles/controller_table.h"
 #include "cluster/roles/drop_expiry.h"
@@ -879,23 +878,7 @@ Result<void> Node::hand_over_accounts(TimePoint deadline) {
   return implementation_->hand_over_accounts(deadline);
 }
 
-Result<CopyId> Node::restore_recovery_copy(const std::string& name,
-                                           const std::function<Result<void>()>& check_cancelled) {
-  Implementation& node = *implementation_;
-  TDB_ASSIGN(const AccountRecord record,
-             node.registry.get_account(name, node.writer.make_deadline()));
-  const auto controller = node.controllers.find_controller(record.id);
-  if (record.is_undecided || !controller) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the account is undecided, or has no copy on this server: account={} server={}", name,
-        node.identity.name);
-  }
-  return cluster::restore_recovery_copy(node.context, *controller, check_cancelled);
-}
-
-Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint deadline,
-                                            CopyId restored_copy) {
+Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint deadline) {
   Implementation& node = *implementation_;
   // The adoption of an undecided account's copy involves no RoleMachine, and ends the witness.
   if (const Result<AccountRecord> record =
@@ -904,21 +887,23 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
     const std::optional<CopyId> id = find_copy_id(*record, node.identity.name);
     const auto copy = id ? node.replication.store.find_copy({record->id, *id}) : nullptr;
     if (copy && !copy->is_owner() && !copy->is_awaiting_snapshot()) {
-      extend_recovery_copy(node.replication, *record, *copy);
+      if (const Result<void> result =
+              fetch_witness_log(node.replication, *record, *copy, WitnessFetch::kExtend);
+          !result.ok()) {
+        log_warning("recovering without the witness's log: account={}: {}", name,
+                    result.error().message);
+      }
     }
   }
   const Result<void> adoption =
-      restored_copy != CopyId{}
-          ? Error{ErrorCode::kNotFound, "the restored copy is not set aside"}
-          : node.retry_until(deadline, [&] { return node.membership.adopt_copy(name); });
+      node.retry_until(deadline, [&] { return node.membership.adopt_copy(name); });
   if (!adoption.has_error(ErrorCode::kNotFound)) {
     TDB_TRY(adoption);
   }
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotFound));
   if (!adoption.ok()) {
-    TDB_TRY(node.retry_until(deadline, [&] {
-      return controller->run_command({.kind = Command::Kind::kRecover, .copy_id = restored_copy});
-    }));
+    TDB_TRY(node.retry_until(deadline,
+                             [&] { return controller->run_command({Command::Kind::kRecover}); }));
   }
   const AccountRecord record =
       controller->wait_for_state([](const State& state) { return state.status.serving; }, deadline)

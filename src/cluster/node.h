@@ -130,14 +130,8 @@ class Node {
 
   // Makes this server's copy the only one and its server the owner, whatever its role. For an
   // account whose other copy is gone for good: commits that this copy lacks are lost. It also
-  // accepts a copy that is set aside. `restored_copy` replaces this server's copy, unless it is
-  // empty.
-  Result<AccountRecord> recover_account(const std::string& name, TimePoint deadline,
-                                        CopyId restored_copy = {});
-  // Returns the `restored_copy` for recover_account(), which is empty unless the archive has a
-  // commit that this server's copy lacks. Refuses an account that is undecided or set aside.
-  Result<CopyId> restore_recovery_copy(const std::string& name,
-                                       const std::function<Result<void>()>& check_cancelled);
+  // accepts a copy that is set aside.
+  Result<AccountRecord> recover_account(const std::string& name, TimePoint deadline);
 
   // In account name order.
   std::vector<CopyStatus> list_copies() const;

@@ -15,7 +15,6 @@ struct RecoverOptions {
   std::string name;
   std::string server;
   std::string lost_server;
-  bool reads_archive = false;
   bool accepts_data_loss = false;
 };
 
@@ -51,10 +50,9 @@ bool is_complete(const cluster::AccountRecord& record, const std::string& server
 // `record` is from before the recovery, or nullptr if the directory has none.
 Result<json::object> recover_account(const ClusterClient& cluster, const std::string& name,
                                      const std::string& server,
-                                     const cluster::AccountRecord* record, bool reads_archive) {
+                                     const cluster::AccountRecord* record) {
   TDB_ASSIGN(json::object result,
-             cluster.call_server(server, {"account/recover",
-                                          {{"account", name}, {"from_archive", reads_archive}}}));
+             cluster.call_server(server, {"account/recover", {{"account", name}}}));
   if (const auto warning = find_text(result, "warning")) {
     print_diagnostic(
         fmt::format("tenantdb: warning: a login of {} cannot connect: {}", name, *warning));
@@ -82,8 +80,7 @@ Result<void> recover_one_account(Context& context, const ClusterClient& cluster,
                       options.name, record->owner.server);
   }
   TDB_ASSIGN(const json::object result,
-             recover_account(cluster, options.name, options.server, record ? &*record : nullptr,
-                             options.reads_archive));
+             recover_account(cluster, options.name, options.server, record ? &*record : nullptr));
   print_result(context, result,
                fmt::format("{} now owns account {}. Loss: {}.", options.server, options.name,
                            get_text(result, "loss")));
@@ -138,8 +135,7 @@ Result<std::vector<cluster::AccountRecord>> list_dependent_accounts(const Cluste
 }
 
 Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
-                                 const RecoverOptions& options) {
-  const std::string& lost_server = options.lost_server;
+                                 const std::string& lost_server) {
   TDB_ASSIGN(auto records, list_dependent_accounts(cluster, lost_server));
   std::set<std::string> servers;
   for (const cluster::AccountRecord& record : records) {
@@ -170,8 +166,7 @@ Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
                          record.witness->location.server);
         }
         const Result<json::object> result =
-            server ? recover_account(cluster, record.name, *server, &record, options.reads_archive)
-                   : server.error();
+            server ? recover_account(cluster, record.name, *server, &record) : server.error();
         rows[index] = result
                           ? *result
                           : json::object{{"name", record.name}, {"error", result.error().message}};
@@ -196,13 +191,12 @@ Result<void> run_recover(Context& context, const RecoverOptions& options) {
   }
   if (!options.accepts_data_loss) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "this discards every commit that {}; confirm with --accept-data-loss, and "
-                      "add --from-archive to keep those that are archived",
+                      "this discards every commit that {}; confirm with --accept-data-loss",
                       is_for_server ? fmt::format("only server={} holds", options.lost_server)
                                     : fmt::format("the copy on server={} lacks", options.server));
   }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  return is_for_server ? recover_lost_server(context, *cluster, options)
+  return is_for_server ? recover_lost_server(context, *cluster, options.lost_server)
                        : recover_one_account(context, *cluster, options);
 }
 
@@ -217,8 +211,6 @@ void add_recover_command(Command group) {
   command.add_parameter(
       "--lost-server", options.lost_server,
       "Instead of both: recover each account that waits for this server, from its best other copy");
-  command.add_flag("--from-archive", options.reads_archive,
-                   "First fetch the commits that the archive has and the remaining copy lacks");
   command.add_flag("--accept-data-loss", options.accepts_data_loss,
                    "Confirm that the commits which the remaining copy lacks are lost");
 }

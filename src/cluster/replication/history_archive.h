@@ -24,11 +24,6 @@ class HistoryArchive {
   virtual Result<std::shared_ptr<txn::Account>> restore_copy(
       txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
       Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) = 0;
-  // As restore_copy(), but through the last archived commit, whichever server has packed it.
-  // Returns nullptr, and creates nothing, if `local_copy` has that commit. It may be null.
-  virtual Result<std::shared_ptr<txn::Account>> restore_later_copy(
-      txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
-      txn::Account* local_copy, const std::function<Result<void>()>& check_cancelled) = 0;
   // As Account::find_head(), but also for commits that only the archive has. kNotFound means that
   // both have removed the commit.
   virtual Result<changelog::Head> find_head(txn::Account& copy, Sequence sequence) = 0;

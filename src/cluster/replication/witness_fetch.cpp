@@ -114,13 +114,4 @@ Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord&
   return continue_log(context, record, copy, purpose, reply, *stream);
 }
 
-void extend_recovery_copy(ReplicationContext& context, const AccountRecord& record,
-                          txn::Account& copy) {
-  if (const Result<void> result = fetch_witness_log(context, record, copy, WitnessFetch::kExtend);
-      !result.ok()) {
-    log_warning("recovering without the witness's log: account={}: {}", record.name,
-                result.error().message);
-  }
-}
-
 }  // namespace tenantdb::cluster

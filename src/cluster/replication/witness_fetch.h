@@ -27,8 +27,4 @@ enum class WitnessFetch : std::uint8_t {
 Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
                                txn::Account& copy, WitnessFetch purpose);
 
-// A kExtend for an operator's recovery, which goes on without the witness. It logs a failure.
-void extend_recovery_copy(ReplicationContext& context, const AccountRecord& record,
-                          txn::Account& copy);
-
 }  // namespace tenantdb::cluster

@@ -193,30 +193,15 @@ Result<void> AccountController::run_command(Command command) {
   return *std::exchange(command_result_, std::nullopt);
 }
 
-Result<std::shared_ptr<txn::Account>> AccountController::find_recovery_copy() {
-  std::shared_ptr<txn::Account> copy;
+Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
+                                                      const CopyLocation& witness) {
   TDB_TRY(call([&]() -> Result<void> {
-    if (const std::optional<CopyId> id = copies_.choose_recovery_copy(machine_.get_role())) {
-      copy = context_.replication.store.find_copy({machine_.get_record().id, *id});
-    }
-    return {};
-  }));
-  return copy;
-}
-
-Result<void> AccountController::add_restored_copy(const std::shared_ptr<txn::Account>& copy) {
-  return call([&]() -> Result<void> {
     if (is_finished_) {
       return context_.replication.store.delete_copy(copy->get_key());
     }
     copies_.add_retired_copy(copy);
     return {};
-  });
-}
-
-Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
-                                                      const CopyLocation& witness) {
-  TDB_TRY(add_restored_copy(copy));
+  }));
   return run_command({.kind = Command::Kind::kPromoteRestoredCopy,
                       .copy_id = copy->get_key().copy,
                       .witness = witness});
@@ -224,10 +209,8 @@ Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn:
 
 Result<void> AccountController::submit_command(Command command) {
   if (command.kind == Command::Kind::kRecover) {
-    const std::optional<CopyId> copy_id = command.copy_id != CopyId{}
-                                              ? command.copy_id
-                                              : copies_.choose_recovery_copy(machine_.get_role());
-    if (!copy_id || !context_.replication.store.find_copy({machine_.get_record().id, *copy_id})) {
+    const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());
+    if (!copy_id) {
       return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}",
                         name_, context_.get_server());
     }

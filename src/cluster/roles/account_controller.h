@@ -57,12 +57,8 @@ class AccountController final : public Actor,
   // See RetiredCopies.
   Result<void> delete_diverged_copies();
 
-  // Commands run one at a time. This fills in Command::copy_id if it is empty.
+  // Commands run one at a time. This fills in Command::copy_id.
   Result<void> run_command(Command command);
-  // The copy that Command::Kind::kRecover would choose, or nullptr.
-  Result<std::shared_ptr<txn::Account>> find_recovery_copy();
-  // Keeps `copy` as a retired one.
-  Result<void> add_restored_copy(const std::shared_ptr<txn::Account>& copy);
   // Takes over with `copy`, whose log `witness` continues. Otherwise `copy` stays as a retired one.
   Result<void> promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
                                      const CopyLocation& witness);

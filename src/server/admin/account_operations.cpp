@@ -187,12 +187,7 @@ OperationResult repair_account(const ServerParts& server, Request& request) {
 
 OperationResult recover_account(const ServerParts& server, Request& request) {
   const std::string name = get_text(request.get_parameters(), "account");
-  const bool reads_archive = get_flag(request.get_parameters(), "from_archive");
-  const auto check_connected = [&] { return request.check_connected(); };
-  TDB_ASSIGN(const CopyId restored_copy,
-             reads_archive ? server.node.restore_recovery_copy(name, check_connected) : CopyId{});
-  TDB_TRY(
-      server.node.recover_account(name, server.runtime.now() + kOperationTimeout, restored_copy));
+  TDB_TRY(server.node.recover_account(name, server.runtime.now() + kOperationTimeout));
   const Result<void> claim = claim_logins(server, name, server.runtime.now() + kOperationTimeout);
   json::object result;
   if (claim.has_error(ErrorCode::kAlreadyExists)) {
