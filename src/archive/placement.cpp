@@ -1,6 +1,7 @@
 #include "archive/placement.h"
 
 #include "archive/archive.pb.h"
+#include "base/log.h"
 
 namespace tenantdb::archive {
 namespace {
@@ -15,8 +16,7 @@ std::optional<std::vector<std::uint64_t>> parse_placement_key(std::string_view k
 std::string encode_placement(const cluster::AccountRecord& record) {
   stored::Placement message;
   message.set_copy_count(record.copy_count);
-  message.mutable_required_labels()->Add(record.required_labels.begin(),
-                                         record.required_labels.end());
+
   return message.SerializeAsString();
 }
 
@@ -58,18 +58,18 @@ std::string find_placement_key(const AccountListing& listing) {
   return latest_key;
 }
 
-Result<cluster::PlacementChange> read_placement(Repository& repository, const std::string& key) {
+Result<int> read_copy_count(Repository& repository, const std::string& key) {
   if (key.empty()) {
-    return cluster::PlacementChange();
+    return 0;
   }
-  TDB_ASSIGN(const auto message, repository.read_message<stored::Placement>(key, {}, key));
-  cluster::PlacementChange placement;
-  if (message.copy_count() != 0) {
-    placement.copy_count = message.copy_count();
+  const auto message = repository.read_message<stored::Placement>(key, {}, key);
+  if (is_object_lost(message)) {
+    log_warning("restoring with the default number of copies: key={}: {}", key,
+                message.error().message);
+    return 0;
   }
-  placement.required_labels.emplace(message.required_labels().begin(),
-                                    message.required_labels().end());
-  return placement;
+  TDB_TRY(message);
+  return message->copy_count();
 }
 
 }  // namespace tenantdb::archive

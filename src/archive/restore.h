@@ -13,7 +13,7 @@ struct ArchivedAccount {
   Chain chain;
   std::optional<Snapshot> base;  // Otherwise the history begins with the empty account.
   WallTime name_time;            // When it was last known to have its name.
-  std::string placement_key;     // For read_placement(). Only in a RestorePlan.
+  std::string placement_key;     // For read_copy_count(). Only in a RestorePlan.
 
   // It may have later commits; see RestoreEvidence.
   std::string damaged_pack_key;

@@ -14,14 +14,11 @@ namespace tenantdb::cli {
 
 namespace json = boost::json;
 using server::encode_optional;
-using server::encode_texts;
 using server::find_number;
 using server::find_text;
-using server::find_texts;
 using server::get_flag;
 using server::get_number;
 using server::get_text;
-using server::is_transient;
 
 using OutputHandler = std::function<Result<void>(std::string_view part)>;
 

@@ -21,6 +21,12 @@ constexpr std::size_t kMaxRepeatedCalls = 16;
 
 }  // namespace
 
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kNotOwner || error.code == ErrorCode::kUnavailable ||
+         error.code == ErrorCode::kTimeout || error.code == ErrorCode::kCancelled ||
+         error.code == ErrorCode::kOutcomeUnknown;
+}
+
 Result<std::unique_ptr<ClusterClient>> ClusterClient::open(SystemRuntime& runtime,
                                                            const std::string& cluster_directory) {
   server::AccessOptions options;
@@ -89,16 +95,24 @@ Result<std::vector<cluster::ServerRecord>> ClusterClient::list_servers() const {
   return get_registry().list_servers(make_deadline());
 }
 
-Result<std::string> ClusterClient::choose_server(const std::string& requested_server,
-                                                 const cluster::Labels& required_labels) const {
+Result<std::string> ClusterClient::choose_server(const std::string& requested_server) const {
   if (!requested_server.empty()) {
     return requested_server;
   }
   TDB_ASSIGN(auto servers, list_servers());
-  return cluster::choose_first_owner(
-      std::move(servers), required_labels, runtime_, [this](const cluster::ServerRecord& server) {
-        return make_client(server.identity.name, server.identity.admin_address).is_ready();
-      });
+  cluster::remove_unconfirmed_disks(servers, runtime_.get_wall_time());
+  // A registration outlives its server by some seconds, so each draw is checked.
+  while (const auto name = cluster::choose_server(servers, runtime_.get_wall_time(),
+                                                  runtime_.generate_random())) {
+    TDB_ASSIGN(AdminClient client, make_client(*name));
+    if (client.is_ready()) {
+      return *name;
+    }
+    std::erase_if(servers, [&](const auto& server) { return server.identity.name == *name; });
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "no server accepts accounts: each is down, draining or short of disk space, or "
+                    "has a new disk that `tenantdb drain SERVER --cancel` must confirm");
 }
 
 AdminClient ClusterClient::make_client(const std::string& server_name,

@@ -13,6 +13,9 @@ namespace tenantdb::cli {
 // The file in a --cluster directory that names the etcd endpoints and the operator's credentials.
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 
+// Whether a request that failed with `error` may succeed after a restart, a move or a failover.
+bool is_transient(const Error& error);
+
 struct OwnerResponse {
   cluster::AccountRecord record;  // As read just before the request.
   json::object body;
@@ -44,8 +47,7 @@ class ClusterClient {
   Result<cluster::ServerRecord> get_server(const std::string& name) const;
   Result<std::vector<cluster::ServerRecord>> list_servers() const;
   // Returns `requested_server`, or if that is empty one with free disk space and low load.
-  Result<std::string> choose_server(const std::string& requested_server,
-                                    const cluster::Labels& required_labels = {}) const;
+  Result<std::string> choose_server(const std::string& requested_server) const;
 
   AdminClient make_client(const std::string& server_name, const std::string& admin_address) const;
   Result<AdminClient> make_client(const std::string& server_name) const;

@@ -67,7 +67,6 @@ std::optional<std::size_t> choose_account(const Scale& scale, const WeighedServe
     const double gain = weight * (source.weight - destination.weight - (1 + kTolerance) * weight) *
                         (account.standby == destination.inventory.name ? kStandbyPreference : 1);
     if (gain > best_gain && account.disk_bytes <= destination.disk_budget &&
-        cluster::has_labels(destination.inventory.labels, account.required_labels) &&
         is_allowed(account, destination.inventory.name)) {
       best_index = index;
       best_gain = gain;
@@ -149,11 +148,8 @@ std::vector<PlannedMove> plan_standby_rebalance(const std::vector<ServerInventor
   }
   std::vector<ServerInventory> standbys;
   for (const ServerInventory& server : servers) {
-    standbys.push_back({server.name,
-                        server.available_disk_bytes,
-                        std::move(accounts_by_standby[server.name]),
-                        {},
-                        server.labels});
+    standbys.push_back(
+        {server.name, server.available_disk_bytes, std::move(accounts_by_standby[server.name])});
   }
   return plan_moves(std::move(standbys), max_move_count,
                     [&](const OwnedAccount& account, const std::string& destination) {

@@ -4,8 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "cluster/directory/labels.h"
-
 namespace tenantdb::cli {
 
 struct OwnedAccount {
@@ -13,7 +11,6 @@ struct OwnedAccount {
   std::string standby;  // Empty without one.
   std::uint64_t disk_bytes = 0;
   std::uint64_t commits_per_second = 0;
-  cluster::Labels required_labels;
 };
 
 struct ServerInventory {
@@ -21,7 +18,6 @@ struct ServerInventory {
   std::uint64_t available_disk_bytes = 0;
   std::vector<OwnedAccount> accounts;
   std::vector<std::string> peers;  // The servers on which it places standbys.
-  cluster::Labels labels;
 };
 
 struct PlannedMove {
@@ -32,9 +28,8 @@ struct PlannedMove {
 
 // Plans at most `max_move_count` moves, each from a heavy server to the lightest one, until every
 // server's weight is within a tenth of the mean or no move helps. An account's weight is the sum of
-// its shares of all accounts, of all disk bytes and of all commits. No account
-// moves twice or to a server without its labels, and no server receives more than half of its
-// available disk space.
+// its shares of all accounts, of all disk bytes and of all commits. No account moves twice, and no
+// server receives more than half of its available disk space.
 std::vector<PlannedMove> plan_rebalance(std::vector<ServerInventory> servers,
                                         std::size_t max_move_count);
 

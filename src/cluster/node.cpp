@@ -54,11 +54,6 @@ class Node::Implementation final : public Membership::Host {
   // Makes `record` the durable label of the owner's copy, if that is here.
   Result<void> save_label(const AccountRecord& record);
   void wake_controllers();
-  // Whether enough servers have the labels that `record` requires.
-  Result<void> check_rule(const AccountRecord& record, TimePoint deadline);
-  // Whether `server` may receive a copy of the account, or its ownership.
-  Result<void> check_destination(const AccountController& controller, const std::string& server,
-                                 TimePoint deadline);
 
   // Repeats `attempt` after directory errors, until `deadline` or stop().
   template <typename Attempt>
@@ -534,11 +529,7 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
       .epoch = Epoch{1},
       .owner = {
           .server = identity.name, .copy_id = key.copy, .incarnation = writer.get_incarnation()}};
-  draft.copy_count = seed.placement.copy_count.value_or(0);
-  draft.required_labels = seed.placement.required_labels.value_or(Labels());
-  TDB_TRY(check_labels(identity.name, identity.labels, draft.required_labels));
-  // A restore must not wait for the servers of further copies.
-  TDB_TRY(seed.fill ? Result<void>() : check_rule(draft, deadline));
+  draft.copy_count = seed.copy_count;
   if (seed.drop_time) {
     // The negative revision orders it by its time, before every drop in this cluster.
     draft.drop = {Revision{seed.drop_time->time_since_epoch().count() - INT64_MAX}, *seed.drop_time,
@@ -571,30 +562,6 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
                                  std::min(deadline, runtime.now() + kStandbyWaitTimeout));
   TDB_TRY(label_result);
   return state.status.record;
-}
-
-Result<void> Node::Implementation::check_rule(const AccountRecord& record, TimePoint deadline) {
-  if (record.required_labels.empty()) {
-    return {};
-  }
-  TDB_ASSIGN(const auto servers,
-             retry_until(deadline, [&] { return registry.list_servers(writer.make_deadline()); }));
-  return check_placement_rule(servers, record.required_labels,
-                              get_copy_count(record, options.copy_count));
-}
-
-Result<void> Node::Implementation::check_destination(const AccountController& controller,
-                                                     const std::string& server,
-                                                     TimePoint deadline) {
-  TDB_ASSIGN(const ServerRecord record, retry_until(deadline, [&] {
-               return registry.get_server(server, writer.make_deadline());
-             }));
-  if (record.draining) {
-    return make_error(ErrorCode::kFailedPrecondition, "the destination is draining: server={}",
-                      server);
-  }
-  return check_labels(server, record.identity.labels,
-                      controller.get_state().status.record.required_labels);
 }
 
 Result<void> Node::Implementation::fill_account(const std::shared_ptr<txn::Account>& account,
@@ -797,7 +764,13 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
         "the server does not serve the account, or is moving it: account={} server={}",
         account_name, destination);
   }
-  TDB_TRY(node.check_destination(*controller, destination, deadline));
+  TDB_ASSIGN(const ServerRecord server, node.retry_until(deadline, [&] {
+    return node.registry.get_server(destination, node.writer.make_deadline());
+  }));
+  if (server.draining) {
+    return make_error(ErrorCode::kFailedPrecondition, "the destination is draining: server={}",
+                      destination);
+  }
   std::ignore =
       node.routes.get_addresses().refresh_address(destination, node.writer.make_deadline());
   TDB_TRY(node.retry_until(deadline, [&] {
@@ -834,23 +807,20 @@ Result<void> Node::move_standby(const std::string& account_name, const std::stri
   Implementation& node = *implementation_;
   TDB_ASSIGN(const auto controller,
              node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
-  TDB_TRY(node.check_destination(*controller, destination, deadline));
-  return node.retry_until(deadline, [&] {
+  return node.retry_until(deadline, [&]() -> Result<void> {
+    TDB_TRY(node.registry.get_server(destination, node.writer.make_deadline()));
     return controller->run_command({Command::Kind::kMoveStandby, destination});
   });
 }
 
-Result<void> Node::set_placement(const std::string& account_name, const PlacementChange& change,
-                                 TimePoint deadline) {
+Result<void> Node::set_copy_count(const std::string& account_name, int copy_count,
+                                  TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_ASSIGN(const auto controller,
              node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
-  AccountRecord record = controller->get_state().status.record;
-  record.copy_count = change.copy_count.value_or(record.copy_count);
-  record.required_labels = change.required_labels.value_or(record.required_labels);
-  TDB_TRY(node.check_rule(record, deadline));
   return node.retry_until(deadline, [&] {
-    return controller->run_command({.kind = Command::Kind::kSetPlacement, .placement = change});
+    return controller->run_command(
+        {.kind = Command::Kind::kSetCopyCount, .copy_count = copy_count});
   });
 }
 
@@ -920,7 +890,6 @@ std::vector<CopyStatus> Node::list_copies() const {
     CopyStatus& copy = copies.emplace_back(controller->get_state().status);
     const std::optional<CopyId> id = find_copy_id(copy.record, implementation_->identity.name);
     copy.lacks_history = id && implementation_->history_fetcher.is_fetching({copy.record.id, *id});
-    copy.lacks_labels = !has_labels(implementation_->identity.labels, copy.record.required_labels);
     if (copy.record.needs_recovery) {
       copy.detail += implementation_->membership.get_head_reports().describe_reports(copy.record);
     }

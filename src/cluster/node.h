@@ -34,7 +34,7 @@ struct AccountSeed {
   std::function<Result<void>(txn::Account&)> fill;
   // If set, the account begins a grace period under its name, which has the form NAME~ID.
   std::optional<WallTime> drop_time;
-  PlacementChange placement;
+  int copy_count = 0;  // As in AccountRecord.
 };
 
 // One server's part in the cluster: it gives each copy in the Store the role that the directory
@@ -110,10 +110,8 @@ class Node {
   // Starts a copy to `destination`, which replaces the standby once it has caught up.
   Result<void> move_standby(const std::string& account_name, const std::string& destination,
                             TimePoint deadline);
-  // Records the change, unless check_placement_rule() fails. The owner then adds, replaces or
-  // retires standbys, and moves the account, by itself.
-  Result<void> set_placement(const std::string& account_name, const PlacementChange& change,
-                             TimePoint deadline);
+  // Records AccountRecord::copy_count. The owner then adds or retires standbys by itself.
+  Result<void> set_copy_count(const std::string& account_name, int copy_count, TimePoint deadline);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
   // The cached address of `server`. Never suspends.

@@ -18,17 +18,11 @@ PeerSelector::PeerSelector(Runtime& runtime, Directory& directory, ServerIdentit
     : runtime_(runtime), registry_(directory), identity_(std::move(identity)), options_(options) {}
 
 Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& excluded_servers,
-                                              bool requires_other_zone, bool requires_member_lists,
-                                              const Labels& required_labels) {
+                                              bool requires_other_zone,
+                                              bool requires_member_lists) {
   const std::lock_guard guard(mutex_);
-  TDB_TRY(refresh_successors(required_labels));
-  const std::vector<ServerRecord> successors = list_successors(required_labels);
-  if (std::ranges::all_of(successors, &ServerRecord::draining)) {
-    if (!required_labels.empty()) {
-      return make_error(ErrorCode::kResourceExhausted,
-                        "no other server with the labels is available: required_labels=[{}]",
-                        format_labels(required_labels));
-    }
+  TDB_TRY(refresh_successors());
+  if (std::ranges::all_of(successors_, &ServerRecord::draining)) {
     return make_error(ErrorCode::kNotFound, "no other server is available: server={}",
                       identity_.name);
   }
@@ -37,7 +31,7 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
                 [&](const auto& entry) { return entry.second + kAvoidanceDuration <= now; });
   const WallTime wall_time = runtime_.get_wall_time();
   for (const Duration avoidance_duration : {kAvoidanceDuration, options_.placement_interval}) {
-    std::vector<ServerRecord> servers = successors;
+    std::vector<ServerRecord> servers = successors_;
     std::erase_if(servers, [&](const ServerRecord& server) TDB_REQUIRES(mutex_) {
       const auto failure = failure_times_.find(server.identity.name);
       return (failure != failure_times_.end() && now < failure->second + avoidance_duration) ||
@@ -65,34 +59,29 @@ void PeerSelector::avoid_server(const std::string& server) {
   failure_times_[server] = runtime_.now();
 }
 
-Result<std::vector<ServerRecord>> PeerSelector::list_peers(const Labels& required_labels) {
+Result<std::vector<ServerRecord>> PeerSelector::list_peers() {
   const std::lock_guard guard(mutex_);
-  TDB_TRY(refresh_successors(required_labels));
-  return select_peers(identity_.zone, list_successors(required_labels), options_.peer_count,
-                      runtime_.get_wall_time());
+  TDB_TRY(refresh_successors());
+  return select_peers(identity_.zone, successors_, options_.peer_count, runtime_.get_wall_time());
 }
 
 std::vector<ServerRecord> PeerSelector::list_witness_peers(
-    const std::vector<std::string>& excluded_servers, const Labels& required_labels) {
+    const std::vector<std::string>& excluded_servers) {
   const std::lock_guard guard(mutex_);
-  std::ignore =
-      refresh_successors(required_labels);  // Commits are waiting, so an earlier list will do.
+  std::ignore = refresh_successors();  // Commits are waiting, so an earlier list will do.
   std::vector<ServerRecord> servers;
-  std::ranges::copy_if(list_successors(required_labels), std::back_inserter(servers),
-                       [&](const ServerRecord& server) {
-                         return server.supports_member_lists &&
-                                std::ranges::count(excluded_servers, server.identity.name) == 0;
-                       });
+  std::ranges::copy_if(successors_, std::back_inserter(servers), [&](const ServerRecord& server) {
+    return server.supports_member_lists &&
+           std::ranges::count(excluded_servers, server.identity.name) == 0;
+  });
   return select_peers(identity_.zone, servers, options_.peer_count, runtime_.get_wall_time());
 }
 
-Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(
-    bool is_urgent, const Labels& required_labels) {
+Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(bool is_urgent) {
   const std::lock_guard guard(mutex_);
-  TDB_TRY(
-      refresh_successors(required_labels, is_urgent ? options_.retry_interval : kCacheDuration));
+  TDB_TRY(refresh_successors(is_urgent ? options_.retry_interval : kCacheDuration));
   std::vector<ServerRecord> servers;
-  std::ranges::copy_if(list_successors(required_labels), std::back_inserter(servers),
+  std::ranges::copy_if(successors_, std::back_inserter(servers),
                        [now = runtime_.get_wall_time()](const ServerRecord& server) {
                          return server.supports_member_lists && accepts_copies(server, now);
                        });
@@ -100,9 +89,8 @@ Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(
 }
 
 Result<StandbyPlacement> PeerSelector::review_standby(const std::string& server,
-                                                      std::size_t link_count,
-                                                      const Labels& required_labels) {
-  TDB_ASSIGN(const std::vector<ServerRecord> peers, list_peers(required_labels));
+                                                      std::size_t link_count) {
+  TDB_ASSIGN(const std::vector<ServerRecord> peers, list_peers());
   const auto is_server = [&](const ServerRecord& peer) { return peer.identity.name == server; };
   const bool is_peer = std::ranges::any_of(peers, is_server);
   if (!peers.empty() && !is_peer && link_count > kMaxLinksPerPeer * options_.peer_count) {
@@ -121,35 +109,19 @@ Result<StandbyPlacement> PeerSelector::review_standby(const std::string& server,
                                                 : StandbyPlacement::kFinal;
 }
 
-std::vector<ServerRecord> PeerSelector::list_successors(const Labels& required_labels) {
-  std::vector<ServerRecord> servers;
-  for (const ServerRecord& server : (required_labels.empty() ? successors_ : whole_ring_).servers) {
-    if (servers.size() < options_.get_successor_count() &&
-        has_labels(server.identity.labels, required_labels)) {
-      servers.push_back(server);
-    }
+Result<void> PeerSelector::refresh_successors(Duration max_age) {
+  if (runtime_.now() < read_time_ + max_age) {
+    return read_result_;
   }
-  return servers;
-}
-
-Result<void> PeerSelector::refresh_successors(const Labels& required_labels, Duration max_age) {
-  Listing& listing = required_labels.empty() ? successors_ : whole_ring_;
-  const std::size_t usual_count = options_.get_successor_count();
-  // A longer listing is kept for longer, so that it adds no more load than the usual one.
-  const std::int64_t age_factor =
-      static_cast<std::int64_t>(std::max<std::size_t>(1, listing.servers.size() / usual_count));
-  if (runtime_.now() < listing.read_time + max_age * age_factor) {
-    return listing.result;
-  }
-  auto servers = registry_.list_ring_successors(
-      identity_.name, required_labels.empty() ? usual_count : SIZE_MAX,
+  auto successors = registry_.list_ring_successors(
+      identity_.name, options_.get_successor_count(),
       runtime_.now() + registry_.get_timeout(options_.directory_timeout));
-  listing.read_time = runtime_.now();
-  if (!servers.ok()) {
-    return listing.result = servers.error();
+  read_time_ = runtime_.now();
+  if (!successors.ok()) {
+    return read_result_ = successors.error();
   }
-  listing.servers = std::move(*servers);
-  return listing.result = {};
+  successors_ = std::move(*successors);
+  return read_result_ = {};
 }
 
 }  // namespace tenantdb::cluster

@@ -16,8 +16,7 @@
 namespace tenantdb::cluster {
 
 // Chooses the servers for this server's standbys, among its successors on the hash ring. It reads a
-// bounded number of registrations, except for an account that requires labels, and only when asked.
-// Thread-safe.
+// bounded number of registrations, and only when asked. Thread-safe.
 class PeerSelector {
  public:
   PeerSelector(Runtime& runtime, Directory& directory, ServerIdentity identity,
@@ -26,48 +25,36 @@ class PeerSelector {
   // Fails with kNotFound if every other server is draining or there is none, with
   // kResourceExhausted if no other server can take a copy now, or with a directory error.
   Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers,
-                                  bool requires_other_zone, bool requires_member_lists = false,
-                                  const Labels& required_labels = {});
+                                  bool requires_other_zone, bool requires_member_lists = false);
   // The servers on which this one places standbys.
-  Result<std::vector<ServerRecord>> list_peers(const Labels& required_labels = {});
+  Result<std::vector<ServerRecord>> list_peers();
   // The same, among those that can hold a witness and are not excluded.
-  std::vector<ServerRecord> list_witness_peers(const std::vector<std::string>& excluded_servers,
-                                               const Labels& required_labels = {});
+  std::vector<ServerRecord> list_witness_peers(const std::vector<std::string>& excluded_servers);
   // Every successor that can hold a witness, in any zone. With `is_urgent`, the registrations are
   // at most ClusterOptions::retry_interval old, and so include a server that has just returned.
-  Result<std::vector<ServerRecord>> list_all_witness_servers(bool is_urgent,
-                                                             const Labels& required_labels = {});
+  Result<std::vector<ServerRecord>> list_all_witness_servers(bool is_urgent);
   // Makes choose_peer() prefer the other servers for a while. If none of them can take a copy,
   // `server` is excluded only for ClusterOptions::placement_interval.
   void avoid_server(const std::string& server);
   // Whether a standby on `server` should be replaced by one on a peer: for a better zone, or
   // because this server replicates to too many servers (`link_count`).
-  Result<StandbyPlacement> review_standby(const std::string& server, std::size_t link_count,
-                                          const Labels& required_labels = {});
+  Result<StandbyPlacement> review_standby(const std::string& server, std::size_t link_count);
 
  private:
   static constexpr Duration kCacheDuration = 1s;
 
-  // Registrations in ring order.
-  struct Listing {
-    std::vector<ServerRecord> servers;  // After a failed read, those of an earlier one.
-    Result<void> result;
-    TimePoint read_time = TimePoint::min();
-  };
-
   // Reads the registrations, unless the last read has ended within `max_age`.
-  Result<void> refresh_successors(const Labels& required_labels, Duration max_age = kCacheDuration)
-      TDB_REQUIRES(mutex_);
-  // Among the servers with `required_labels`.
-  std::vector<ServerRecord> list_successors(const Labels& required_labels) TDB_REQUIRES(mutex_);
+  Result<void> refresh_successors(Duration max_age = kCacheDuration) TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   const Registry registry_;
   const ServerIdentity identity_;
   const ClusterOptions options_;
   Mutex mutex_;  // Held during a read, which its waiters then share.
-  Listing successors_ TDB_GUARDED_BY(mutex_);
-  Listing whole_ring_ TDB_GUARDED_BY(mutex_);  // Servers with a label may be anywhere on it.
+  // In ring order. After a failed read, those of an earlier one.
+  std::vector<ServerRecord> successors_ TDB_GUARDED_BY(mutex_);
+  Result<void> read_result_ TDB_GUARDED_BY(mutex_);
+  TimePoint read_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
   std::map<std::string, TimePoint> failure_times_ TDB_GUARDED_BY(mutex_);
 };
 

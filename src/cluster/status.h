@@ -69,7 +69,6 @@ struct CopyStatus {
   bool serving = false;
   bool is_damaged = false;  // It has tolerated damage, which `detail` describes.
   bool lacks_history = false;
-  bool lacks_labels = false;       // This server lacks one that the account requires.
   bool supplies_history = false;   // Another copy may still need a retired copy's change logs.
   bool has_diverged_copy = false;  // A retired copy has commits that the owner lacks.
   bool has_witness_log = false;    // The latest recovery has added all that the witness held.

@@ -14,19 +14,18 @@ constexpr Duration kPollInterval = 2ms;
 }  // namespace
 
 Result<std::optional<std::string>> WitnessSelector::choose_server(
-    const action::ChooseWitness& request, const Labels& required_labels) {
+    const action::ChooseWitness& request) {
   const bool is_urgent = !request.commits_alone;
   const std::vector<std::string> excluded_servers = list_excluded_servers(request);
   std::vector<std::string> avoided_servers = context_.list_unfit_peers();
   std::ranges::copy(list_servers_in_backoff(), std::back_inserter(avoided_servers));
   std::ranges::copy(excluded_servers, std::back_inserter(avoided_servers));
-  if (auto server = choose_reachable_server(
-          peers_.list_witness_peers(avoided_servers, required_labels), is_urgent)) {
+  if (auto server =
+          choose_reachable_server(peers_.list_witness_peers(avoided_servers), is_urgent)) {
     return server;
   }
   // Any second disk is better than none: a slow one, one in this zone, or one that failed earlier.
-  TDB_ASSIGN(std::vector<ServerRecord> servers,
-             peers_.list_all_witness_servers(is_urgent, required_labels));
+  TDB_ASSIGN(std::vector<ServerRecord> servers, peers_.list_all_witness_servers(is_urgent));
   std::erase_if(servers, [&](const ServerRecord& server) {
     return std::ranges::count(excluded_servers, server.identity.name) != 0;
   });

@@ -19,8 +19,7 @@ class WitnessSelector {
       : context_(context), peers_(peers), links_(links) {}
 
   // nullopt if no eligible server answers. Fails only with a directory error.
-  Result<std::optional<std::string>> choose_server(const action::ChooseWitness& request,
-                                                   const Labels& required_labels);
+  Result<std::optional<std::string>> choose_server(const action::ChooseWitness& request);
   // For a server that answers, but has failed as a member. Other servers are preferred for a time
   // that doubles while it keeps failing. Never suspends.
   void record_failure(const std::string& server);

@@ -27,9 +27,6 @@ void bind_process_settings(Settings& settings, Configuration& configuration) {
                     "Where the server keeps its data. Required, except for a gateway.");
   settings.add_text("zone", configuration.zone,
                     "The failure domain, such as a rack. Standbys are placed in other zones.");
-  settings.add_parsed_list("labels", configuration.labels, cluster::parse_labels,
-                           "KEY=VALUE texts, such as \"region=eu\", that `account placement "
-                           "--require` selects servers by.");
   settings.add_integer("threads", configuration.thread_count, 0, 1024,
                        "The number of event loop threads; 0 selects one for each CPU.");
   settings.add_flag("pin_threads", configuration.pins_threads,

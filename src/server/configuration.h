@@ -32,7 +32,6 @@ struct Configuration {
   std::string path;  // Of its file, if it has one; absolute.
   std::string name;
   std::string zone;
-  cluster::Labels labels;
   std::size_t thread_count = 0;
   bool pins_threads = true;
   // Shortens a move's median stall by about a sixth, and lengthens the move. Off because busy loops

@@ -49,13 +49,6 @@ CopySummary summarize_copies(const std::vector<cluster::CopyStatus>& copies,
           {copy.record.name, copy.is_damaged ? kDamagedProblem : kMissingHistoryProblem,
            "on the standby: " + copy.detail});
     }
-    if (copy.lacks_labels && copy.role != cluster::CopyRole::kRetired) {
-      summary.degraded_accounts.push_back(
-          {copy.record.name, "misplaced",
-           fmt::format("the {}'s server lacks a label: required_labels=[{}]",
-                       cluster::get_role_name(copy.role),
-                       cluster::format_labels(copy.record.required_labels))});
-    }
     if (copy.role != cluster::CopyRole::kOwner) {
       continue;
     }

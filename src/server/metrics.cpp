@@ -237,7 +237,7 @@ std::string format_cluster_metrics(const CopySummary& copies,
     metrics.add_gauge("tenantdb_copies", "Account copies on this server.", count, {{"role", role}});
   }
   for (const char* problem : {"needs_recovery", "not_serving", "damaged", "no_standby",
-                              "too_few_copies", "missing_history", "misplaced"}) {
+                              "too_few_copies", "missing_history"}) {
     metrics.add_gauge(
         "tenantdb_accounts_degraded",
         "Accounts that do not serve here, have a damaged copy here, or lack a copy.",

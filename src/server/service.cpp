@@ -72,8 +72,7 @@ cluster::ServerIdentity make_identity(Runtime& runtime, const Configuration& con
           .hardware_addresses = list_hardware_addresses(configuration.rpc_endpoint),
           .lock_id = configuration.cluster.copy_count == 1
                          ? read_lock_id(runtime, configuration.store.directory)
-                         : "",
-          .labels = configuration.labels};
+                         : ""};
 }
 
 // A stack takes two mappings, and the process aborts if it cannot map one.

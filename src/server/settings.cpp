@@ -225,18 +225,6 @@ void Settings::add_addresses(std::string name, std::vector<std::string>& target,
                        }});
 }
 
-void Settings::add_parsed_list(std::string name, std::vector<std::string>& target,
-                               Result<std::vector<std::string>> (*parse)(std::vector<std::string>),
-                               std::string description) {
-  settings_.push_back({std::move(name), std::move(description), [&target] { return target; },
-                       [&target, parse](const SettingValue& value) -> Result<void> {
-                         TDB_ASSIGN(auto texts,
-                                    get_as<std::vector<std::string>>(value, "a list of strings"));
-                         TDB_ASSIGN(target, parse(std::move(texts)));
-                         return {};
-                       }});
-}
-
 template <typename Quantity>
 void Settings::add_quantity(std::string name, Quantity& target, Quantity minimum,
                             Result<Quantity> (*parse)(std::string_view),

@@ -38,9 +38,6 @@ class Settings {
   // An address, or "" for none.
   void add_address(std::string name, std::string& target, std::string description);
   void add_addresses(std::string name, std::vector<std::string>& target, std::string description);
-  void add_parsed_list(std::string name, std::vector<std::string>& target,
-                       Result<std::vector<std::string>> (*parse)(std::vector<std::string>),
-                       std::string description);
   void add_duration(std::string name, Duration& target, Duration minimum, std::string description);
   void add_byte_count(std::string name, std::uint64_t& target, std::uint64_t minimum,
                       std::string description);

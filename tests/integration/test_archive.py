@@ -431,3 +431,16 @@ def test_running_cluster_restores_an_account_that_has_lost_its_disk(make_cluster
     cluster.run("account", "drop", "acme")
     assert restore_all(cluster, url) == {"acme": "restored", "other": "already_restored"}
     assert (read_ids(cluster, "acme"), read_ids(cluster, "other")) == ([1], [2])
+
+
+def test_restore_all_keeps_the_number_of_copies(make_source, make_cluster, url, directory):
+    source = make_source(1)
+    insert_row(create_shop(source, "acme"), 1)
+    source.run("account", "placement", "acme", "--copies", 3)
+    wait_until(lambda: list(directory.glob("accounts/*/placement-*")))
+    wait_until_archived(source)
+    destroy_cluster(source)
+
+    target = make_cluster(server_count=1)
+    restore_all(target, url)
+    assert target.run_json("account", "placement", "acme")["copy_count"] == 3

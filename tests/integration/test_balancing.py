@@ -1,13 +1,12 @@
 """`rebalance --auto`, and the CPU limit."""
 
 import time
-from collections import Counter
 from functools import partial
 
 import pymysql
 import pytest
 
-from harness import CommandError, query_rows, wait_until
+from harness import CommandError, query_rows
 from harness.background import run_in_background
 from harness.writers import create_counter_account
 

@@ -4,14 +4,11 @@ import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import pymysql
 import pytest
 import toml
 
 from harness import (
     Account, Cluster, CommandError, query_rows, query_value, run_tenantdb, wait_until)
-from harness.admin_port import call_api
-from harness.sql import open_connection
 from harness.writers import create_counter_account
 
 
@@ -30,7 +27,7 @@ def test_audit_log_has_operator_address_and_parameters_but_no_password(make_clus
     cluster.servers[0].restart()
     entries = cluster.run_json("audit", "list", "--since", "1h")["entries"]
     assert [(entry["operation"], entry["server"], entry["parameters"]) for entry in entries] == [
-        ("account/create", "s0", {"password": "(hidden)", "namespace": "", "required_labels": []}),
+        ("account/create", "s0", {"password": "(hidden)", "namespace": ""}),
         ("account/limits", "s0", {"storage_bytes": 1 << 30}),
         ("move/start", "s0", {"destination": "s1"}),
         ("account/password", "s1", {"login": "shop", "password": "(hidden)"}),

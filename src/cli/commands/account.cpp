@@ -18,7 +18,6 @@ struct AccountOptions {
   std::string server;
   std::string login_namespace;
   std::optional<std::string> password;
-  std::vector<std::string> required_labels;
   bool only_placement = false;
   bool accepts_data_loss = false;
 };
@@ -32,8 +31,6 @@ struct ListOptions {
 struct PlacementOptions {
   std::string name;
   std::optional<std::string> copies;
-  std::vector<std::string> required_labels;
-  bool clears_labels = false;
 };
 
 json::object describe_placement(const cluster::AccountRecord& record) {
@@ -48,7 +45,6 @@ json::object describe_placement(const cluster::AccountRecord& record) {
        record.standbys.empty() ? json::value() : json::value(record.standbys.front().server)},
       {"copies", std::move(copies)},
       {"copy_count", record.copy_count > 0 ? json::value(record.copy_count) : json::value()},
-      {"required_labels", encode_texts(record.required_labels)},
       {"witness", record.witness ? json::value(record.witness->location.server) : json::value()},
       {"commits_alone", record.commits_alone},
       {"epoch", to_number(record.epoch)},
@@ -57,15 +53,13 @@ json::object describe_placement(const cluster::AccountRecord& record) {
 
 Result<void> run_create(Context& context, const AccountOptions& options) {
   TDB_TRY(cluster::validate_name("account", options.name));
-  TDB_ASSIGN(const cluster::Labels labels, cluster::parse_labels(options.required_labels));
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const ChosenPassword password, choose_password(options.password));
-  TDB_ASSIGN(const std::string server, cluster->choose_server(options.server, labels));
+  TDB_ASSIGN(const std::string server, cluster->choose_server(options.server));
   TDB_TRY(cluster->call_server(server, {"account/create",
                                         {{"account", options.name},
                                          {"password", password.text},
-                                         {"namespace", options.login_namespace},
-                                         {"required_labels", encode_texts(labels)}}}));
+                                         {"namespace", options.login_namespace}}}));
   json::object result = {{"name", options.name}, {"server", server}};
   std::string text = fmt::format("Created account {} on {}.", options.name, server);
   if (password.is_generated) {
@@ -172,10 +166,6 @@ Result<void> run_list(Context& context, const ListOptions& options) {
 
 Result<void> run_placement(Context& context, const PlacementOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  json::object change;
-  if (options.clears_labels || !options.required_labels.empty()) {
-    change["required_labels"] = encode_texts(options.required_labels);
-  }
   if (options.copies) {
     int copy_count = 0;
     if (options.copies != "default" && (!absl::SimpleAtoi(*options.copies, &copy_count) ||
@@ -184,10 +174,7 @@ Result<void> run_placement(Context& context, const PlacementOptions& options) {
                         "invalid --copies '{}': expected 1 to {}, or default", *options.copies,
                         cluster::kMaxCopyCount);
     }
-    change["copy_count"] = copy_count;
-  }
-  if (!change.empty()) {
-    TDB_TRY(cluster->call_owner(options.name, {"account/placement", change}));
+    TDB_TRY(cluster->call_owner(options.name, {"account/placement", {{"copy_count", copy_count}}}));
   }
   TDB_ASSIGN(const cluster::AccountRecord record, cluster->get_account(options.name));
   std::vector<std::string> servers;
@@ -197,11 +184,8 @@ Result<void> run_placement(Context& context, const PlacementOptions& options) {
   print_result(
       context, describe_placement(record),
       fmt::format(
-          "Account {} is to have {} copies{}, and has complete ones on {}.", record.name,
+          "Account {} is to have {} copies, and has complete ones on {}.", record.name,
           record.copy_count > 0 ? std::to_string(record.copy_count) : "the default number of",
-          record.required_labels.empty()
-              ? ""
-              : " on servers with " + cluster::format_labels(record.required_labels),
           absl::StrJoin(servers, ", ")));
   return {};
 }
@@ -239,8 +223,6 @@ void add_account_commands(Command root) {
                        "The namespace in which its login names are unique");
   create.add_parameter("--password", create_options.password,
                        "By default a line of standard input, or if that is empty a generated one");
-  create.add_parameter("--require", create_options.required_labels,
-                       "A label KEY=VALUE that the server of every copy must have");
 
   Command show = group.add_subcommand("show", "Show an account's placement and databases");
   show.add_flag("--placement", set_account_action(show, run_show).only_placement,
@@ -254,15 +236,9 @@ void add_account_commands(Command root) {
 
   add_drop_commands(group);
   Command placement =
-      group.add_subcommand("placement", "Show or set how many copies an account has, and where");
-  PlacementOptions& placement_options = set_account_action(placement, run_placement);
+      group.add_subcommand("placement", "Show or set the number of an account's copies");
   placement.add_parameter(
-      "--require", placement_options.required_labels,
-      "A label KEY=VALUE that the server of every copy must have; replaces the earlier ones");
-  placement.add_flag("--anywhere", placement_options.clears_labels, "Require no label")
-      .exclude_option("--require");
-  placement.add_parameter(
-      "--copies", placement_options.copies,
+      "--copies", set_account_action(placement, run_placement).copies,
       "1 to 3, or \"default\" for replication.copies; the owner adds or retires standbys");
 
   add_limits_command(group);

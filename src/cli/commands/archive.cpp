@@ -134,8 +134,7 @@ std::string describe_pending_erasure(AccountId account_id) {
 }
 
 Result<void> restore_all_accounts(Context& context, const std::string& url,
-                                  const std::optional<std::string>& time,
-                                  bool ignores_damaged_placement) {
+                                  const std::optional<std::string>& time) {
   TDB_ASSIGN(const ClusterClient* client, context.open_cluster());
   TDB_ASSIGN(const auto servers, client->list_servers());
   if (servers.empty()) {
@@ -143,10 +142,7 @@ Result<void> restore_all_accounts(Context& context, const std::string& url,
   }
   std::vector<Result<json::object>> responses(servers.size(), json::object());
   run_in_parallel(client->get_runtime(), servers.size(), servers.size(), [&](std::size_t index) {
-    json::object parameters{{"url", url},
-                            {"shard_index", index},
-                            {"shard_count", servers.size()},
-                            {"ignores_damaged_placement", ignores_damaged_placement}};
+    json::object parameters{{"url", url}, {"shard_index", index}, {"shard_count", servers.size()}};
     if (time) {
       parameters["to_time"] = *time;
     }

@@ -18,7 +18,6 @@ struct SnapshotOptions {
 
 struct RestoreOptions {
   bool restores_all = false;
-  bool ignores_damaged_placement = false;
   std::string archive_url;
   std::string name;
   std::string snapshot_path;
@@ -138,8 +137,7 @@ Result<json::object> send_restore(const ClusterClient& cluster,
     TDB_ASSIGN(OwnerResponse response, cluster.call_owner(source->name, request));
     return std::move(response.body);
   }
-  TDB_ASSIGN(const std::string server,
-             cluster.choose_server("", find_texts(request.parameters, "required_labels").value()));
+  TDB_ASSIGN(const std::string server, cluster.choose_server(""));
   return cluster.call_server(server, request);
 }
 
@@ -278,8 +276,7 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "--table requires --database");
   }
   if (options.restores_all) {
-    return restore_all_accounts(context, options.archive_url, options.time,
-                                options.ignores_damaged_placement);
+    return restore_all_accounts(context, options.archive_url, options.time);
   }
   TDB_TRY(cluster::validate_name("account", options.name));
   TDB_TRY(validate_password_option(options.password));
@@ -310,8 +307,6 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
       {"source", snapshot.file ? snapshot.manifest.account_name : options.source_name},
       {"has_snapshot", snapshot.file != nullptr},
       {"has_source", source.has_value()},
-      {"required_labels",
-       encode_texts(source ? source->required_labels : snapshot.manifest.required_labels)},
       {"replays", !options.no_replay},
       {"to_sequence", encode_optional(options.sequence)},
       {"to_time", time},
@@ -381,8 +376,6 @@ void add_backup_commands(Command root) {
                         "With --in-place: restore only this database");
   restore.add_parameter("--table", options.table_name, "With --database: restore only this table");
   restore.add_parameter("--archive", options.archive_url, "With --all: the archive's URL");
-  restore.add_flag("--ignore-damaged-placement", options.ignores_damaged_placement,
-                   "With --all: use the default placement where the archived one is damaged");
   restore.add_flag("--all", options.restores_all, "Fill an empty cluster from an archive")
       .exclude_option("--snapshot")
       .exclude_option("--from-account")

@@ -32,15 +32,12 @@ Result<std::vector<ServerInventory>> read_inventories(const ClusterClient& clust
     }
     ServerInventory inventory{servers[index].identity.name,
                               servers[index].load.available_disk_bytes};
-    inventory.labels = servers[index].identity.labels;
     for (const json::value& element : responses[index]->at("copies").as_array()) {
       const json::object& copy = element.as_object();
       if (get_flag(copy, "serving") && !get_flag(copy, "is_moving")) {
         inventory.accounts.push_back(
             {get_text(copy, "account"), find_text(copy, "standby").value_or(""),
-             get_number(copy, "disk_bytes"), get_number(copy, "commits_per_second"),
-
-             find_texts(copy, "required_labels").value_or(cluster::Labels())});
+             get_number(copy, "disk_bytes"), get_number(copy, "commits_per_second")});
       }
     }
     if (peer_responses[index]) {

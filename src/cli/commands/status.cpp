@@ -27,7 +27,6 @@ json::object describe_server(const cluster::ServerRecord& server,
                       {"zone", identity.zone},
                       {"rpc_address", identity.peer_address},
                       {"admin_address", identity.admin_address},
-                      {"labels", encode_texts(identity.labels)},
                       {"draining", server.draining}};
   if (!response) {
     row["state"] = response.has_error(ErrorCode::kTimeout) ? "unresponsive" : "down";
@@ -83,19 +82,17 @@ void print_gateways(const json::array& gateways) {
 }
 
 // By rising severity. An account does not serve from "not_serving" on.
-constexpr std::array<std::string_view, 8> kProblems = {
-    "misplaced", "missing_history", "too_few_copies", "no_standby",
-    "damaged",   "not_serving",     "needs_recovery", "undecided"};
+constexpr std::array<std::string_view, 7> kProblems = {
+    "missing_history", "too_few_copies", "no_standby", "damaged",
+    "not_serving",     "needs_recovery", "undecided"};
 
 std::ptrdiff_t get_severity(std::string_view problem) {
   return std::ranges::find(kProblems, problem) - kProblems.begin();
 }
 
-// Several servers may report on one account. The most severe problem stays, or else the last. A
-// violated rule has a row of its own, since it outlasts the other problems.
+// Several servers may report on one account. The most severe problem stays, or else the last.
 void add_problem(json::object account, DegradedAccounts& accounts) {
-  json::object& entry =
-      accounts[get_text(account, "name") + (account.at("problem") == "misplaced" ? " " : "")];
+  json::object& entry = accounts[get_text(account, "name")];
   if (entry.empty() ||
       get_severity(get_text(account, "problem")) >= get_severity(get_text(entry, "problem"))) {
     entry = std::move(account);
@@ -149,7 +146,7 @@ void print_status_tables(const json::array& servers, json::array degraded_accoun
     return;
   }
   print_line("");
-  print_line(fmt::format("Accounts that do not serve, lack a copy or are misplaced: {}{}", count,
+  print_line(fmt::format("Accounts that do not serve or lack a copy: {}{}", count,
                          count > kMaxPrintedAccounts ? " (--json lists all)" : ""));
   degraded_accounts.resize(std::min(count, kMaxPrintedAccounts));
   for (json::value& account : degraded_accounts) {

@@ -328,7 +328,6 @@ Result<void> CopyInventory::adopt_copy(const std::string& name) {
   if (const auto& known = is_same_account ? existing : best->label.record) {
     record.drop = known->drop;
     record.was_renamed = known->was_renamed;
-    record.required_labels = known->required_labels;
   }
   if (!is_undecided) {
     TDB_TRY(claim_account(writer_, record));

@@ -27,20 +27,6 @@ bool accepts_copies(const ServerRecord& server, WallTime now) {
          server.load.available_disk_bytes > required_bytes;
 }
 
-Result<void> check_placement_rule(std::span<const ServerRecord> servers,
-                                  const Labels& required_labels, std::size_t copy_count) {
-  const std::size_t server_count = std::ranges::count_if(servers, [&](const ServerRecord& server) {
-    return !server.draining && has_labels(server.identity.labels, required_labels);
-  });
-  if (!required_labels.empty() && server_count < std::min(copy_count, servers.size())) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "too few servers that are not draining have the labels: required_labels=[{}] "
-                      "server_count={} copy_count={}",
-                      format_labels(required_labels), server_count, copy_count);
-  }
-  return {};
-}
-
 void remove_unconfirmed_disks(std::vector<ServerRecord>& servers, WallTime now) {
   std::erase_if(servers,
                 [&](const ServerRecord& server) { return now < server.disk.confirmation_time; });
@@ -67,29 +53,6 @@ std::optional<std::string> choose_server(std::span<const ServerRecord> servers, 
     return std::nullopt;
   }
   return servers[chosen - cumulative_weights.begin()].identity.name;
-}
-
-Result<std::string> choose_first_owner(std::vector<ServerRecord> servers,
-                                       const Labels& required_labels, Runtime& runtime,
-                                       absl::FunctionRef<bool(const ServerRecord&)> is_ready) {
-  TDB_TRY(check_placement_rule(servers, required_labels, /*copy_count=*/1));
-  const WallTime now = runtime.get_wall_time();
-  std::erase_if(servers, [&](const ServerRecord& server) {
-    return !has_labels(server.identity.labels, required_labels);
-  });
-  remove_unconfirmed_disks(servers, now);
-  while (const std::optional<std::string> name =
-             choose_server(servers, now, runtime.generate_random())) {
-    const auto server = std::ranges::find(
-        servers, *name, [](const ServerRecord& record) { return record.identity.name; });
-    if (is_ready(*server)) {
-      return *name;
-    }
-    servers.erase(server);
-  }
-  return Error{ErrorCode::kUnavailable,
-               "no server accepts accounts: each is down, draining or short of disk space, or "
-               "has a new disk that `tenantdb drain SERVER --cancel` must confirm"};
 }
 
 std::vector<ServerRecord> select_peers(const std::string& zone,

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -9,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "base/runtime.h"
 #include "base/time.h"
 #include "cluster/directory/records.h"
 
@@ -30,10 +27,6 @@ enum class StandbyPlacement : std::uint8_t {
 
 // Whether `server` is running, is not draining and has disk space for further copies.
 bool accepts_copies(const ServerRecord& server, WallTime now);
-// Fails with kFailedPrecondition unless `copy_count` servers that are not draining have
-// `required_labels`. A cluster with fewer servers than that needs the labels on all of them.
-Result<void> check_placement_rule(std::span<const ServerRecord> servers,
-                                  const Labels& required_labels, std::size_t copy_count);
 // No account's only copy goes to such a disk; see DiskRecord::confirmation_time.
 void remove_unconfirmed_disks(std::vector<ServerRecord>& servers, WallTime now);
 std::string describe_unconfirmed_disk(const std::string& server);
@@ -42,12 +35,6 @@ std::string describe_unconfirmed_disk(const std::string& server);
 // a draw spreads a burst of placements that always taking the best server would concentrate.
 std::optional<std::string> choose_server(std::span<const ServerRecord> servers, WallTime now,
                                          std::uint64_t random);
-
-// The same for a new account. A registration outlives its server by some seconds, so each draw must
-// pass `is_ready`.
-Result<std::string> choose_first_owner(std::vector<ServerRecord> servers,
-                                       const Labels& required_labels, Runtime& runtime,
-                                       absl::FunctionRef<bool(const ServerRecord&)> is_ready);
 
 // The at most `peer_count` servers on which a server in `zone` places standbys: the first of its
 // `ring_successors` that accept copies, in other zones if there are any.

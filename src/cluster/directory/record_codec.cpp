@@ -190,8 +190,6 @@ std::string encode_record(const AccountRecord& record) {
   }
   encode_members(record, message);
   message.set_copy_count(record.copy_count);
-  message.mutable_required_labels()->Assign(record.required_labels.begin(),
-                                            record.required_labels.end());
   for (const CopyLocation& candidate : record.candidates) {
     encode_location(candidate, *message.add_candidates());
   }
@@ -232,7 +230,6 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
   }
   decode_members(message, record);
   record.copy_count = static_cast<int>(message.copy_count());
-  record.required_labels.assign(message.required_labels().begin(), message.required_labels().end());
   for (const wire::CopyLocation& candidate : message.candidates()) {
     record.candidates.push_back(decode_location(candidate));
   }
@@ -285,7 +282,6 @@ std::string encode_record(const ServerRecord& record) {
   message.set_standby_count(record.load.standby_count);
   message.set_commits_per_second(record.load.commits_per_second);
   message.set_draining(record.draining);
-  message.mutable_labels()->Assign(record.identity.labels.begin(), record.identity.labels.end());
   message.set_supports_member_lists(record.supports_member_lists);
   message.set_update_time_us(record.update_time.time_since_epoch().count());
   message.set_directory_term(record.directory_term);
@@ -328,8 +324,7 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                    .hardware_addresses = {message.hardware_addresses().begin(),
                                           message.hardware_addresses().end()},
                    .supports_undrop = message.supports_undrop(),
-                   .lock_id = message.lock_id(),
-                   .labels = {message.labels().begin(), message.labels().end()}},
+                   .lock_id = message.lock_id()},
       .load = {.total_disk_bytes = message.total_disk_bytes(),
                .available_disk_bytes = message.available_disk_bytes(),
                .owner_count = message.owner_count(),

@@ -11,7 +11,6 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "cluster/directory/directory.h"
-#include "cluster/directory/labels.h"
 #include "cluster/epoch.h"
 
 // The typed contents of the directory. docs/directory.md lists the keys. Each `unknown_fields`
@@ -98,7 +97,6 @@ struct AccountRecord {
   Sequence min_owner_sequence{};
   std::optional<MoveRequest> move;
   int copy_count = 0;  // An operator's choice for this account; 0 selects the owner's default.
-  Labels required_labels;
   // The only copy may lack acknowledged commits. It does not serve until an operator accepts it.
   bool needs_recovery = false;
   // A rebuild could not tell which copy is the newest. The record only reserves the name.
@@ -115,12 +113,6 @@ struct AccountRecord {
 
   std::optional<CopyLocation> get_first_standby() const;
   bool operator==(const AccountRecord&) const = default;
-};
-
-// An operator's change to these fields of an AccountRecord. An empty member keeps its value.
-struct PlacementChange {
-  std::optional<int> copy_count;
-  std::optional<Labels> required_labels;
 };
 
 // Orders the versions of one account's record. A hand-over raises the epoch but not the revision.
@@ -196,7 +188,6 @@ struct ServerIdentity {
   // Identifies the kernel's boot and the data directory's lock, which two running processes cannot
   // share. Empty unless the process serves under a ServerLease.
   std::string lock_id;
-  Labels labels;
 };
 
 struct ServerLoad {

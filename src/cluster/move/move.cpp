@@ -119,9 +119,7 @@ std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& 
     return "the destination refuses the account: " + destination.error->message;
   }
   if (destination.feed.is_peer_draining) {
-    return fmt::format(
-        "the destination is draining or stopping, or lacks a required label: server={}",
-        status_.destination);
+    return fmt::format("the destination is draining or stopping: server={}", status_.destination);
   }
   if (destination.has_failed_repeatedly) {
     return describe_copy_failures(*destination.error);

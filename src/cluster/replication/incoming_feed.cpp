@@ -43,8 +43,6 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::AttachRep
   if (!is_closed_) {
     wire::FeedMessage message;
     attach_reply.set_supports_member_lists(true);
-    attach_reply.mutable_labels()->Assign(context_.identity.labels.begin(),
-                                          context_.identity.labels.end());
     *message.mutable_attach_reply() = std::move(attach_reply);
     link_->get_link().send_message(get_id(), std::move(message));
   }

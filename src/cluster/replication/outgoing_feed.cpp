@@ -216,8 +216,6 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
     {
       const std::lock_guard guard(lock_);
       status_.supports_member_lists = message.attach_reply().supports_member_lists();
-      const auto& labels = message.attach_reply().labels();
-      status_.peer_labels.emplace(labels.begin(), labels.end());
     }
     parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
   }

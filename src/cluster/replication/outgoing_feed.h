@@ -23,9 +23,7 @@ struct FeedStatus {
   std::uint64_t backlog_bytes = 0;  // Unapplied on the replica, unless that is a single commit.
   std::uint64_t witness_bytes = 0;  // The size of a witness's log.
   Duration round_trip{};
-  // ReplicaTracker also sets it for a server that lacks one of the account's required labels.
   bool is_peer_draining = false;
-  std::optional<Labels> peer_labels;          // Once the replica has answered.
   bool is_peer_disk_confirmed = false;        // False until the first heartbeat.
   std::optional<bool> supports_member_lists;  // See ServerRecord; once the replica has answered.
   bool has_replay_backlog = false;            // So long that it would delay a failover.

@@ -173,8 +173,6 @@ Result<std::shared_ptr<txn::Account>> AccountController::create_copy(
           return make_error(ErrorCode::kAborted, "the copy is no longer expected: account={}",
                             name_);
         }
-        TDB_TRY(check_labels(context_.get_server(), context_.replication.identity.labels,
-                             machine_.get_record().required_labels));
         TDB_TRY(copies_.create_copy(machine_.get_record(), snapshot_head));
         account = copies_.get_named_copy();
         return {};

@@ -49,8 +49,7 @@ std::optional<CopyId> LocalCopies::choose_recovery_copy(CopyRole role) const {
 }
 
 std::optional<CopyId> LocalCopies::find_reusable_copy(const AccountRecord& record) const {
-  return !named_copy_ && context_.check_admission().ok() &&
-                 has_labels(context_.identity.labels, record.required_labels)
+  return !named_copy_ && context_.check_admission().ok()
              ? retired_copies_.find_reusable_copy(record)
              : std::nullopt;
 }

@@ -107,8 +107,6 @@ void ReplicaTracker::poll_feed() {
   }
   const TimePoint now = context_.now();
   const FeedStatus previous = std::exchange(status_, feed_->get_status());
-  status_.is_peer_draining |=
-      status_.peer_labels && !has_labels(*status_.peer_labels, parameters_.record.required_labels);
   const std::uint64_t copied_bytes = parameters_.progress->copied_bytes;
   supports_member_lists_ = status_.supports_member_lists.value_or(supports_member_lists_);
   witness_bytes_ = std::max(witness_bytes_, status_.witness_bytes);

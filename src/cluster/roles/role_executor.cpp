@@ -166,9 +166,7 @@ Departure RoleExecutor::find_departure() {
   if (replicas_ && copies_.get_replacement_reason() && !get_account().get_statistics().is_open) {
     return Departure::kByFailover;
   }
-  const bool is_draining =
-      context_.replication.is_draining ||
-      !has_labels(context_.replication.identity.labels, machine_.get_record().required_labels);
+  const bool is_draining = context_.replication.is_draining;
   const bool is_urgent =
       has_worse_disk || context_.replication.is_handing_over || copies_.get_replacement_reason();
   if (!replicas_ || !(is_draining || is_urgent)) {
@@ -319,10 +317,9 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
 void RoleExecutor::perform(const action::ChooseServer& action) {
   std::vector<std::string> excluded_servers = context_.replication.list_unfit_peers();
   std::ranges::copy(action.excluded_servers, std::back_inserter(excluded_servers));
-  start_request([&context = context_, excluded_servers, action,
-                 labels = machine_.get_record().required_labels]() -> Event {
+  start_request([&context = context_, excluded_servers, action]() -> Event {
     return [server = context.peers.choose_peer(excluded_servers, action.requires_other_zone,
-                                               action.requires_member_lists, labels)](
+                                               action.requires_member_lists)](
                RoleMachine& machine) { machine.handle_server_choice(server); };
   });
 }
@@ -333,9 +330,8 @@ void RoleExecutor::perform(const action::ChooseWitness& action) {
       !context_.detector.is_peer_lost(action.failed_server, CopyRole::kStandby)) {
     context_.witness_servers.record_failure(action.failed_server);
   }
-  start_request([&context = context_, action,
-                 labels = machine_.get_record().required_labels]() -> Event {
-    return [server = context.witness_servers.choose_server(action, labels)](RoleMachine& machine) {
+  start_request([&context = context_, action]() -> Event {
+    return [server = context.witness_servers.choose_server(action)](RoleMachine& machine) {
       machine.handle_witness_choice(server);
     };
   });
@@ -354,13 +350,12 @@ void RoleExecutor::perform(const action::FetchWitnessLog& action) {
 }
 
 void RoleExecutor::perform(const action::ReviewStandby& action) {
-  start_request(
-      [&context = context_, action, labels = machine_.get_record().required_labels]() -> Event {
-        const Result<StandbyPlacement> result = context.peers.review_standby(
-            action.server, action.is_inherited ? context.links.get_link_count() : 0, labels);
-        return [placement = result.ok() ? *result : StandbyPlacement::kProvisional](
-                   RoleMachine& machine) { machine.handle_standby_review(placement); };
-      });
+  start_request([&context = context_, action]() -> Event {
+    const Result<StandbyPlacement> result = context.peers.review_standby(
+        action.server, action.is_inherited ? context.links.get_link_count() : 0);
+    return [placement = result.ok() ? *result : StandbyPlacement::kProvisional](
+               RoleMachine& machine) { machine.handle_standby_review(placement); };
+  });
 }
 
 void RoleExecutor::perform(const action::SendRecord& action) {

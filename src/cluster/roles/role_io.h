@@ -17,7 +17,7 @@ namespace tenantdb::cluster {
 enum class Departure : std::uint8_t {
   kNone,
   kToStandby,    // Its server is stopping, its disk is degraded, or its copy must be rebuilt.
-  kToAnyServer,  // Its server is draining, or lacks a required label.
+  kToAnyServer,  // Its server is draining.
   kByFailover,   // Its disk is too slow for a cutover.
 };
 
@@ -59,7 +59,7 @@ struct Command {
     kPurge,
     kRecover,
     kRename,
-    kSetPlacement,
+    kSetCopyCount,
     kPromoteRestoredCopy
   };
 
@@ -70,7 +70,7 @@ struct Command {
   std::optional<DropState> expected_drop;
   std::string name;               // For kRename.
   std::optional<DropState> drop;  // For kRename.
-  PlacementChange placement;      // For kSetPlacement.
+  int copy_count = 0;             // For kSetCopyCount; as in AccountRecord.
   CopyLocation witness;           // For kPromoteRestoredCopy.
 };
 

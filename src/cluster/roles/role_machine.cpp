@@ -571,10 +571,9 @@ std::optional<Result<void>> RoleMachine::advance_command() {
                         record_.name);
     }
     write_record(cancel_move(record_), RecordChange::kCommand);
-  } else if (command_->kind == kSetPlacement) {
+  } else if (command_->kind == kSetCopyCount) {
     AccountRecord next = record_;
-    next.copy_count = command_->placement.copy_count.value_or(next.copy_count);
-    next.required_labels = command_->placement.required_labels.value_or(next.required_labels);
+    next.copy_count = command_->copy_count;
     write_record(std::move(next), RecordChange::kCommand);
   } else if (!ownership_) {
     return make_error(ErrorCode::kUnavailable, "the owner does not serve yet: account={}",

@@ -3,7 +3,6 @@
 #include "cluster/directory/registry.h"
 #include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
-#include "server/admin/placement_rule.h"
 #include "server/units.h"
 #include "sql/access/login_namespace.h"
 #include "sql/access/reserved_names.h"
@@ -111,9 +110,7 @@ OperationResult create_account(const ServerParts& server, Request& request) {
                                    login_namespace);
   };
   TDB_TRY(check_directory_initialized(server));
-  TDB_ASSIGN(const cluster::PlacementChange placement, parse_placement(request.get_parameters()));
-  TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + kOperationTimeout,
-                                     {.placement = placement}));
+  TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + kOperationTimeout));
   if (!login_namespace.empty()) {
     TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
   }

@@ -35,7 +35,7 @@ constexpr Operation kOperations[] = {
     {"account/kill", kill_sessions, kAudited},
     {"account/limits", update_account_limits, kAudited},
     {"account/password", set_password, kAudited},
-    {"account/placement", set_placement, kAudited},
+    {"account/placement", set_copy_count, kAudited},
     {"account/record", read_record, kViewer},
     {"account/recover", recover_account, kAudited},
     {"account/repair", repair_account, kAudited},

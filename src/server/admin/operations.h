@@ -34,7 +34,7 @@ OperationResult wait_for_move(const ServerParts& server, Request& request);
 OperationResult cancel_move(const ServerParts& server, Request& request);
 OperationResult list_moves(const ServerParts& server, Request& request);
 OperationResult move_standby(const ServerParts& server, Request& request);
-OperationResult set_placement(const ServerParts& server, Request& request);
+OperationResult set_copy_count(const ServerParts& server, Request& request);
 OperationResult list_peers(const ServerParts& server, Request& request);
 OperationResult set_draining(const ServerParts& server, Request& request);
 OperationResult log_server_removal(const ServerParts& server, Request& request);

@@ -4,8 +4,6 @@
 #include "archive/archiver.h"
 #include "base/log.h"
 #include "base/resources/resource_governor.h"
-#include "cluster/directory/registry.h"
-#include "server/admin/placement_rule.h"
 
 namespace tenantdb::server {
 namespace {
@@ -74,11 +72,15 @@ OperationResult move_standby(const ServerParts& server, Request& request) {
   return json::object();
 }
 
-OperationResult set_placement(const ServerParts& server, Request& request) {
-  const std::string name = get_text(request.get_parameters(), "account");
-  TDB_ASSIGN(const cluster::PlacementChange change, parse_placement(request.get_parameters()));
-  const Result<void> result =
-      server.node.set_placement(name, change, server.runtime.now() + kOperationTimeout);
+OperationResult set_copy_count(const ServerParts& server, Request& request) {
+  const std::uint64_t copy_count = get_number(request.get_parameters(), "copy_count");
+  if (copy_count > cluster::kMaxCopyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "too many copies: copy_count={} maximum={}",
+                      copy_count, cluster::kMaxCopyCount);
+  }
+  const Result<void> result = server.node.set_copy_count(
+      get_text(request.get_parameters(), "account"), static_cast<int>(copy_count),
+      server.runtime.now() + kOperationTimeout);
   if (server.archiver != nullptr) {
     server.archiver->request_refresh();
   }
@@ -121,7 +123,6 @@ OperationResult list_copies(const ServerParts& server, Request& /*request*/) {
                       {"server", server.name},
                       {"role", cluster::get_role_name(copy.role)},
                       {"standby", standby ? json::value(standby->server) : json::value()},
-                      {"required_labels", encode_texts(copy.record.required_labels)},
                       {"is_moving", copy.record.move.has_value()},
                       {"serving", copy.serving},
                       {"supplies_history", copy.supplies_history},

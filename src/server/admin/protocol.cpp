@@ -80,12 +80,6 @@ Error decode_error(std::string_view text) {
           get_text(details->get_object(), "message")};
 }
 
-bool is_transient(const Error& error) {
-  return error.code == ErrorCode::kNotOwner || error.code == ErrorCode::kUnavailable ||
-         error.code == ErrorCode::kTimeout || error.code == ErrorCode::kCancelled ||
-         error.code == ErrorCode::kOutcomeUnknown;
-}
-
 unsigned get_http_status(ErrorCode code) {
   return find_error_kind(&ErrorKind::code, code).http_status;
 }
@@ -97,22 +91,6 @@ std::optional<std::string> find_text(const json::object& object, std::string_vie
 std::optional<std::uint64_t> find_number(const json::object& object, std::string_view key) {
   return find_member(object, key) != nullptr ? std::optional(get_number(object, key))
                                              : std::nullopt;
-}
-
-std::optional<std::vector<std::string>> find_texts(const json::object& object,
-                                                   std::string_view key) {
-  const json::value* value = find_member(object, key);
-  if (value == nullptr) {
-    return std::nullopt;
-  }
-  if (!value->is_array() || !std::ranges::all_of(value->get_array(), &json::value::is_string)) {
-    throw_type_error(key, "an array of strings");
-  }
-  std::vector<std::string> texts;
-  for (const json::value& element : value->get_array()) {
-    texts.emplace_back(element.get_string());
-  }
-  return texts;
 }
 
 std::string get_text(const json::object& object, std::string_view key) {

@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/result.h"
 
@@ -23,8 +22,6 @@ Result<json::object> parse_object(std::string_view text);
 std::string encode_error(const Error& error);
 Error decode_error(std::string_view text);
 unsigned get_http_status(ErrorCode code);
-// Whether a request that failed with `error` may succeed after a restart, a move or a failover.
-bool is_transient(const Error& error);
 
 // The accessors throw std::invalid_argument for a missing member or one of another type. The API
 // server and main() turn that into an error.
@@ -33,17 +30,11 @@ std::uint64_t get_number(const json::object& object, std::string_view key);
 // These treat a missing or null member as absent or false.
 std::optional<std::string> find_text(const json::object& object, std::string_view key);
 std::optional<std::uint64_t> find_number(const json::object& object, std::string_view key);
-std::optional<std::vector<std::string>> find_texts(const json::object& object,
-                                                   std::string_view key);
 bool get_flag(const json::object& object, std::string_view key);
 
 template <typename T>
 json::value encode_optional(const std::optional<T>& value) {
   return value ? json::value(*value) : json::value();
-}
-
-inline json::array encode_texts(const std::vector<std::string>& texts) {
-  return json::array(texts.begin(), texts.end());
 }
 
 // The first byte of each line of "log/read".

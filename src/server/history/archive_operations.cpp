@@ -18,7 +18,7 @@ constexpr std::size_t kRestoreConcurrency = 8;
 OperationResult restore_archived_account(const ServerParts& server, const Request& request,
                                          archive::Repository& repository, const std::string& name,
                                          const archive::ArchivedAccount& source, WallTime time,
-                                         const cluster::PlacementChange& placement,
+
                                          bool is_assigned) {
   const auto existing = cluster::Registry(*server.directory)
                             .get_account(name, server.runtime.now() + kOperationTimeout);
@@ -48,7 +48,7 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
     if (name != archive::remove_drop_suffix(name)) {
       seed.drop_time = source.base ? source.base->upload_time : source.name_time;
     }
-    seed.placement = placement;
+    TDB_ASSIGN(seed.copy_count, archive::read_copy_count(repository, source.placement_key));
     TDB_TRY(server.node.create_account(
         name, [](const auto&) { return Result<void>(); }, server.runtime.now() + 24h, seed));
   }
@@ -59,20 +59,6 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
                       {"state", existing.ok()                               ? "already_restored"
                                 : name != archive::remove_drop_suffix(name) ? "restored_as_dropped"
                                                                             : "restored"}};
-}
-
-// Which server restores an account that requires labels. Without a server that has them, the first
-// one fails, and so reports the account.
-std::string choose_labeled_server(const std::vector<cluster::ServerRecord>& servers,
-                                  const std::string& account_name, const cluster::Labels& labels) {
-  std::vector<std::string> names;
-  for (const cluster::ServerRecord& server : servers) {
-    if (cluster::has_labels(server.identity.labels, labels)) {
-      names.push_back(server.identity.name);
-    }
-  }
-  return names.empty() ? servers.at(0).identity.name
-                       : names[compute_hash64(account_name) % names.size()];
 }
 
 }  // namespace
@@ -138,7 +124,6 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
     // The archive supplies the accounts that an emptied directory has lost.
     TDB_TRY(registry.initialize_directory(server.runtime.now() + kOperationTimeout));
   }
-  TDB_ASSIGN(const auto servers, registry.list_servers(server.runtime.now() + kOperationTimeout));
   std::vector<std::string> names;
   names.reserve(plan.accounts.size());
   for (const auto& [name, source] : plan.accounts) {
@@ -147,29 +132,9 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
   std::vector<OperationResult> results(names.size(), json::object());
   run_in_parallel(server.runtime, names.size(), kRestoreConcurrency, [&](std::size_t index) {
     const std::string& name = names[index];
-    const archive::ArchivedAccount& source = plan.accounts.at(name);
-    auto placement = archive::read_placement(*repository, source.placement_key);
-    bool is_assigned = compute_hash64(name) % shard_count == shard_index;
-    if (archive::is_object_lost(placement)) {
-      if (!is_assigned) {
-        return;
-      }
-      placement = get_flag(parameters, "ignores_damaged_placement")
-                      ? Result<cluster::PlacementChange>(cluster::PlacementChange())
-                      : make_error(ErrorCode::kCorruption,
-                                   "its archived placement is damaged; --ignore-damaged-placement "
-                                   "restores it on any server: {}",
-                                   placement.error().message);
-    }
-    if (!placement.ok()) {
-      results[index] = placement.error();
-      return;
-    }
-    if (const auto& labels = placement->required_labels; labels && !labels->empty()) {
-      is_assigned = choose_labeled_server(servers, name, *labels) == server.name;
-    }
-    results[index] = restore_archived_account(server, request, *repository, name, source, time,
-                                              *placement, is_assigned);
+    results[index] =
+        restore_archived_account(server, request, *repository, name, plan.accounts.at(name), time,
+                                 compute_hash64(name) % shard_count == shard_index);
   });
   json::array accounts;
   json::array problems;

@@ -1,5 +1,4 @@
 #include "archive/restore.h"
-#include "server/admin/placement_rule.h"
 #include "server/history/commit_feed.h"
 #include "server/history/damaged_copy.h"
 #include "server/history/operations.h"
@@ -50,8 +49,7 @@ SnapshotManifest make_manifest(const LocalCopy& copy, const VerifiedSnapshot& sn
           .head = contents.head,
           .time = contents.time,
           .files = snapshot.files->get_files(),
-          .log_damage = snapshot.log_damage,
-          .required_labels = copy.status.record.required_labels};
+          .log_damage = snapshot.log_damage};
 }
 
 class Restore {
@@ -83,7 +81,6 @@ class Restore {
     } else if (archived_snapshot_) {
       seed.snapshot_head = archived_snapshot_->head;
     }
-    TDB_ASSIGN(seed.placement, parse_placement(parameters_));
     TDB_TRY(server_.node.create_account(
         get_text(parameters_, "account"),
         [this](const auto& account) { return replace_logins(*account); },

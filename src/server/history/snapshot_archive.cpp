@@ -57,9 +57,6 @@ std::string encode_manifest(const SnapshotManifest& manifest) {
                       {"time", format_time(manifest.time)},
                       {"databases", manifest.databases},
                       {"files", std::move(files)}};
-  if (!manifest.required_labels.empty()) {
-    object["required_labels"] = encode_texts(manifest.required_labels);
-  }
   if (manifest.log_damage) {
     object["log_damage"] = *manifest.log_damage;
   }
@@ -87,8 +84,6 @@ Result<SnapshotManifest> decode_manifest(std::string_view text) {
       manifest.files.push_back({name, get_number(file.as_object(), "size")});
     }
     manifest.log_damage = find_text(*object, "log_damage");
-    manifest.required_labels =
-        find_texts(*object, "required_labels").value_or(std::vector<std::string>());
     return manifest;
   } catch (const std::logic_error& error) {
     return make_damage_error(error.what());

@@ -24,7 +24,6 @@ struct SnapshotManifest {
   std::vector<txn::SnapshotFile> files;
   // If set, the change logs are omitted because of this error.
   std::optional<std::string> log_damage;
-  std::vector<std::string> required_labels;
 
   std::uint64_t get_total_bytes() const;
 };

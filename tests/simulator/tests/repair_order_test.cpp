@@ -34,7 +34,7 @@ TEST(RepairOrderTest, MostExposedAndThenSmallestAccountIsCopiedFirst) {
       cluster
           .call_node("s0",
                      [&](cluster::Node& node, TimePoint deadline) {
-                       return node.set_placement(account, {3}, deadline);
+                       return node.set_copy_count(account, 3, deadline);
                      })
           .value();
     }

@@ -73,7 +73,7 @@ TEST(ThreeCopiesTest, CopyCountChangesUnderLoad) {
       cluster
           .call_node("s0",
                      [&](cluster::Node& node, TimePoint deadline) {
-                       return node.set_placement("shop", {copy_count}, deadline);
+                       return node.set_copy_count("shop", copy_count, deadline);
                      })
           .value();
       EXPECT_TRUE(wait_until_converged(cluster));
