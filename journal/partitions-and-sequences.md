@@ -1,5 +1,7 @@
 # Partitions, sequences and large files
 
+The features of this entry are not in the product.
+
 Each of these features reuses a mechanism that already survives moves, failovers and restores, so none has a recovery of its own.
 
 ## Partitions

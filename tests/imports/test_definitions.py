@@ -111,7 +111,7 @@ def test_shared_login_blocks_until_it_is_skipped(customer, cluster, source):
 def test_check_of_a_whole_server(cluster, tmp_path):
     statements_by_blocker = {
         "": ["CREATE TABLE t (n INT)", "CREATE VIEW v AS SELECT * FROM t"],
-        "versioned": ["CREATE TABLE t (n INT) WITH SYSTEM VERSIONING"],
+        "partition": ["CREATE TABLE t (n INT) PARTITION BY HASH (n)"],
         "engine CSV": ["CREATE TABLE t (n INT NOT NULL) ENGINE=CSV"],
         "SEQUENCE": ["CREATE SEQUENCE s"],
         "--max-locked-size": ["CREATE TABLE t ENGINE=MyISAM SELECT * FROM seq_1_to_9999"],

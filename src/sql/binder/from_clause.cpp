@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "sql/binder/binders.h"
-#include "sql/binder/partitions.h"
 #include "sql/planner/analyzer.h"
 
 namespace tenantdb::sql {
@@ -201,9 +200,6 @@ NamedTable& FromBinder::bind_named_table(const ast::NamedTable& syntax, const Jo
   if (NamedTable* common_table = binders_.derived_tables.bind_common_table(syntax, join))
     return *common_table;
   const std::uint32_t reference = add_table_reference(syntax.name, syntax.alias, join.access);
-  if (!syntax.partition_names.empty())
-    plan_.tables[reference].selected_leaves =
-        select_partitions(*plan_.tables[reference].definition, syntax.partition_names);
   NamedTable& table = plan_.tables[reference].definition->kind == TableKind::kView
                           ? binders_.derived_tables.bind_view(reference, join)
                           : bind_base_table(reference, syntax.index_hints, join);
@@ -262,20 +258,7 @@ NamedTable& FromBinder::bind_base_table(std::uint32_t reference, ast::List<ast::
   binders_.table_expressions.recompute_virtual_columns(named, source, join.is_nullable);
   named.sources = make_source_set(join.scope.block->join.sources.size() - 1);
   named.is_updatable = is_base;
-  if (!table.selected_leaves.empty())
-    add_conditions(join.nest,
-                   make_partition_filter(bind_partition_leaf(reference, source.first_slot),
-                                         table.selected_leaves));
   return named;
-}
-
-ExpressionPtr FromBinder::bind_partition_leaf(std::uint32_t reference, Slot first_slot) {
-  const TableDefinitionPtr definition = plan_.tables[reference].definition;
-  const NamedTable& table = name_table_columns(reference, first_slot, true);
-  return make_partition_leaf(definition, table.columns, [&](const std::string& text) {
-    return binders_.table_expressions.bind_table_expression(text, *definition,
-                                                            make_relation(table));
-  });
 }
 
 NamedTable& FromBinder::name_table_columns(std::uint32_t reference, Slot first_slot,

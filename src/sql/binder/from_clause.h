@@ -15,9 +15,6 @@ class FromBinder : public ClauseBinder {
   Source& add_source(Source source, const JoinContext& join);
   std::string get_plan_database(std::string_view written_name);
 
-  // `first_slot` is that of the table's row. Requires: the table is partitioned.
-  ExpressionPtr bind_partition_leaf(std::uint32_t reference, Slot first_slot);
-
  private:
   Relation bind_join(const ast::Join& syntax, const JoinContext& join);
   Relation bind_using(const ast::Join& syntax, const Relation& outer, const Relation& inner,

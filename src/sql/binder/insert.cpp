@@ -74,7 +74,6 @@ const NamedTable& InsertBinder::bind_insert_table(const ast::InsertStatement& st
   Scope scope{.block = &block};
   ast::NamedTable name;
   name.name = statement.table;
-  name.partition_names = statement.partition_names;
   const NamedTable& table = binders_.tables.bind_named_table(name, {.scope = scope,
                                                                     .nest = block.join.nest,
                                                                     .lock = state_.default_lock,

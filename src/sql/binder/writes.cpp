@@ -72,8 +72,6 @@ WriteTarget WriteBinder::bind_write_target(std::uint32_t reference, Slot first_s
         target.early_default_columns.push_back(input);
     }
   }
-  if (definition->partitioning.is_partitioned())
-    target.partition_leaf = binders_.tables.bind_partition_leaf(reference, first_slot);
   target.generated_columns = plan_generated_columns(*definition, target);
   return target;
 }

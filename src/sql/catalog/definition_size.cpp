@@ -26,18 +26,8 @@ void check_definition_bytes(std::int64_t byte_count, std::int64_t previous_bytes
 }
 
 std::int64_t estimate_definition_bytes(const TableDefinition& definition) {
-  std::size_t partition_bytes = 0;
-  for (const Partition& partition : definition.partitioning.partitions) {
-    partition_bytes += sizeof(partition) + partition.comment.size() +
-                       partition.subpartition_names.size() * sizeof(std::string);
-    for (const PartitionTuple& tuple : partition.tuples) {
-      partition_bytes += sizeof(tuple) + tuple.key.size();
-      for (const std::string& literal : tuple.literals)
-        partition_bytes += sizeof(std::string) + literal.size();
-    }
-  }
-  std::size_t byte_count = partition_bytes + sizeof(Table) + sizeof(definition) +
-                           definition.comment.size() + definition.view.query_text.size() +
+  std::size_t byte_count = sizeof(Table) + sizeof(definition) + definition.comment.size() +
+                           definition.view.query_text.size() +
                            definition.foreign_keys.size() * sizeof(ForeignKeyDefinition);
   for (const ColumnDefinition& column : definition.columns)
     byte_count += estimate_column_bytes(column);

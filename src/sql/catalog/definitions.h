@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "sql/catalog/partitioning.h"
 #include "sql/catalog/program_definition.h"
 #include "sql/catalog/sequence.h"
 #include "sql/catalog/table_engine.h"
@@ -161,7 +160,6 @@ struct TableDefinition {
   // their expressions since; see mysql/owner/table_migrator.h.
   bool has_unverified_values = false;
 
-  Partitioning partitioning;
   std::optional<SequenceDefinition> sequence;
 
   // Whether stored rows may still hold the values of dropped columns.

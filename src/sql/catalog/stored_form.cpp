@@ -16,7 +16,7 @@ constexpr std::uint32_t kDatabaseFormatVersion = 1;
 // Version 1 is a subset, in which every table's engine is InnoDB.
 constexpr std::uint32_t kTableFormatVersion = 2;
 // Versions 3 and 4 have the same fields. 4 marks what an earlier reader would ignore: triggers,
-// partitions, sequences, spatial types, the current sjis and
+// sequences, spatial types, the current sjis and
 // TableDefinition::requires_current_expressions.
 constexpr std::uint32_t kLatestTableFormatVersion = 4;
 constexpr std::uint32_t kProgramFormatVersion = 1;
@@ -164,58 +164,6 @@ ForeignKeyDefinition decode_foreign_key(const stored::ForeignKey& message,
           .on_update = decode_enumeration(message.on_update(), ReferentialAction::kSetNull)};
 }
 
-void encode_partition_function(const PartitionFunction& function,
-                               stored::PartitionFunction& message) {
-  message.set_method(to_number(function.method));
-  message.set_is_linear(function.is_linear);
-  message.set_expression(function.expression);
-  message.mutable_columns()->Assign(function.columns.begin(), function.columns.end());
-}
-
-PartitionFunction decode_partition_function(const stored::PartitionFunction& message) {
-  return {decode_enumeration(message.method(), PartitionMethod::kKey),
-          message.is_linear(),
-          message.expression(),
-          {message.columns().begin(), message.columns().end()}};
-}
-
-void encode_partitioning(const Partitioning& partitioning, stored::Partitioning& message) {
-  encode_partition_function(partitioning.function, *message.mutable_function());
-  encode_partition_function(partitioning.subfunction, *message.mutable_subfunction());
-  for (const Partition& partition : partitioning.partitions) {
-    stored::Partition& stored_partition = *message.add_partitions();
-    stored_partition.set_name(partition.name);
-    stored_partition.set_comment(partition.comment);
-    for (const PartitionTuple& tuple : partition.tuples) {
-      stored::PartitionTuple& stored_tuple = *stored_partition.add_tuples();
-      stored_tuple.mutable_literals()->Assign(tuple.literals.begin(), tuple.literals.end());
-      stored_tuple.set_key(tuple.key);
-    }
-    stored_partition.mutable_subpartition_names()->Assign(partition.subpartition_names.begin(),
-                                                          partition.subpartition_names.end());
-  }
-  message.set_lists_partitions(partitioning.lists_partitions);
-  message.set_lists_subpartitions(partitioning.lists_subpartitions);
-}
-
-Partitioning decode_partitioning(const stored::Partitioning& message) {
-  Partitioning partitioning{.function = decode_partition_function(message.function()),
-                            .subfunction = decode_partition_function(message.subfunction()),
-                            .lists_partitions = message.lists_partitions(),
-                            .lists_subpartitions = message.lists_subpartitions()};
-  require(partitioning.is_partitioned() != message.partitions().empty(), "partition count");
-  for (const stored::Partition& stored_partition : message.partitions()) {
-    Partition& partition = partitioning.partitions.emplace_back(
-        Partition{stored_partition.name(), stored_partition.comment()});
-    for (const stored::PartitionTuple& tuple : stored_partition.tuples()) {
-      partition.tuples.push_back({{tuple.literals().begin(), tuple.literals().end()}, tuple.key()});
-    }
-    partition.subpartition_names.assign(stored_partition.subpartition_names().begin(),
-                                        stored_partition.subpartition_names().end());
-  }
-  return partitioning;
-}
-
 void encode_sequence(const SequenceDefinition& sequence, stored::SequenceOptions& message) {
   message.set_start(sequence.start);
   message.set_minimum(sequence.minimum);
@@ -260,8 +208,6 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_has_current_sjis(definition.collation->charset == Charset::kSjis);
   message.set_has_verified_values(definition.has_generated_column() &&
                                   !definition.has_unverified_values);
-  if (definition.partitioning.is_partitioned())
-    encode_partitioning(definition.partitioning, *message.mutable_partitioning());
   if (definition.sequence) encode_sequence(*definition.sequence, *message.mutable_sequence());
   message.set_view_query_text(definition.view.query_text);
   message.set_view_has_qualified_columns(definition.view.has_qualified_columns);
@@ -288,8 +234,7 @@ TableDefinition decode_definition(std::string_view bytes) {
                decode_enumeration(message.view_check_option(), CheckOption::kCascaded),
                message.view_has_qualified_columns(), message.view_is_materialized()},
       .has_legacy_expressions = !message.has_current_expressions(),
-      .requires_current_expressions = message.requires_current_expressions(),
-      .partitioning = decode_partitioning(message.partitioning())};
+      .requires_current_expressions = message.requires_current_expressions()};
   for (const stored::Column& column : message.columns()) {
     require(definition.kind != TableKind::kBase || column.field_index() < message.field_count(),
             "field index");
@@ -356,7 +301,7 @@ std::uint32_t select_format_version(const Table& table) {
     return column.type.is_geometry() || column.type.is_address();
   };
   return table.definition->requires_current_expressions || !table.triggers.empty() ||
-                 table.definition->sequence || table.definition->partitioning.is_partitioned() ||
+                 table.definition->sequence ||
                  std::ranges::any_of(table.definition->columns, has_later_type) ||
                  std::ranges::any_of(table.definition->columns, has_current_sjis)
              ? kLatestTableFormatVersion

@@ -12,8 +12,6 @@
 #include "sql/ddl/index_write_order.h"
 #include "sql/ddl/innodb_algorithm.h"
 #include "sql/ddl/names.h"
-#include "sql/ddl/partition_rows.h"
-#include "sql/ddl/partitioning.h"
 #include "sql/ddl/space_builder.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expressions.h"
@@ -58,7 +56,6 @@ class TableAlteration {
   // Returns the number of rows copied.
   std::uint64_t run() {
     edit_definition(claim_new_name());
-    delete_dropped_partitions();
     const bool copies_rows = is_repair_ || requires_copy();
     draft_.definition.has_unverified_values &= !is_repair_;
     if (copies_rows) {
@@ -134,14 +131,6 @@ class TableAlteration {
     if (table_.is_temporary() && draft_.added_foreign_key_count != 0) {
       throw_not_supported("foreign keys of temporary tables");
     }
-    draft_.has_new_expressions |=
-        update_partitioning(context_, draft_.definition, statement_.partition_change);
-    if (draft_.definition.partitioning.is_partitioned() &&
-        (table_.is_temporary() || !table_.child_tables.empty())) {
-      throw_error(table_.is_temporary() ? ErrorNumber::kUnsupportedWithPartitions
-                                        : ErrorNumber::kTableHasForeignKeys,
-                  "A temporary table, or one that a foreign key references, cannot be partitioned");
-    }
     keep_recreated_indexes();
     // It must see which indexes are new, which the next call obscures.
     is_copy_in_mariadb_ =
@@ -156,16 +145,6 @@ class TableAlteration {
       validate_waiting_children(change_, {new_name.database, table_.database}, draft_.definition);
     }
     update_foreign_keys(change_, *old_table_, new_name, draft_);
-  }
-
-  void delete_dropped_partitions() {
-    const ast::PartitionChange* drop = statement_.partition_change;
-    if (drop == nullptr || drop->type != ast::PartitionChange::Type::kDrop) return;
-    std::vector<std::string_view> names;
-    std::ranges::copy_if(drop->names, std::back_inserter(names), [this](std::string_view name) {
-      return old_definition_.partitioning.find_partition(name).has_value();
-    });
-    if (!names.empty()) delete_partition_rows(change_, *old_table_, names);
   }
 
   bool changes_engine() const { return draft_.definition.engine != old_definition_.engine; }
@@ -261,10 +240,6 @@ class TableAlteration {
   }
 
   bool requires_copy() const {
-    // A copy would read the rows that DROP PARTITION has deleted.
-    if (statement_.partition_change != nullptr &&
-        statement_.partition_change->type == ast::PartitionChange::Type::kDrop)
-      return false;
     const TableDefinition& definition = draft_.definition;
     for (std::size_t index = 0; index < definition.columns.size(); ++index) {
       if (!is_column_instant(index)) {
@@ -499,8 +474,7 @@ bool changes_nothing(const ast::AlterTable& statement, const TableDefinition& de
     return false;
   }
   const ast::TableOptions& options = statement.options;
-  return statement.changes.empty() && statement.new_name.name.empty() &&
-         statement.partition_change == nullptr && options.engine.empty() &&
+  return statement.changes.empty() && statement.new_name.name.empty() && options.engine.empty() &&
          options.defaults.character_set.empty() && options.defaults.collation.empty() &&
          !options.defaults.has_default_character_set && !options.defaults.has_default_collation &&
          !options.auto_increment && !options.comment && options.row_format.empty();
@@ -522,27 +496,7 @@ void check_order_columns(SessionContext& context, const ast::AlterTable& stateme
   }
 }
 
-// Returns whether the statement is one that changes only rows.
-bool change_partition_rows(SchemaChange& change, const ast::AlterTable& statement,
-                           const Table& table) {
-  using enum ast::PartitionChange::Type;
-  const ast::PartitionChange* clause = statement.partition_change;
-  if (clause == nullptr ||
-      (clause->type != kDrop && clause->type != kTruncate && clause->type != kExchange))
-    return false;
-  change.get_context().get_session_login().require_table_privileges(
-      table.database_name, table.definition->name, kDropPrivilege);
-  require_partitioned(*table.definition);
-  if (clause->type == kTruncate) delete_partition_rows(change, table, clause->names);
-  if (clause->type == kExchange) exchange_partition(change, table, *clause);
-  return clause->type != kDrop;
-}
-
 bool only_drops_or_renames(const ast::AlterTable& statement) {
-  if (const ast::PartitionChange* clause = statement.partition_change) {
-    return clause->type == ast::PartitionChange::Type::kDrop ||
-           clause->type == ast::PartitionChange::Type::kTruncate;
-  }
   using enum ast::TableChange::Type;
   constexpr std::array kTypes{kDropColumn,     kDropIndex,    kDropForeignKey,
                               kDropConstraint, kRenameColumn, kRenameIndex};
@@ -603,8 +557,7 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
   }
   require_base_table(*table);
   check_order_columns(context, statement, *table->definition);
-  const std::uint64_t row_count = change_partition_rows(change, statement, *table) ||
-                                          changes_nothing(statement, *table->definition)
+  const std::uint64_t row_count = changes_nothing(statement, *table->definition)
                                       ? 0
                                       : TableAlteration(change, statement, std::move(table)).run();
   ExecutionResult result{.affected_rows = row_count,

@@ -4,7 +4,6 @@
 #include "sql/ddl/index_write_order.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/names.h"
-#include "sql/ddl/partitioning.h"
 #include "sql/ddl/statements.h"
 #include "sql/programs/row_collectors.h"
 #include "sql/storage_error.h"
@@ -129,12 +128,6 @@ class TableCreation {
   TableDefinition build_definition(const Database& database) {
     TableDraft draft = statement_.like_table.name.empty() ? edit_definition(database)
                                                           : TableDraft{copy_definition()};
-    if (statement_.is_temporary &&
-        (statement_.partitioning != nullptr || draft.definition.partitioning.is_partitioned())) {
-      throw_error(ErrorNumber::kUnsupportedWithPartitions,
-                  "Partitioned tables do not support CREATE TEMPORARY TABLE");
-    }
-    update_partitioning(context_, draft.definition, statement_.partitioning);
     draft.definition.reset_fields();
     reset_write_positions(draft.definition);
     if (!statement_.is_temporary) {

@@ -39,9 +39,6 @@ std::string find_defect(const TableDefinition& child, const ForeignKeyDefinition
   if (parent == nullptr) {
     return "";
   }
-  if (parent->partitioning.is_partitioned()) {
-    return fmt::format("table '{}' is partitioned", parent->name);
-  }
   const auto parent_columns = find_parent_columns(foreign_key, *parent);
   if (!find_foreign_key_index(*parent, parent_columns)) {
     return fmt::format("no index of '{}' starts with the referenced columns", parent->name);

@@ -58,18 +58,6 @@ class Maintenance {
       add_message("Error", fmt::format("Table '{}' doesn't exist", label));
       return add_message("status", "Operation failed");
     }
-    if (statement_.partition_names) {
-      const Partitioning& partitioning = table->definition->partitioning;
-      std::vector<bool> leaves;
-      if (!partitioning.is_partitioned())
-        return add_message("error",
-                           "Partition management on a not partitioned table is not possible");
-      for (const std::string_view partition_name : *statement_.partition_names) {
-        context_.get_timer().check_interrupt();
-        if (!partitioning.select_leaves(partition_name, leaves))
-          return add_message("error", "Wrong partition name or partition list");
-      }
-    }
     const bool checks =
         is_base_table && (operation_ == Operation::kCheck || operation_ == Operation::kRepair);
     std::vector<TableDefect> defects;

@@ -234,14 +234,6 @@ bool TableEditor::has_changed_input(const std::string& text) const {
 }
 
 void TableEditor::rename_in_expressions() {
-  for (PartitionFunction* function :
-       {&definition_.partitioning.function, &definition_.partitioning.subfunction}) {
-    function->expression = rename_columns(function->expression);
-    for (std::string& name : function->columns) {
-      if (const auto index = find_current_column(original_.find_column(name)))
-        name = definition_.columns[*index].name;
-    }
-  }
   for (CheckDefinition& check : definition_.checks) {
     draft_.has_new_expressions |= has_changed_input(check.expression);
     check.expression = rename_columns(check.expression);

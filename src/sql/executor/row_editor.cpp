@@ -222,29 +222,6 @@ void RowEditor::propagate_generated_id() {
   }
 }
 
-bool RowEditor::check_partition() {
-  if (!target_.partition_leaf) [[likely]]
-    return true;
-  const Value leaf = find_partition_leaf();
-  const std::vector<bool>& selected_leaves =
-      execution_.plan().tables[target_.table].selected_leaves;
-  if (leaf.is_null()) {
-    const Expression& input = *target_.partition_leaf->arguments().front();
-    const Value value = input.evaluate(execution_);
-    report({ErrorNumber::kNoPartitionForRow,
-            fmt::format("Table has no partition for value {}",
-                        table_.definition->partitioning.function.expression.empty()
-                            ? "from column_list"
-                        : value.is_null() ? "NULL"
-                                          : to_text(value, input.type(), execution_))});
-    return false;
-  }
-  if (selected_leaves.empty() || selected_leaves[leaf.as_unsigned()]) return true;
-  report({ErrorNumber::kRowOutsideSelectedPartitions,
-          "Found a row not matching the given partition set"});
-  return false;
-}
-
 bool RowEditor::is_violated(const CheckRule& check) {
   const Value result = check.condition->evaluate(execution_);
   return result.is_null() ? check.is_of_view
@@ -322,7 +299,7 @@ RowEditor::InsertOutcome RowEditor::insert_row(
   InsertOutcome outcome;
   const auto write = [&] {
     outcome.conflict = prepare();
-    if (outcome.conflict || !check_partition()) return false;
+    if (outcome.conflict) return false;
     outcome.conflict = writer_.insert_row(row_, [&](std::uint32_t index) {
       if (foreign_keys_) foreign_keys_->lock_parents(index, {}, row_);
     });
@@ -371,7 +348,7 @@ bool RowEditor::replace_row(const StoredRow& old_row) {
     if (conflict) report(writer_.make_duplicate_error(*conflict, row_));
     return !conflict;
   };
-  if (!complete_updated_row(old_row.values) || !check_partition() ||
+  if (!complete_updated_row(old_row.values) ||
       !write_with_foreign_keys(write, old_row.values, row_))
     return false;
   if (moved_rows_ != nullptr) moved_rows_->record_move(table_, old_row.key, writer_.get_row_key());

@@ -73,8 +73,6 @@ class RowEditor {
   void recompute_generated_columns();
   // Recomputes the columns that read the auto-increment column, after its value is generated.
   void propagate_generated_id();
-  // See WriteTarget::partition_leaf. Requires: the table is partitioned.
-  Value find_partition_leaf() { return target_.partition_leaf->evaluate(execution_); }
   // Returns the first check that the row violates, or null.
   const CheckRule* find_violated_check();
   // Does both. Returns false if IGNORE skips the row for a CHECK.
@@ -112,8 +110,6 @@ class RowEditor {
   bool complete_updated_row(std::span<const Value> old_row);
   void update_generated_column(const GeneratedColumn& generated, std::span<const Value> old_row);
   bool has_changed_input(const Expression& expression, std::span<const Value> old_row) const;
-  // Returns false if IGNORE skips a row that has no partition, or none of those selected.
-  bool check_partition();
   bool is_violated(const CheckRule& check);
   void report_violation(const CheckRule& check);
   void compute_generated_column(const GeneratedColumn& generated);

@@ -9,6 +9,7 @@ namespace {
 using Change = ast::TableChange;
 
 void parse_addition(TokenStream& tokens, TableChanges& changes) {
+  tokens.reject_any({"PARTITION"});
   if (tokens.is_at("SYSTEM", "VERSIONING")) {
     throw_not_supported("ADD SYSTEM VERSIONING");
   }
@@ -31,6 +32,7 @@ void parse_addition(TokenStream& tokens, TableChanges& changes) {
 }
 
 Change parse_removal(TokenStream& tokens) {
+  tokens.reject_any({"PARTITION"});
   if (tokens.accept("PRIMARY", "KEY")) {
     return {.type = Change::Type::kDropIndex, .name = "PRIMARY"};
   }
@@ -114,7 +116,9 @@ bool accept_storage_hint(TokenStream& tokens) {
 }
 
 void parse_alteration(TokenStream& tokens, ast::AlterTable& alter, TableChanges& changes) {
-  tokens.reject_any({"DISCARD", "IMPORT"}, "ALTER TABLE ... ");
+  tokens.reject_any(
+      {"DISCARD", "IMPORT", "REMOVE", "REORGANIZE", "COALESCE", "EXCHANGE", "TRUNCATE"},
+      "ALTER TABLE ... ");
   if (tokens.accept("ADD")) {
     parse_addition(tokens, changes);
   } else if (tokens.accept("DROP")) {
@@ -156,27 +160,18 @@ void parse_execution_options(TokenStream& tokens, ast::AlterTable& alter) {
 
 }  // namespace
 
-ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore, bool is_online) {
+ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore) {
   auto& alter = tokens.create<ast::AlterTable>();
   alter.is_ignore = is_ignore;
   alter.if_exists = accept_if_exists(tokens);
   alter.name = tokens.read_table_name();
   tokens.reject_any({"WAIT", "NOWAIT"}, "DDL with ");
-  if (ast::Statement* maintenance = try_parse_partition_maintenance(tokens, alter.name))
-    return *maintenance;
-  while (try_parse_execution_option(tokens, alter) && tokens.accept(",")) {
-  }
   TableChanges changes;
-  alter.partition_change = try_parse_partition_change(tokens);
-  if (alter.partition_change == nullptr) {
-    if (!tokens.is_at_end() && !tokens.is_at_any({"PARTITION", "REMOVE"})) {
-      do {
-        parse_alteration(tokens, alter, changes);
-      } while (tokens.accept(","));
-    }
-    alter.partition_change = try_parse_partitioning(tokens);
+  if (!tokens.is_at_end()) {
+    do {
+      parse_alteration(tokens, alter, changes);
+    } while (tokens.accept(","));
   }
-  alter.requires_no_lock |= is_online;
   alter.changes = tokens.copy_list(changes);
   return alter;
 }

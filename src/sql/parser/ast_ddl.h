@@ -4,7 +4,6 @@
 #include <optional>
 #include <string_view>
 
-#include "sql/catalog/partitioning.h"
 #include "sql/parser/ast_query.h"
 
 namespace tenantdb::sql::ast {
@@ -123,44 +122,6 @@ struct TableChange {
   CharacterSetClause character_set;
 };
 
-struct PartitionFunction {
-  PartitionMethod method = PartitionMethod::kNone;
-  bool is_linear = false;
-  const Expression* expression = nullptr;
-  List<std::string_view> columns;      // Instead of `expression`.
-  std::optional<std::uint32_t> count;  // PARTITIONS or SUBPARTITIONS
-};
-
-struct PartitionDefinition {
-  std::string_view name;
-  PartitionMethod values_method = PartitionMethod::kNone;  // That of its VALUES or DEFAULT clause.
-  List<ExpressionList> tuples;  // Empty for DEFAULT. A null expression is MAXVALUE.
-  std::string_view comment;
-  List<std::string_view> subpartition_names;
-};
-
-// PARTITION BY, or a clause of ALTER TABLE that concerns partitions.
-struct PartitionChange {
-  enum class Type : std::uint8_t {
-    kDefine,  // `function`, `subfunction`, `definitions`
-    kRemove,
-    kAdd,         // `definitions` or `function.count`
-    kDrop,        // `names`
-    kTruncate,    // `names`, which are empty for ALL
-    kRebuild,     // Likewise.
-    kCoalesce,    // `function.count`
-    kReorganize,  // `names`, `definitions`
-    kExchange,    // `names`, `other_table`
-  };
-  Type type = Type::kDefine;
-  bool is_conditional = false;
-  PartitionFunction function;
-  PartitionFunction subfunction;
-  List<PartitionDefinition> definitions;
-  List<std::string_view> names;
-  TableName other_table;
-};
-
 struct CreateTable : NodeOf<Statement, StatementKind::kCreateTable> {
   TableName name;
   bool is_temporary = false;
@@ -168,7 +129,6 @@ struct CreateTable : NodeOf<Statement, StatementKind::kCreateTable> {
   bool or_replace = false;
   List<TableChange> elements;
   TableOptions options;
-  const PartitionChange* partitioning = nullptr;
   TableName like_table;
   const Query* query = nullptr;
   // What to do with duplicate keys among the rows of `query`.
@@ -190,7 +150,6 @@ struct AlterTable : NodeOf<Statement, StatementKind::kAlterTable> {
   List<TableChange> changes;
   TableOptions options;
   TableName new_name;
-  const PartitionChange* partition_change = nullptr;
   List<std::string_view> order_columns;  // ORDER BY
 };
 
@@ -259,8 +218,6 @@ struct CreateView : NodeOf<Statement, StatementKind::kCreateView> {
 struct MaintainTable : NodeOf<Statement, StatementKind::kMaintainTable> {
   enum class Operation : std::uint8_t { kAnalyze, kCheck, kChecksum, kOptimize, kRepair };
   Operation operation = Operation::kAnalyze;
-  // Set for ALTER TABLE ... ANALYZE PARTITION and its like; empty for ALL.
-  std::optional<List<std::string_view>> partition_names;
   List<TableName> names;
 };
 

@@ -25,7 +25,6 @@ struct NamedTable : NodeOf<TableReference, TableKind::kNamed> {
   TableName name;
   std::string_view alias;
   List<IndexHint> index_hints;
-  List<std::string_view> partition_names;
 };
 
 struct DerivedTable : NodeOf<TableReference, TableKind::kDerived> {
@@ -185,7 +184,6 @@ struct InsertStatement : NodeOf<Statement, StatementKind::kInsert> {
   bool is_replace = false;
   bool is_ignore = false;
   TableName table;
-  List<std::string_view> partition_names;
   List<const Column*> columns;  // Empty for all columns.
   List<ExpressionList> rows;    // Empty if `query` is set. `VALUES ()` is one empty row.
   const Query* query = nullptr;

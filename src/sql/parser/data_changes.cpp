@@ -131,7 +131,7 @@ ast::Statement& parse_load_data(TokenStream& tokens) {
   if (insert.is_ignore) tokens.accept("IGNORE");
   tokens.expect("INTO", "TABLE");
   insert.table = read_used_table(tokens);
-  insert.partition_names = parse_partition_selection(tokens);
+  tokens.reject_any({"PARTITION"});
   if (accept_character_set_keyword(tokens)) file.character_set = tokens.read_name();
   file.format = parse_file_format(tokens);
   if (tokens.accept("(")) {
@@ -149,7 +149,7 @@ ast::Statement& parse_insert(TokenStream& tokens, bool is_replace) {
   insert.is_ignore = !is_replace && tokens.accept("IGNORE");
   tokens.accept("INTO");
   insert.table = read_used_table(tokens);
-  insert.partition_names = parse_partition_selection(tokens);
+  tokens.reject_any({"PARTITION"});
   parse_insert_source(tokens, insert);
   if (!is_replace && tokens.accept("ON")) {
     tokens.expect("DUPLICATE", "KEY", "UPDATE");
@@ -192,8 +192,8 @@ ast::Statement& parse_delete(TokenStream& tokens) {
     deletion.where = parse_where(tokens);
     return deletion;
   }
+  tokens.reject_any({"PARTITION"});
   auto& table = tokens.create<ast::NamedTable>();
-  table.partition_names = parse_partition_selection(tokens);
   table.name = targets.front();
   record_used_table(tokens, table.name);
   deletion.tables = &table;

@@ -73,7 +73,6 @@ ast::Statement& parse_create_table(TokenStream& tokens, bool or_replace, bool is
   while (try_parse_table_option(tokens, create.options)) {
     tokens.accept(",");
   }
-  if (tokens.is_at("PARTITION")) create.partitioning = try_parse_partitioning(tokens);
   create.is_ignore = tokens.accept("IGNORE");
   create.is_replace = !create.is_ignore && tokens.accept("REPLACE");
   if (tokens.accept("AS") || is_at_query(tokens) || tokens.is_at("(")) {
@@ -157,7 +156,9 @@ ast::Statement& parse_alter(TokenStream& tokens) {
   const bool is_ignore = tokens.accept("IGNORE");
   if (is_online || is_ignore || tokens.is_at("TABLE")) {
     tokens.expect("TABLE");
-    return parse_alter_table(tokens, is_ignore, is_online);
+    auto& alter = static_cast<ast::AlterTable&>(parse_alter_table(tokens, is_ignore));
+    alter.requires_no_lock |= is_online;
+    return alter;
   }
   if (tokens.accept_any({"DATABASE", "SCHEMA"})) {
     return parse_alter_database(tokens);

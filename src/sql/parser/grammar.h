@@ -133,19 +133,10 @@ ast::Statement& parse_truncate(TokenStream& tokens);
 ast::Statement& parse_maintenance(TokenStream& tokens, ast::MaintainTable::Operation operation);
 
 // alterations.cpp
-ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore, bool is_online);
+ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore);
 // From [UNIQUE | FULLTEXT | SPATIAL] INDEX.
 ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace);
 ast::Statement& parse_drop_index(TokenStream& tokens);
-
-// partitions.cpp. Each returns nothing, having consumed nothing, if it does not apply.
-// PARTITION (names), after a table's name.
-ast::List<std::string_view> parse_partition_selection(TokenStream& tokens);
-// PARTITION BY or REMOVE PARTITIONING.
-const ast::PartitionChange* try_parse_partitioning(TokenStream& tokens);
-// The clauses of ALTER TABLE that must stand alone.
-const ast::PartitionChange* try_parse_partition_change(TokenStream& tokens);
-ast::Statement* try_parse_partition_maintenance(TokenStream& tokens, const ast::TableName& table);
 
 // sequences.cpp
 ast::DefineSequence& parse_sequence_definition(TokenStream& tokens, bool is_alter);

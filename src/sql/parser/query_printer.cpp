@@ -282,10 +282,6 @@ void TreePrinter::write_named_table(const ast::NamedTable& table) {
       if (is_new) new_names_.push_back(&entry->second);
     }
   }
-  if (!table.partition_names.empty()) {
-    text_ += " PARTITION ";
-    write_names(table.partition_names);
-  }
   const ResolvedNames* names = options_.resolved_names;
   if (!table.alias.empty() || !text_.ends_with(name) ||
       (names != nullptr && names->ambiguous_tables.contains(&table))) {

@@ -385,7 +385,7 @@ bool try_parse_table_option(TokenStream& tokens, ast::TableOptions& options) {
   if (tokens.is_at("WITH", "SYSTEM", "VERSIONING")) {
     throw_not_supported("WITH SYSTEM VERSIONING");
   }
-  tokens.reject_any({"UNION", "CONNECTION", "SEQUENCE"}, "table option ");
+  tokens.reject_any({"PARTITION", "UNION", "CONNECTION", "SEQUENCE"}, "table option ");
   const auto accept_option = [&tokens](std::string_view name) {
     return tokens.accept(name, "=") || tokens.accept(name);
   };

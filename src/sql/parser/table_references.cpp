@@ -41,7 +41,7 @@ const TableReference* parse_named_table(TokenStream& tokens) {
   }
   auto& table = tokens.create<ast::NamedTable>();
   table.name = read_used_table(tokens);
-  table.partition_names = parse_partition_selection(tokens);
+  tokens.reject_any({"PARTITION"});
   if (tokens.is_at("FOR", "SYSTEM_TIME")) {
     throw_not_supported("FOR SYSTEM_TIME");
   }

@@ -31,7 +31,6 @@ struct TableReference {
   ReadLock lock = ReadLock::kNone;
   txn::LockWait wait = txn::LockWait::kWait;
   bool is_in_materialized_table = false;      // By the rules of MariaDB.
-  std::vector<bool> selected_leaves;          // See Partitioning. Empty without a PARTITION clause.
   std::vector<std::uint8_t> column_accesses;  // TableAccess bits, of the columns that are named.
 };
 
@@ -96,7 +95,6 @@ struct WriteTarget {
   std::vector<std::uint32_t> early_default_columns;
   RowDecoder decoder;  // Of all columns.
   std::optional<std::uint32_t> auto_increment_column;
-  ExpressionPtr partition_leaf;  // Null without partitions. It is NULL if the row has none.
 };
 
 struct ColumnAssignment {

@@ -67,8 +67,6 @@ struct StatementFrame {
   // Each table in a view needs the privileges for LOCK TABLES.
   bool checks_lock_privileges = false;
   bool reads_profiles = false;  // SHOW PROFILE and SHOW PROFILES get no profile.
-  // A schema change is running queries of its own, after it has checked its privileges.
-  bool is_preauthorized = false;
   // The statement's conditions replace the last ones, even if it raises none.
   bool has_used_table = false;
   ProgramEnvironment* program = nullptr;  // Null unless the statement is part of one.

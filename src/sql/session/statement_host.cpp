@@ -136,9 +136,7 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
   }
   const bool is_for_update = (access & kAccessForUpdate) != 0 && !is_information_schema(database);
   access &= ~kAccessForUpdate;
-  if (!context_.get_frame().is_preauthorized) {
-    context_.get_session_login().require_query_privileges(scope, database, name, access);
-  }
+  context_.get_session_login().require_query_privileges(scope, database, name, access);
   if (context_.get_frame().checks_lock_privileges && !is_information_schema(database))
       [[unlikely]] {
     context_.get_session_login().require_lock_privileges(scope, database, name);
@@ -160,7 +158,7 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
 void SessionStatementHost::check_column_access(std::string_view database,
                                                const TableReference& table) {
   const Login& login = context_.get_session_login().get_scope_login(table.scope);
-  if (login.object_grants.empty() || context_.get_frame().is_preauthorized) [[likely]]
+  if (login.object_grants.empty()) [[likely]]
     return;
   if (table.scope.is_in_view || context_.find_temporary_table(database, table.name) == nullptr) {
     require_column_privileges(login, database, table);

@@ -10,7 +10,6 @@
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
-#include "sql/show/partition_text.h"
 #include "sql/storage_error.h"
 #include "sql/types/format.h"
 
@@ -64,7 +63,7 @@ class TableFormatter {
       lines.push_back(format_index(index));
     }
     std::vector<ForeignKeyDefinition> foreign_keys = definition_.foreign_keys;
-    std::ranges::stable_sort(foreign_keys, {}, &ForeignKeyDefinition::name);
+    std::ranges::sort(foreign_keys, {}, &ForeignKeyDefinition::name);
     for (const ForeignKeyDefinition& foreign_key : foreign_keys) {
       lines.push_back(format_foreign_key(foreign_key));
     }
@@ -75,7 +74,7 @@ class TableFormatter {
     const bool has_options = !mode_.has(SqlMode::kNoTableOptions) && !mode_.has(SqlMode::kAnsi);
     return fmt::format("CREATE {}TABLE {} (\n  {}\n){}", table_.is_temporary() ? "TEMPORARY " : "",
                        quote_identifier(definition_.name), fmt::join(lines, ",\n  "),
-                       (has_options ? format_options() : "") + format_partitioning(definition_));
+                       has_options ? format_options() : "");
   }
 
  private:
@@ -154,8 +153,7 @@ class TableFormatter {
                  : fmt::format(" ON {} {}", event, get_action_name(action));
     };
     return fmt::format("CONSTRAINT {} FOREIGN KEY ({}) REFERENCES {}{} ({}){}{}",
-                       foreign_key.name.empty() ? "" : quote_identifier(foreign_key.name),
-                       fmt::join(columns, ", "),
+                       quote_identifier(foreign_key.name), fmt::join(columns, ", "),
                        foreign_key.parent_database.empty()
                            ? ""
                            : quote_identifier(foreign_key.parent_database) + '.',

@@ -6,11 +6,8 @@
 #include "sql/catalog/foreign_key_index.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/views.h"
-#include "sql/executor/standalone_editor.h"
 #include "sql/show/information_rows.h"
-#include "sql/show/partition_text.h"
 #include "sql/show/show_create.h"
-#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -98,86 +95,6 @@ std::pair<Cell, Cell> get_maximum_lengths(const Type& type) {
   const std::uint64_t length = type.get_display_length();
   return {length,
           type.is_large_object() ? length : length * get_max_character_bytes(type.get_charset())};
-}
-
-std::string format_create_options(const TableDefinition& definition) {
-  const std::string options =
-      definition.row_format.empty() ? "" : "row_format=" + definition.row_format;
-  return definition.partitioning.is_partitioned()
-             ? options + (options.empty() ? "" : " ") + "partitioned"
-             : options;
-}
-
-// Counts the rows of a small table, and divides those of a large one evenly.
-std::vector<std::uint64_t> count_leaf_rows(SessionContext& context, const Table& table,
-                                           std::uint64_t row_count) {
-  constexpr std::uint64_t kMaxCountedRows = 100'000;
-  const Partitioning& partitioning = table.definition->partitioning;
-  std::vector<std::uint64_t> counts(partitioning.partitions.size() *
-                                    partitioning.count_leaves_per_partition());
-  if (row_count > kMaxCountedRows) {
-    std::ranges::fill(counts, row_count / counts.size());
-    return counts;
-  }
-  const StatementContext statement = context.make_statement_context();
-  TableResolver resolver(statement, {});
-  StandaloneEditor standalone(table, statement, resolver);
-  Execution& execution = standalone.get_execution();
-  const auto cursor = context.get_catalog_transaction().open_cursor(table.get_row_space(), {});
-  while (get_or_throw(cursor->next())) {
-    const RowScope scope(execution);
-    execution.poll();
-    decode_row(cursor->value(), *table.definition, standalone.get_editor().row(), *execution.arena);
-    if (const Value leaf = standalone.get_editor().find_partition_leaf(); !leaf.is_null())
-      ++counts[leaf.as_unsigned()];
-  }
-  return counts;
-}
-
-void add_leaf_rows(const RowOutput& output, const Table& table) {
-  const Partitioning& partitioning = table.definition->partitioning;
-  const PartitionFunction& function = partitioning.function;
-  const PartitionFunction& subfunction = partitioning.subfunction;
-  const TableSizes sizes = get_sizes(output.context, table);
-  const std::vector<std::uint64_t> row_counts =
-      count_leaf_rows(output.context, table, sizes.row_count);
-  const std::size_t leaf_count = partitioning.count_leaves_per_partition();
-  for (std::size_t leaf = 0; leaf < row_counts.size(); ++leaf) {
-    const Partition& partition = partitioning.partitions[leaf / leaf_count];
-    const bool is_subpartition = !partition.subpartition_names.empty();
-    const auto if_subpartition = [is_subpartition](const Cell& cell) {
-      return is_subpartition ? cell : Cell();
-    };
-    const auto get_share = [&](std::uint64_t byte_count) {
-      return byte_count / std::max<std::uint64_t>(sizes.row_count, 1) * row_counts[leaf];
-    };
-    output.add_row(
-        {kCatalogName,
-         table.database_name,
-         table.definition->name,
-         partition.name,
-         is_subpartition ? Cell(partition.subpartition_names[leaf % leaf_count]) : Cell(),
-         leaf / leaf_count + 1,
-         if_subpartition(leaf % leaf_count + 1),
-         format_partition_method(function),
-         if_subpartition(format_partition_method(subfunction)),
-         format_partition_inputs(function),
-         if_subpartition(format_partition_inputs(subfunction)),
-         function.is_hashed() ? Cell() : Cell(format_partition_values(partition, function.method)),
-         row_counts[leaf],
-         sizes.get_average_row_bytes(),
-         get_share(sizes.data_bytes),
-         {},
-         get_share(sizes.index_bytes),
-         0,
-         get_creation_time(output.context, table),
-         {},
-         {},
-         {},
-         partition.comment,
-         "default",
-         {}});
-  }
 }
 
 std::string format_column_privileges(Privileges privileges) {
@@ -271,16 +188,14 @@ void add_table_rows(const RowOutput& output, const Table& table) {
                   {},
                   definition.collation->name,
                   {},
-                  format_create_options(definition),
+                  definition.row_format.empty() ? "" : "row_format=" + definition.row_format,
                   definition.comment,
                   0,
                   "N"});
 }
 
 void add_partition_rows(const RowOutput& output, const Table& table) {
-  if (table.definition->partitioning.is_partitioned()) {
-    add_leaf_rows(output, table);
-  } else if (table.definition->kind == TableKind::kBase) {
+  if (table.definition->kind == TableKind::kBase) {
     const TableSizes sizes = get_sizes(output.context, table);
     output.add_row({kCatalogName,
                     table.database_name,
