@@ -4,7 +4,6 @@
 #include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
 #include "sql/executor/program_host.h"
-#include "sql/executor/sequence_node.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -214,17 +213,6 @@ ExpressionList ExpressionBinder::bind_row(const ast::Expression& expression, Sco
 }
 
 ExpressionPtr ExpressionBinder::bind_call(const ast::Call& call, Scope& scope) {
-  if (call.sequence != nullptr) {
-    using enum SequenceNode::Operation;
-    plan_.changes_sequences |= call.name != "lastval";
-    return std::make_shared<SequenceNode>(
-        call.name == "nextval"   ? kNext
-        : call.name == "lastval" ? kLast
-                                 : kSet,
-        QualifiedName{binders_.tables.get_plan_database(call.sequence->database),
-                      std::string(call.sequence->name)},
-        state_.text.view_scope, state_.allocate_state(), bind_list(call.arguments, scope));
-  }
   if (is_stored_call(call)) return bind_stored_call(call, scope);
   if (call.window != nullptr) return binders_.aggregates.bind_window_call(call, scope);
   if (is_aggregate_name(call.name)) return binders_.aggregates.bind_aggregate(call, scope);

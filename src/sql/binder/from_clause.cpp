@@ -241,7 +241,7 @@ std::uint32_t FromBinder::add_table_reference(const ast::TableName& name, std::s
 NamedTable& FromBinder::bind_base_table(std::uint32_t reference, ast::List<ast::IndexHint> hints,
                                         const JoinContext& join) {
   TableReference& table = plan_.tables[reference];
-  const bool is_base = table.definition->kind == TableKind::kBase && !table.definition->sequence;
+  const bool is_base = table.definition->kind == TableKind::kBase;
   if (is_base) {
     table.lock = join.lock;
     table.wait = join.wait;

@@ -114,7 +114,6 @@ bool is_stored_call(const ast::Call& call) {
   constexpr auto kSyntaxNames = std::to_array<std::string_view>(
       {"case", "case_value", "date_add", "date_sub", "extract", "isfalse", "istrue", "negate",
        "timestampadd", "timestampdiff", "values"});
-  if (call.sequence != nullptr) return false;
   if (call.database) return !call.database->empty() || !is_builtin_function(call.name);
   return call.window == nullptr && !is_builtin_function(call.name) &&
          !is_aggregate_name(call.name) && std::ranges::count(kSyntaxNames, call.name) == 0;

@@ -10,7 +10,6 @@
 
 #include "base/ids.h"
 #include "sql/catalog/program_definition.h"
-#include "sql/catalog/sequence.h"
 #include "sql/catalog/table_engine.h"
 #include "sql/types/type.h"
 #include "txn/space.h"
@@ -159,8 +158,6 @@ struct TableDefinition {
   // An earlier release has stored the generated columns, and they have not been compared with
   // their expressions since; see mysql/owner/table_migrator.h.
   bool has_unverified_values = false;
-
-  std::optional<SequenceDefinition> sequence;
 
   // Whether stored rows may still hold the values of dropped columns.
   bool has_dropped_fields() const { return field_count > columns.size(); }

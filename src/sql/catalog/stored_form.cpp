@@ -16,7 +16,7 @@ constexpr std::uint32_t kDatabaseFormatVersion = 1;
 // Version 1 is a subset, in which every table's engine is InnoDB.
 constexpr std::uint32_t kTableFormatVersion = 2;
 // Versions 3 and 4 have the same fields. 4 marks what an earlier reader would ignore: triggers,
-// sequences, spatial types, the current sjis and
+// spatial types, the current sjis and
 // TableDefinition::requires_current_expressions.
 constexpr std::uint32_t kLatestTableFormatVersion = 4;
 constexpr std::uint32_t kProgramFormatVersion = 1;
@@ -164,22 +164,6 @@ ForeignKeyDefinition decode_foreign_key(const stored::ForeignKey& message,
           .on_update = decode_enumeration(message.on_update(), ReferentialAction::kSetNull)};
 }
 
-void encode_sequence(const SequenceDefinition& sequence, stored::SequenceOptions& message) {
-  message.set_start(sequence.start);
-  message.set_minimum(sequence.minimum);
-  message.set_maximum(sequence.maximum);
-  message.set_increment(sequence.increment);
-  message.set_cache_size(sequence.cache_size);
-  message.set_cycles(sequence.cycles);
-  message.set_first_value(sequence.first_value);
-}
-
-SequenceDefinition decode_sequence(const stored::SequenceOptions& message) {
-  require(message.increment() != 0 && message.minimum() < message.maximum(), "sequence range");
-  return {message.start(),      message.minimum(), message.maximum(),    message.increment(),
-          message.cache_size(), message.cycles(),  message.first_value()};
-}
-
 std::string encode_definition(const TableDefinition& definition) {
   stored::Definition message;
   message.set_name(definition.name);
@@ -208,7 +192,6 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_has_current_sjis(definition.collation->charset == Charset::kSjis);
   message.set_has_verified_values(definition.has_generated_column() &&
                                   !definition.has_unverified_values);
-  if (definition.sequence) encode_sequence(*definition.sequence, *message.mutable_sequence());
   message.set_view_query_text(definition.view.query_text);
   message.set_view_has_qualified_columns(definition.view.has_qualified_columns);
   message.set_view_is_materialized(definition.view.is_materialized);
@@ -249,7 +232,6 @@ TableDefinition decode_definition(std::string_view bytes) {
   for (const stored::Check& check : message.checks()) {
     definition.checks.push_back({check.name(), check.expression()});
   }
-  if (message.has_sequence()) definition.sequence = decode_sequence(message.sequence());
   if (!message.has_current_sjis())
     definition.collation = &get_legacy_collation(*definition.collation);
   definition.has_unverified_values =
@@ -301,7 +283,7 @@ std::uint32_t select_format_version(const Table& table) {
     return column.type.is_geometry() || column.type.is_address();
   };
   return table.definition->requires_current_expressions || !table.triggers.empty() ||
-                 table.definition->sequence ||
+
                  std::ranges::any_of(table.definition->columns, has_later_type) ||
                  std::ranges::any_of(table.definition->columns, has_current_sjis)
              ? kLatestTableFormatVersion

@@ -116,8 +116,6 @@ class TableAlteration {
     if (!table_.triggers.empty() && database.id != table_.database) {
       throw_error(ErrorNumber::kTriggerInWrongDatabase, "Trigger in wrong schema");
     }
-    if (old_definition_.sequence && database.id != table_.database)
-      throw_not_supported("moving a sequence to another database");
     table_.database_name = database.name;
     table_.database = table_.is_temporary() ? table_.database : database.id;
     return name;

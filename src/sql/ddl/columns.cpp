@@ -4,7 +4,6 @@
 #include <array>
 
 #include "sql/binder/column_dependencies.h"
-#include "sql/binder/scope.h"
 #include "sql/ddl/names.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
@@ -14,11 +13,6 @@
 
 namespace tenantdb::sql {
 namespace {
-
-bool is_sequence_call(const ast::Expression& node) {
-  const auto* call = node.try_as<ast::Call>();
-  return call != nullptr && call->sequence != nullptr;
-}
 
 using ast::TypeName;
 
@@ -309,8 +303,7 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
     }
     const bool has_side_effect =
         call->name.ends_with("_lock") || call->name == "release_all_locks" || call->name == "sleep";
-    if (has_side_effect || call->database || (must_be_deterministic && call->sequence) ||
-        (must_be_deterministic && !is_deterministic(*call))) {
+    if (has_side_effect || call->database || (must_be_deterministic && !is_deterministic(*call))) {
       throw_error(ErrorNumber::kExpressionNotAllowed,
                   "Function or expression '{}' cannot be used in a table's definition", node.text);
     }
@@ -322,7 +315,6 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
   return print_expression(
       expression,
       {.literal_charset = context.get_dialect().charset,
-       .default_database = context.get_default_database(),
        .map_column = [](const ast::Column& column) { return std::string(column.name); },
        .inspect = validate_node,
        .cast_charset =
@@ -390,10 +382,6 @@ ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinitio
   column.comment = syntax.comment;
   column.is_invisible = syntax.is_invisible;
   if (syntax.generated_value != nullptr) {
-    if (contains_node(*syntax.generated_value, is_sequence_call)) {
-      throw_error(ErrorNumber::kExpressionNotAllowed, "Generated column '{}' cannot use a sequence",
-                  column.name);
-    }
     column.generated_expression = print_table_expression(context, *syntax.generated_value, false);
     column.is_declared_stored = syntax.is_stored;
   }

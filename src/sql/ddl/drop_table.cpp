@@ -14,20 +14,13 @@ namespace {
 
 TablePtr find_table_to_drop(SchemaChange& change, const ast::DropTable& statement,
                             const QualifiedName& name) {
-  TablePtr table =
-      statement.is_view || statement.is_sequence ? nullptr : change.find_temporary_table(name);
+  TablePtr table = statement.is_view ? nullptr : change.find_temporary_table(name);
   if (table != nullptr || statement.is_temporary) {
     return table;
   }
   change.get_context().get_session_login().require_table_privileges(name.database, name.name,
                                                                     kDropPrivilege);
   table = change.lock_target(name);
-  if (table != nullptr && statement.is_sequence && !table->definition->sequence) {
-    if (!statement.if_exists)
-      throw_error(ErrorNumber::kDroppedTableNotSequence, "'{}.{}' is not a SEQUENCE", name.database,
-                  name.name);
-    return nullptr;
-  }
   if (table == nullptr || (table->definition->kind == TableKind::kView) == statement.is_view) {
     return table;
   }
@@ -70,15 +63,11 @@ void drop_tables(SessionContext& context, const ast::DropTable& statement) {
     change.transfer_table_locks(*table, nullptr);
   }
   if (!missing_names.empty()) {
-    context.report_failure(statement.if_exists,
-                           statement.is_view       ? ErrorNumber::kUnknownView
-                           : statement.is_sequence ? ErrorNumber::kUnknownSequence
-                                                   : ErrorNumber::kUnknownTable,
-                           fmt::format("Unknown {} '{}'",
-                                       statement.is_view       ? "VIEW:"
-                                       : statement.is_sequence ? "SEQUENCE:"
-                                                               : "table",
-                                       fmt::join(missing_names, ",")));
+    context.report_failure(
+        statement.if_exists,
+        statement.is_view ? ErrorNumber::kUnknownView : ErrorNumber::kUnknownTable,
+        fmt::format("Unknown {} '{}'", statement.is_view ? "VIEW:" : "table",
+                    fmt::join(missing_names, ",")));
   }
   const StorageExemption exemption(context.get_transactions());
   change.commit();
@@ -91,7 +80,6 @@ void truncate_table(SessionContext& context, const ast::TruncateTable& statement
   if (old_table->definition->kind != TableKind::kBase) {
     throw_no_such_table(name);
   }
-  require_base_table(*old_table);
   for (const QualifiedName& child : old_table->child_tables) {
     if (child != name && context.get_variables().checks_foreign_keys) {
       throw_error(ErrorNumber::kTruncateReferencedTable,

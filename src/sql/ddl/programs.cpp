@@ -83,7 +83,7 @@ void alter_routine(SessionContext& context, const ast::DefineProgram& statement)
 void drop_routine(SessionContext& context, const ast::DropProgram& statement) {
   SchemaChange change(context, statement);
   const auto [database, routine] =
-      lock_routine_to_change(change, statement.program_kind, statement.name, statement.if_exists);
+      lock_routine_to_change(change, *statement.program_kind, statement.name, statement.if_exists);
   if (routine) {
     change.get_store().erase_program(database->id, routine->kind, routine->name);
     remove_routine_grants(change.get_transaction(), routine->kind, {database->name, routine->name});
@@ -149,7 +149,12 @@ void define_program(SessionContext& context, const ast::DefineProgram& statement
 }
 
 void drop_program(SessionContext& context, const ast::DropProgram& statement) {
-  if (statement.program_kind == ProgramKind::kTrigger) {
+  if (!statement.program_kind) {
+    const QualifiedName name = context.resolve_table(statement.name);
+    context.get_transactions().isolate_statement();
+    context.report_failure(statement.if_exists, ErrorNumber::kUnknownSequence,
+                           fmt::format("SEQUENCE {}.{} does not exist", name.database, name.name));
+  } else if (statement.program_kind == ProgramKind::kTrigger) {
     drop_trigger(context, statement);
   } else if (statement.program_kind == ProgramKind::kEvent) {
     drop_event(context, statement);

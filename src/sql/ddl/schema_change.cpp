@@ -62,11 +62,6 @@ void throw_repeated_table(const QualifiedName& name) {
 }
 
 void require_base_table(const Table& table) {
-  if (table.definition->sequence) {
-    throw_error(ErrorNumber::kUnsupportedByEngine,
-                "Storage engine SEQUENCE of the table `{}`.`{}` doesn't have this option",
-                table.database_name, table.definition->name);
-  }
   if (!is_base_table(&table)) {
     throw_error(ErrorNumber::kWrongObjectType, "'{}.{}' is not of type 'BASE TABLE'",
                 table.database_name, table.definition->name);

@@ -31,7 +31,6 @@ void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
 // Clears TableDefinition::has_unverified_values, and changes no row.
 void mark_values_verified(SessionContext& context, const ast::MaintainTable& statement,
                           const QualifiedName& name);
-void define_sequence(SessionContext& context, const ast::DefineSequence& statement);
 void rename_tables(SessionContext& context, const ast::RenameTable& statement);
 
 // drop_table.cpp

@@ -153,10 +153,9 @@ void select_into_variables(const SelectPlan& select, Execution& execution,
 }
 
 bool calls_function_with_effects(const Plan& plan, const StatementContext& context) {
-  return plan.changes_sequences ||
-         std::ranges::any_of(plan.functions, [&](const FunctionReference& function) {
-           return function.signature.has_side_effects || context.locks_plain_reads;
-         });
+  return std::ranges::any_of(plan.functions, [&](const FunctionReference& function) {
+    return function.signature.has_side_effects || context.locks_plain_reads;
+  });
 }
 
 bool is_assigned(const Plan& plan) {

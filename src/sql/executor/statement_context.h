@@ -24,7 +24,6 @@ enum TableAccess : std::uint8_t {
   kAccessUpdate = 4,
   kAccessDelete = 8,
   kAccessForUpdate = 16,  // Only for check_table_access(). It needs no privilege.
-  kAccessSequence = 32,   // Likewise. LOCK TABLES need not cover a sequence.
 
 };
 

@@ -30,10 +30,9 @@ class LiteralExpression final : public Expression {
 
 // Built-in functions of MariaDB or MySQL that are error 1235, where an unknown name is 1305.
 constexpr std::string_view kUnsupportedFunctions =
-    " add_months benchmark chr crc32c decode des_decrypt des_encrypt"
-    " encode extractvalue json_normalize"
-    " load_file name_const natural_sort_key old_password"
-    " sformat to_char updatexml uuid_short"
+    " add_months benchmark chr crc32c decode des_decrypt des_encrypt encode"
+    " extractvalue json_normalize lastval load_file name_const natural_sort_key"
+    " nextval old_password setval sformat to_char updatexml uuid_short"
     " weight_string ";
 
 [[noreturn]] void throw_unknown_function(const std::string& name) {

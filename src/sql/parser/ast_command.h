@@ -57,7 +57,6 @@ struct Show : NodeOf<Statement, StatementKind::kShow> {
     kColumns,
     kCreateDatabase,
     kCreateProgram,
-    kCreateSequence,
     kCreateTable,
     kCreateUser,
     kCreateView,

@@ -153,30 +153,10 @@ struct AlterTable : NodeOf<Statement, StatementKind::kAlterTable> {
   List<std::string_view> order_columns;  // ORDER BY
 };
 
-// CREATE or ALTER SEQUENCE. An absent option keeps its value.
-struct DefineSequence : NodeOf<Statement, StatementKind::kDefineSequence> {
-  // Without a number, it is NO MINVALUE, NO MAXVALUE, or RESTART at the start.
-  using Bound = std::optional<std::int64_t>;
-
-  TableName name;
-  bool is_alter = false;
-  bool or_replace = false;
-  bool is_conditional = false;
-  std::optional<std::int64_t> start;
-  std::optional<std::int64_t> increment;
-  std::optional<Bound> minimum;
-  std::optional<Bound> maximum;
-  std::optional<Bound> restart;
-  std::optional<std::int64_t> cache_size;
-  std::optional<bool> cycles;
-  TableOptions options;
-};
-
-// Also DROP VIEW and DROP SEQUENCE.
+// Also DROP VIEW.
 struct DropTable : NodeOf<Statement, StatementKind::kDropTable> {
   List<TableName> names;
   bool is_view = false;
-  bool is_sequence = false;
   bool is_temporary = false;
   bool if_exists = false;
 };

@@ -227,7 +227,6 @@ struct Call : NodeOf<Expression, ExpressionKind::kCall> {
   bool has_binary_separator = false;  // A hexadecimal literal. Any other is in UTF-8.
   Limit limit;
   const Window* window = nullptr;
-  const TableName* sequence = nullptr;  // Of nextval, lastval and setval.
 };
 
 // CAST, CONVERT and the BINARY operator. CONVERT(a USING c) is CAST(a AS CHAR CHARACTER SET c).

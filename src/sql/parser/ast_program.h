@@ -148,7 +148,7 @@ struct DefineProgram : NodeOf<Statement, StatementKind::kDefineProgram> {
 };
 
 struct DropProgram : NodeOf<Statement, StatementKind::kDropProgram> {
-  ProgramKind program_kind = ProgramKind::kProcedure;
+  std::optional<ProgramKind> program_kind;  // Absent for a sequence, which cannot exist.
   TableName name;
   bool if_exists = false;
 };

@@ -57,7 +57,6 @@ enum class StatementKind : std::uint8_t {
   kTruncateTable,
   kCreateView,
   kMaintainTable,
-  kDefineSequence,
   // ast_command.h
   kEmpty,
   kUse,

@@ -11,7 +11,7 @@ ast::List<ast::TableName> parse_table_names(TokenStream& tokens) {
 }
 
 [[noreturn]] void reject_object_type(TokenStream& tokens, std::string_view verb) {
-  tokens.reject_any({"AGGREGATE", "PACKAGE", "ROLE", "SERVER", "TABLESPACE"}, verb);
+  tokens.reject_any({"AGGREGATE", "PACKAGE", "SEQUENCE", "ROLE", "SERVER", "TABLESPACE"}, verb);
   tokens.throw_syntax_error();
 }
 
@@ -127,12 +127,6 @@ ast::Statement& parse_create(TokenStream& tokens) {
   if (is_temporary || tokens.accept("TABLE")) {
     return parse_create_table(tokens, or_replace, is_temporary);
   }
-  if (tokens.is_at("TEMPORARY", "SEQUENCE")) throw_not_supported("temporary sequences");
-  if (tokens.accept("SEQUENCE")) {
-    ast::DefineSequence& sequence = parse_sequence_definition(tokens, false);
-    sequence.or_replace = or_replace;
-    return sequence;
-  }
   if (tokens.accept_any({"DATABASE", "SCHEMA"})) {
     return parse_create_database(tokens, or_replace);
   }
@@ -162,9 +156,6 @@ ast::Statement& parse_alter(TokenStream& tokens) {
   }
   if (tokens.accept_any({"DATABASE", "SCHEMA"})) {
     return parse_alter_database(tokens);
-  }
-  if (tokens.accept("SEQUENCE")) {
-    return parse_sequence_definition(tokens, true);
   }
   if (tokens.accept("USER")) {
     return parse_alter_user(tokens);
@@ -197,8 +188,7 @@ ast::Statement& parse_drop(TokenStream& tokens) {
   auto& drop = tokens.create<ast::DropTable>();
   drop.is_temporary = tokens.accept("TEMPORARY");
   drop.is_view = !drop.is_temporary && tokens.accept("VIEW");
-  drop.is_sequence = !drop.is_view && tokens.accept("SEQUENCE");
-  if (!drop.is_view && !drop.is_sequence && !tokens.accept_any({"TABLE", "TABLES"})) {
+  if (!drop.is_view && !tokens.accept_any({"TABLE", "TABLES"})) {
     reject_object_type(tokens, "DROP ");
   }
   drop.if_exists = accept_if_exists(tokens);

@@ -310,18 +310,6 @@ bool TreePrinter::try_write_keyword_call(const ast::Call& call) {
 }
 
 void TreePrinter::write_call(const ast::Call& call) {
-  if (const ast::TableName* sequence = call.sequence) {
-    text_ += fmt::format("{}(", call.name);
-    write_qualifier(
-        {sequence->database.empty() ? options_.default_database : sequence->database, {}});
-    text_ += quote_identifier(sequence->name);
-    for (const ast::Expression* argument : call.arguments) {
-      text_ += ',';
-      write_expression(*argument);
-    }
-    text_ += ')';
-    return;
-  }
   if (call.database || (options_.is_stored_call && options_.is_stored_call(call))) {
     const std::string_view database = call.database.value_or("");
     write_qualifier({database.empty() ? options_.default_database : database, {}});

@@ -408,7 +408,6 @@ const ast::Window* parse_window(TokenStream& tokens) {
 }
 
 const Expression* try_parse_function(TokenStream& tokens) {
-  if (const ast::Expression* call = try_parse_sequence_call(tokens)) return call;
   const char* const start = tokens.get_position();
   if (tokens.get_token().type != TokenType::kWord) {
     return nullptr;

@@ -138,11 +138,6 @@ ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore);
 ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace);
 ast::Statement& parse_drop_index(TokenStream& tokens);
 
-// sequences.cpp
-ast::DefineSequence& parse_sequence_definition(TokenStream& tokens, bool is_alter);
-// Returns null, having consumed nothing, unless a function of a sequence is next.
-const ast::Expression* try_parse_sequence_call(TokenStream& tokens);
-
 // access_control.cpp
 ast::UserName parse_user_name(TokenStream& tokens);
 ast::Statement& parse_create_user(TokenStream& tokens, bool or_replace);

@@ -236,12 +236,13 @@ ast::DefineProgram* try_parse_program_definition(TokenStream& tokens, bool is_al
 
 ast::Statement* try_parse_drop_program(TokenStream& tokens) {
   const std::optional<ProgramKind> kind = accept_program_keyword(tokens);
-  if (!kind) {
+  if (kind) {
+    reject_routine_change_in_program(tokens, *kind);
+  } else if (!tokens.accept("SEQUENCE")) {
     return nullptr;
   }
-  reject_routine_change_in_program(tokens, *kind);
   auto& drop = tokens.create<ast::DropProgram>();
-  drop.program_kind = *kind;
+  drop.program_kind = kind;
   drop.if_exists = accept_if_exists(tokens);
   drop.name = tokens.read_table_name();
   return &drop;

@@ -28,11 +28,9 @@ void parse_show_create(TokenStream& tokens, ast::Show& show) {
     show.program_kind = kind;
     show.table = tokens.read_table_name();
   } else {
-    tokens.reject_any({"PACKAGE"}, "SHOW CREATE ");
-    show.type = tokens.is_at("VIEW")       ? Type::kCreateView
-                : tokens.is_at("SEQUENCE") ? Type::kCreateSequence
-                                           : Type::kCreateTable;
-    tokens.expect_any({"TABLE", "VIEW", "SEQUENCE"});
+    tokens.reject_any({"PACKAGE", "SEQUENCE"}, "SHOW CREATE ");
+    show.type = tokens.is_at("VIEW") ? Type::kCreateView : Type::kCreateTable;
+    tokens.expect_any({"TABLE", "VIEW"});
     show.table = tokens.read_table_name();
   }
 }

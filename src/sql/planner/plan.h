@@ -185,7 +185,6 @@ struct Plan {
   bool is_cacheable = true;
   // A move can interrupt such a statement until its end, so its rows must not be sent earlier.
   bool changes_named_locks = false;
-  bool changes_sequences = false;
   std::optional<std::uint32_t> lock_timeout_seconds;  // FOR UPDATE WAIT n
   // Unless empty, the plan applies only to sessions in this database.
   std::string session_database;

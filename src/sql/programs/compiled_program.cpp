@@ -33,8 +33,7 @@ bool reads_statement_inputs(const ast::Expression& node) {
 bool needs_statement(const ast::Expression& node) {
   using enum ast::ExpressionKind;
   if (const auto* call = node.try_as<ast::Call>()) {
-    return is_stored_call(*call) || call->sequence != nullptr ||
-           std::ranges::count(kSessionFunctions, call->name) != 0 ||
+    return is_stored_call(*call) || std::ranges::count(kSessionFunctions, call->name) != 0 ||
            (call->name == "last_insert_id" && !call->arguments.empty());
   }
   return std::ranges::count(std::array{kLiteral, kProgramVariable, kCast, kCollate, kRow},

@@ -141,8 +141,7 @@ class ProgramCache::DependencySearch {
     };
     has_side_effects_ |= syntax.has_side_effects;
     for (const ast::Call* call : syntax.function_calls) {
-      has_side_effects_ |=
-          changes_named_locks(*call) || (call->sequence && call->name != "lastval");
+      has_side_effects_ |= changes_named_locks(*call);
       if (is_stored_call(*call)) {
         add_routine(ProgramKind::kFunction, qualify(call->database.value_or(""), call->name));
       }

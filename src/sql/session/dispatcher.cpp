@@ -402,8 +402,6 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
       return;
     case Kind::kDropTable:
       return drop_tables(context_, statement.as<ast::DropTable>());
-    case Kind::kDefineSequence:
-      return define_sequence(context_, statement.as<ast::DefineSequence>());
     case Kind::kDefineProgram:
       return define_program(context_, statement.as<ast::DefineProgram>());
     case Kind::kDropProgram:

@@ -7,7 +7,6 @@
 #include "sql/session/session_context.h"
 #include "sql/show/information_schema.h"
 #include "sql/show/system_tables.h"
-#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -113,8 +112,6 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
     return;
   }
   context_.get_frame().has_used_table = true;
-  const bool is_sequence = (access & kAccessSequence) != 0;
-  access &= ~kAccessSequence;
   if (is_system_database(context_, database)) [[unlikely]] {
     return require_system_table_access(context_, name, access & ~kAccessForUpdate);
   }
@@ -149,8 +146,8 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
   }
   // MariaDB's LOCK TABLES also locks the tables of triggers and functions. Here they take row
   // locks.
-  if (!context_.get_settings().table_locks.empty() && !is_sequence &&
-      !is_information_schema(database) && !context_.get_transactions().is_nested()) [[unlikely]] {
+  if (!context_.get_settings().table_locks.empty() && !is_information_schema(database) &&
+      !context_.get_transactions().is_nested()) [[unlikely]] {
     check_table_lock(database, name, alias, access);
   }
 }
@@ -180,16 +177,6 @@ void SessionStatementHost::migrate_table(const Table& table) {
 void SessionStatementHost::scan_virtual_table(
     const Table& table, std::span<const VirtualTableFilter> filters,
     absl::FunctionRef<void(std::span<const Value>)> consume) {
-  if (const std::optional<SequenceDefinition>& sequence = table.definition->sequence) {
-    const auto next = sequence->get_next_position(
-        get_or_throw(get_transaction().get_counter(table.get_row_space())));
-    return consume(std::array{
-        Value::from_integer(next.value), Value::from_integer(sequence->minimum),
-        Value::from_integer(sequence->maximum), Value::from_integer(sequence->start),
-        Value::from_integer(sequence->increment), Value::from_unsigned(sequence->cache_size),
-        Value::from_unsigned(sequence->cycles ? 1 : 0),
-        Value::from_integer(static_cast<std::int64_t>(next.cycle_count))});
-  }
   std::vector<Value> values;
   const auto consume_row = [&values, consume](std::span<const Cell> row) {
     values.resize(row.size());

@@ -40,7 +40,6 @@ class ShowRunner {
         return show_tables();
       case Form::kTableStatus:
         return show_table_status();
-      case Form::kCreateSequence:
       case Form::kCreateTable:
       case Form::kCreateView:
         return show_create_table();
@@ -231,10 +230,6 @@ class ShowRunner {
   ResultTable show_create_table() const {
     const Table& table = get_visible_table();
     const std::string& name = table.definition->name;
-    if (statement_.type == Form::kCreateSequence && !table.definition->sequence) {
-      throw_error(ErrorNumber::kNotSequence, "'{}.{}' is not a SEQUENCE", table.database_name,
-                  name);
-    }
     if (table.definition->kind == TableKind::kView) {
       context_.get_session_login().require_table_privileges(table.database_name, name,
                                                             kShowViewPrivilege);

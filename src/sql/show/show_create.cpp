@@ -54,7 +54,6 @@ class TableFormatter {
       : format_(format), table_(table), definition_(*table.definition), mode_(format.sql_mode) {}
 
   std::string format_table() const {
-    if (definition_.sequence) return format_create_sequence(definition_);
     std::vector<std::string> lines;
     for (const ColumnDefinition& column : definition_.columns) {
       lines.push_back(format_column(column));
@@ -208,17 +207,6 @@ std::string format_create_table(const Table& table, const TableFormat& format) {
 std::string format_create_table(SessionContext& context, const Table& table) {
   return format_create_table(table, {context.get_sql_mode(), context.get_variables().time_zone,
                                      find_next_auto_increment(context, table)});
-}
-
-std::string format_create_sequence(const TableDefinition& definition) {
-  const SequenceDefinition& sequence = *definition.sequence;
-  return fmt::format(
-      "CREATE SEQUENCE {} start with {} minvalue {} maxvalue {} increment by {} {} {} ENGINE={}{}",
-      quote_identifier(definition.name), sequence.start, sequence.minimum, sequence.maximum,
-      sequence.increment,
-      sequence.cache_size == 0 ? "nocache" : fmt::format("cache {}", sequence.cache_size),
-      sequence.cycles ? "cycle" : "nocycle", get_engine_name(definition.engine),
-      definition.comment.empty() ? "" : " COMMENT=" + quote_string(definition.comment));
 }
 
 std::string get_definer_name(SessionContext& context, std::string_view definer) {

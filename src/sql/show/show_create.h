@@ -23,7 +23,6 @@ struct TableFormat {
 std::string format_create_table(const Table& table, const TableFormat& format);
 std::string format_create_table(SessionContext& context, const Table& table);
 std::string format_create_view(const Table& view, std::string_view definer_name, SqlMode mode);
-std::string format_create_sequence(const TableDefinition& definition);
 std::string format_create_view(SessionContext& context, const Table& view);
 std::string get_definer_name(SessionContext& context, std::string_view definer);
 std::string format_definer_clause(std::string_view definer_name);

@@ -172,7 +172,7 @@ void add_table_rows(const RowOutput& output, const Table& table) {
   output.add_row({kCatalogName,
                   table.database_name,
                   definition.name,
-                  definition.sequence ? "SEQUENCE" : "BASE TABLE",
+                  "BASE TABLE",
                   get_engine_name(definition.engine),
                   10,
                   get_row_format(definition),

@@ -156,10 +156,6 @@ constexpr Script kScripts[] = {
      "UPDATE t SET body = REPEAT('x', 40000); COMMIT #1114; INSERT INTO log SELECT n FROM m; "
      "DROP TABLE m; SELECT RELEASE_ALL_LOCKS()",
      true},
-    {"Sequences",
-     "CREATE SEQUENCE s; INSERT INTO log VALUES (NEXTVAL(s) * 0); SET @v = LASTVAL(s); "
-     "BEGIN; INSERT INTO log VALUES (NEXTVAL(s) > @v); COMMIT; SET @v = LASTVAL(s); "
-     "SELECT NEXTVAL(s) > @v; SET @v = 0"},
     {"Triggers",
      "CREATE TRIGGER b BEFORE UPDATE ON t FOR EACH ROW "
      "SET NEW.body = @v := NEW.n + IFNULL(@v, 0), div_precision_increment = "
