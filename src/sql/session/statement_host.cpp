@@ -6,7 +6,6 @@
 #include "sql/planner/plan.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_schema.h"
-#include "sql/show/system_tables.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -81,9 +80,6 @@ const Table* SessionStatementHost::find_session_table(std::string_view database,
   if (is_information_schema(database)) [[unlikely]] {
     return &get_information_table(name);
   }
-  if (is_system_database(context_, database)) [[unlikely]] {
-    return find_system_table(name);
-  }
   return context_.get_settings().temporary_tables.empty()
              ? nullptr
              : context_.find_temporary_table(database, name).get();
@@ -112,9 +108,6 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
     return;
   }
   context_.get_frame().has_used_table = true;
-  if (is_system_database(context_, database)) [[unlikely]] {
-    return require_system_table_access(context_, name, access & ~kAccessForUpdate);
-  }
   const bool is_temporary = !context_.get_settings().temporary_tables.empty() &&
                             !scope.is_in_view &&
                             context_.find_temporary_table(database, name) != nullptr;
@@ -185,8 +178,6 @@ void SessionStatementHost::scan_virtual_table(
   };
   if (&table == context_.get_frame().table.table) {
     std::ranges::for_each(context_.get_frame().table.rows, consume_row);
-  } else if (table.database_name == kSystemDatabaseName) {
-    scan_system_table(context_, table, consume_row);
   } else {
     scan_information_table(context_, table, filters, consume_row);
   }

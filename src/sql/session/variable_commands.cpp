@@ -8,7 +8,6 @@
 #include "sql/session/commands.h"
 #include "sql/session/storage_exemption.h"
 #include "sql/show/information_schema.h"
-#include "sql/show/system_tables.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -301,8 +300,6 @@ void use_database(SessionContext& context, std::string_view name) {
   }
   if (is_information_schema(name)) {
     name = kInformationSchema;
-  } else if (is_system_database(context, name)) {
-    name = kSystemDatabaseName;
   } else if (!context.get_session_login().can_see_database(name)) {
     context.get_session_login().throw_database_access_denied(name);
   } else if (context.get_catalog().find_database(name) == nullptr) {

@@ -6,7 +6,6 @@
 #include "sql/session/session_context.h"
 #include "sql/show/information_rows.h"
 #include "sql/show/program_rows.h"
-#include "sql/show/system_tables.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -202,12 +201,11 @@ std::vector<std::string> list_database_names(SessionContext& context,
   return names;
 }
 
-Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns,
-                         std::string_view database) {
+Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns) {
   TableDefinition definition{
       .name = std::string(name), .kind = TableKind::kVirtual, .columns = std::move(columns)};
   definition.reset_fields();
-  return {intern_definition(definition), std::string(database)};
+  return {intern_definition(definition), std::string(kInformationSchema)};
 }
 
 const Table& get_information_table(std::string_view name) {
@@ -230,8 +228,6 @@ void visit_current_tables(SessionContext& context, std::string_view database_nam
       return is_name_selected(name) &&
              context.get_session_login().can_see_table(database_name, name);
     });
-  } else if (database_name == kSystemDatabaseName) {
-    std::ranges::for_each(list_system_tables(), visit_selected);
   }
 }
 
@@ -289,10 +285,7 @@ void scan_information_table(SessionContext& context, const Table& table,
             source.add_rows_of_table(output, *subject);
           },
           [&](std::string_view name) { return admits_value(filters, name_column, name); });
-    } else if (const Table* subject =
-                   is_system_database(context, database)
-                       ? find_system_table(*name_filter)
-                       : context.get_catalog().find_table(database, *name_filter);
+    } else if (const Table* subject = context.get_catalog().find_table(database, *name_filter);
                subject != nullptr &&
                context.get_session_login().can_see_table(database, *name_filter)) {
       source.add_rows_of_table(output, *subject);

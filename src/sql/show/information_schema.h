@@ -20,8 +20,7 @@ inline bool is_information_schema(std::string_view database) {
 
 using CellConsumer = absl::FunctionRef<void(std::span<const Cell>)>;
 
-Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns,
-                         std::string_view database = kInformationSchema);
+Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns);
 // Ignores letter case. The result lives as long as the process.
 const Table& get_information_table(std::string_view name);
 // Produces the rows that the session may see.

@@ -13,7 +13,6 @@
 #include "sql/show/information_rows.h"
 #include "sql/show/program_rows.h"
 #include "sql/show/show_create.h"
-#include "sql/show/system_tables.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -118,7 +117,7 @@ class ShowRunner {
 
   std::string_view get_visible_database() const {
     const std::string_view name = context_.resolve_database(statement_.table.database);
-    if (!lists_rows_ || is_system_database(context_, name)) {
+    if (!lists_rows_) {
       return name;
     }
     if (!context_.get_session_login().can_see_database(name)) {

@@ -50,14 +50,9 @@ absl::flat_hash_map<std::string, std::string> list_installed_zones() {
   return names;
 }
 
-const auto& get_installed_zones() {
-  static const auto names = list_installed_zones();
-  return names;
-}
-
 // Abseil would open any path, and remembers each name that it was asked for.
 bool load_installed_zone(std::string_view name, absl::TimeZone& rules) {
-  const auto& names = get_installed_zones();
+  static const auto names = list_installed_zones();
   const auto entry = names.find(ascii::to_lower(name));
   return entry != names.end() && absl::LoadTimeZone(entry->second, &rules);
 }
@@ -72,16 +67,6 @@ std::int64_t shift_datetime(std::int64_t packed, std::int64_t seconds) {
 struct TimeZone::NamedZone {
   absl::TimeZone rules;
 };
-
-std::vector<std::string> TimeZone::list_names() {
-  std::vector<std::string> names;
-  for (const auto& [key, name] : get_installed_zones()) {
-    // The directory's other files, and its copies under posix/ and right/, start in lower case.
-    if (key.front() != name.front()) names.push_back(name);
-  }
-  std::ranges::sort(names);
-  return names;
-}
 
 std::optional<TimeZone> TimeZone::parse(std::string_view name) {
   TimeZone zone;

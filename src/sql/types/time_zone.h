@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 namespace tenantdb::sql {
 
@@ -17,9 +16,6 @@ class TimeZone {
   TimeZone() = default;
   // Accepts SYSTEM, an offset such as +02:00, or a name from the tz database.
   static std::optional<TimeZone> parse(std::string_view name);
-
-  // Those of the tz database, sorted.
-  static std::vector<std::string> list_names();
 
   // `parse` accepts the result.
   std::string get_name() const;
