@@ -90,11 +90,6 @@ Result<ExportedAccount> read_exported_account(Connection& source, Connection& de
   }
   for (const sql::Login& login : logins) {
     account.login_names.insert(login.name);
-    if (!login.object_grants.empty()) {
-      account.findings.add_blocker(
-          "login {} has privileges on tables, columns or routines; grant them on databases",
-          quote_login(login.name, login.host));
-    }
     if (login.max_connections != 0 || login.max_statement_time != Duration()) {
       account.findings.add_warning("the resource limits of login {} are left out",
                                    quote_login(login.name, login.host));

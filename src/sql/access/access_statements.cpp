@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "sql/access/object_grants.h"
 #include "sql/access/patterns.h"
 #include "sql/access/reserved_names.h"
 #include "sql/catalog/annotation.h"
@@ -290,7 +289,6 @@ void revoke_privileges(Login& login, const ast::Grant& statement, std::string_vi
   if (statement.level == ast::Grant::Level::kEverywhere) {
     login.account_privileges = 0;
     login.database_privileges.clear();
-    login.object_grants.clear();
   } else if (statement.level == ast::Grant::Level::kAccount) {
     login.account_privileges &= ~privileges;
   } else if (const auto grant = login.database_privileges.find(pattern);
@@ -418,22 +416,12 @@ void rename_users(SessionContext& context, const ast::RenameUser& statement) {
 }
 
 void change_grants(SessionContext& context, const ast::Grant& statement) {
-  if (!statement.column_privileges.empty() && statement.level != ast::Grant::Level::kTable) {
-    throw_error(ErrorNumber::kWrongPrivilegeLevel,
-                "Illegal GRANT/REVOKE command: only a table has columns");
-  }
   const bool is_for_database = statement.level == ast::Grant::Level::kDatabase;
   const std::string_view pattern =
       is_for_database ? context.resolve_database(statement.database) : "";
-  std::optional<ObjectGrant> object_grant;
-  Privileges privileges = 0;
-  if (statement.level >= ast::Grant::Level::kTable) {
-    object_grant = resolve_object_grant(context, statement);
-  } else {
-    privileges = parse_privileges(statement.privileges,
-                                  is_for_database ? kDatabasePrivileges : kAccountPrivileges);
-    require_grant_option(context, statement, pattern, privileges);
-  }
+  const Privileges privileges = parse_privileges(
+      statement.privileges, is_for_database ? kDatabasePrivileges : kAccountPrivileges);
+  require_grant_option(context, statement, pattern, privileges);
   LoginChange change(context, statement.is_revoke ? "REVOKE" : "GRANT");
   for (const ast::UserSpecification& specification : statement.users) {
     const ast::UserName user = resolve_user(context, specification.user);
@@ -448,12 +436,10 @@ void change_grants(SessionContext& context, const ast::Grant& statement) {
       change.set_password(*login, specification);
     }
     change.set_options(*login, statement.options);
-    if (statement.is_revoke && login->is_main) {
-      change.throw_failure(user, ": the account's main login keeps every privilege");
-    } else if (object_grant) {
-      (statement.is_revoke ? remove_object_grant : add_object_grant)(*login, *object_grant);
-    } else if (!statement.is_revoke) {
+    if (!statement.is_revoke) {
       grant_privileges(*login, statement, pattern, privileges);
+    } else if (login->is_main) {
+      change.throw_failure(user, ": the account's main login keeps every privilege");
     } else {
       revoke_privileges(*login, statement, pattern, privileges);
     }
@@ -513,9 +499,6 @@ std::vector<std::string> format_grants(const Login& login) {
     add_line(fmt::format("{} ON {}.*", format_privileges(privileges, kDatabasePrivileges),
                          quote_identifier(pattern)),
              privileges);
-  }
-  for (const ObjectGrant& grant : login.object_grants) {
-    add_line(format_object_grant(grant), grant.privileges);
   }
   return lines;
 }

@@ -11,7 +11,6 @@
 #include "sql/access/reserved_names.h"
 #include "sql/access/stored_logins.pb.h"
 #include "sql/storage_error.h"
-#include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -71,30 +70,6 @@ std::string to_bytes(const PasswordHash& hash) {
   return hash ? std::string(hash->begin(), hash->end()) : std::string();
 }
 
-void encode_object_grant(const ObjectGrant& grant, stored::ObjectGrant& message) {
-  message.set_kind(to_number(grant.kind));
-  message.set_database(grant.database);
-  message.set_name(grant.name);
-  message.set_privileges(grant.privileges);
-  for (const ObjectGrant::Column& column : grant.columns) {
-    stored::ColumnGrant& stored_column = *message.add_columns();
-    stored_column.set_name(column.name);
-    stored_column.set_privileges(column.privileges);
-  }
-}
-
-ObjectGrant decode_object_grant(const stored::ObjectGrant& message) {
-  if (message.kind() > to_number(ObjectGrant::Kind::kFunction)) {
-    throw_error(ErrorNumber::kStorageError, "A stored grant is malformed: kind={}", message.kind());
-  }
-  ObjectGrant grant{static_cast<ObjectGrant::Kind>(message.kind()), message.database(),
-                    message.name(), message.privileges()};
-  for (const stored::ColumnGrant& column : message.columns()) {
-    grant.columns.push_back({column.name(), column.privileges()});
-  }
-  return grant;
-}
-
 std::string encode_logins(const std::vector<Login>& logins) {
   stored::Logins message;
   message.set_format_version(kFormatVersion);
@@ -117,11 +92,6 @@ std::string encode_logins(const std::vector<Login>& logins) {
       grant.set_pattern(pattern);
       grant.set_privileges(privileges);
     }
-    for (const ObjectGrant& grant : login.object_grants) {
-      encode_object_grant(grant, *stored.add_object_grants());
-    }
-    stored.set_max_connections(login.max_connections);
-    stored.set_max_statement_nanoseconds(login.max_statement_time.count());
   }
   return message.SerializeAsString();
 }
@@ -215,8 +185,6 @@ void decode_logins(std::string_view name, std::string_view bytes, std::vector<Lo
     for (const stored::DatabaseGrant& grant : stored.grants()) {
       login.database_privileges.emplace(grant.pattern(), grant.privileges());
     }
-    std::ranges::transform(stored.object_grants(), std::back_inserter(login.object_grants),
-                           decode_object_grant);
     login.max_connections = stored.max_connections();
     login.max_statement_time = Duration(stored.max_statement_nanoseconds());
     logins.push_back(std::move(login));
@@ -229,54 +197,6 @@ Privileges Login::get_privileges(std::string_view database) const {
     granted = granted ? granted : find_most_specific_grant(*grants, database);
   }
   return account_privileges | granted.value_or(0);
-}
-
-bool ObjectGrant::is_for(Kind object_kind, std::string_view database_name,
-                         std::string_view object_name) const {
-  return kind == object_kind && database == database_name &&
-         (kind == Kind::kTable ? name == object_name
-                               : make_name_key(name) == make_name_key(object_name));
-}
-
-Privileges ObjectGrant::get_column_privileges() const {
-  Privileges result = 0;
-  for (const Column& column : columns) result |= column.privileges;
-  return result;
-}
-
-const ObjectGrant* Login::find_object_grant(ObjectGrant::Kind kind, std::string_view database,
-                                            std::string_view object_name) const {
-  const auto grant = std::ranges::find_if(object_grants, [&](const ObjectGrant& other) {
-    return other.is_for(kind, database, object_name);
-  });
-  return grant != object_grants.end() ? &*grant : nullptr;
-}
-
-Privileges Login::get_table_privileges(std::string_view database, std::string_view table,
-                                       bool includes_columns) const {
-  const ObjectGrant* grant = find_object_grant(ObjectGrant::Kind::kTable, database, table);
-  return get_privileges(database) |
-         (grant == nullptr
-              ? 0
-              : grant->privileges | (includes_columns ? grant->get_column_privileges() : 0));
-}
-
-Privileges Login::get_column_privileges(std::string_view database, std::string_view table,
-                                        std::string_view column) const {
-  Privileges privileges = get_table_privileges(database, table);
-  if (const ObjectGrant* grant = find_object_grant(ObjectGrant::Kind::kTable, database, table)) {
-    for (const ObjectGrant::Column& entry : grant->columns) {
-      if (are_names_equal(entry.name, column)) privileges |= entry.privileges;
-    }
-  }
-  return privileges;
-}
-
-Privileges Login::get_routine_privileges(ProgramKind kind, std::string_view database,
-                                         std::string_view routine) const {
-  const ObjectGrant* grant =
-      find_object_grant(ObjectGrant::get_routine_kind(kind), database, routine);
-  return get_privileges(database) | (grant != nullptr ? grant->privileges : 0);
 }
 
 std::vector<Login> LoginStore::find_logins(std::string_view name) {

@@ -25,28 +25,6 @@ inline constexpr std::string_view kMainDefiner = "@";
 // By a LIKE pattern for the database's name.
 using DatabaseGrants = std::map<std::string, Privileges, std::less<>>;
 
-// A grant on one table or routine. Its names are no patterns, and the object need not exist.
-struct ObjectGrant {
-  enum class Kind : std::uint8_t { kTable, kProcedure, kFunction };  // Part of the stored format.
-  struct Column {
-    std::string name;
-    Privileges privileges = 0;
-  };
-
-  Kind kind = Kind::kTable;
-  std::string database;
-  std::string name;
-  Privileges privileges = 0;
-  std::vector<Column> columns;
-
-  static Kind get_routine_kind(ProgramKind kind) {
-    return kind == ProgramKind::kFunction ? Kind::kFunction : Kind::kProcedure;
-  }
-  bool is_for(Kind object_kind, std::string_view database_name, std::string_view object_name) const;
-  // Those that any column has.
-  Privileges get_column_privileges() const;
-};
-
 struct Login {
   std::string name;
   std::string host = "%";  // Satisfies is_supported_host().
@@ -60,21 +38,11 @@ struct Login {
   // them.
   std::vector<const DatabaseGrants*> fallback_grants;
 
-  std::vector<ObjectGrant> object_grants;
   std::uint32_t max_connections = 0;  // Zero is unlimited, as for the next one.
   Duration max_statement_time{};
 
   // Of the matching database grants, only the most specific one applies.
   Privileges get_privileges(std::string_view database) const;
-  const ObjectGrant* find_object_grant(ObjectGrant::Kind kind, std::string_view database,
-                                       std::string_view object_name) const;
-  // These three include the privileges of each wider level.
-  Privileges get_table_privileges(std::string_view database, std::string_view table,
-                                  bool includes_columns = false) const;
-  Privileges get_column_privileges(std::string_view database, std::string_view table,
-                                   std::string_view column) const;
-  Privileges get_routine_privileges(ProgramKind kind, std::string_view database,
-                                    std::string_view routine) const;
   std::string get_qualified_name() const { return name + '@' + host; }
 };
 

@@ -62,11 +62,6 @@ Privileges parse_privileges(std::span<const std::string_view> names, Privileges 
     }
   }
   if ((privileges & ~(all | kGrantPrivilege)) != 0) {
-    if (all == kTablePrivileges || all == kRoutinePrivileges) {
-      throw_error(ErrorNumber::kWrongPrivilegeLevel,
-                  "Illegal GRANT/REVOKE command: a table or routine cannot have the {} privilege",
-                  list_privilege_names(privileges & ~all).front());
-    }
     throw_error(ErrorNumber::kWrongUsage, "Incorrect usage of DB GRANT and GLOBAL PRIVILEGES");
   }
   return privileges;

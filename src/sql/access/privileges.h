@@ -46,13 +46,6 @@ inline constexpr Privileges kAccountPrivileges = kDatabasePrivileges | kProcessP
                                                  kShowDatabasesPrivilege | kCreateUserPrivilege |
                                                  kConnectionAdminPrivilege | kBinlogPrivileges;
 
-inline constexpr Privileges kColumnPrivileges =
-    kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kReferencesPrivilege;
-inline constexpr Privileges kTablePrivileges =
-    kColumnPrivileges | kDeletePrivilege | kCreatePrivilege | kDropPrivilege | kIndexPrivilege |
-    kAlterPrivilege | kCreateViewPrivilege | kShowViewPrivilege | kTriggerPrivilege;
-inline constexpr Privileges kRoutinePrivileges = kExecutePrivilege | kAlterRoutinePrivilege;
-
 // Takes names as in ast::Grant. `all` is the meaning of "ALL". Throws SqlError.
 Privileges parse_privileges(std::span<const std::string_view> names, Privileges all);
 std::vector<std::string_view> list_privilege_names(Privileges privileges);

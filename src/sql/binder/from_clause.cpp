@@ -168,8 +168,6 @@ Relation FromBinder::bind_using(const ast::Join& syntax, const Relation& outer,
     }
     result.columns.push_back(find_join_column(outer, name));
     std::erase(inner_columns, partner);
-    binders_.names.record_access(*column, kAccessSelect);
-    binders_.names.record_access(*partner, kAccessSelect);
     if (names != nullptr) {
       names->join_columns[&syntax].emplace_back(binders_.names.qualify_column(*column, operands),
                                                 binders_.names.qualify_column(*partner, operands));
@@ -204,9 +202,6 @@ NamedTable& FromBinder::bind_named_table(const ast::NamedTable& syntax, const Jo
                           ? binders_.derived_tables.bind_view(reference, join)
                           : bind_base_table(reference, syntax.index_hints, join);
   table.reference = reference;
-  plan_.tables[reference].column_accesses.resize(table.columns.size());
-  for (std::uint32_t column = 0; column < table.columns.size(); ++column)
-    table.columns[column].granted_column = {reference, column};
   return table;
 }
 

@@ -108,7 +108,7 @@ void InsertBinder::bind_insert_columns(const ast::InsertStatement& statement,
     insert.columns.push_back(get_stored_column(column));
   };
   for (const ast::Column* name : statement.columns)
-    add(binders_.names.get_column(*name, relation, Clause::kInsert, kAccessInsert));
+    add(binders_.names.get_column(*name, relation, Clause::kInsert));
   if (statement.columns.empty() &&
       (statement.query != nullptr || !statement.rows.front().empty())) {
     for (const NamedColumn* column : relation.columns) {
@@ -135,7 +135,7 @@ void InsertBinder::bind_local_file(const ast::LocalFile& syntax, const Relation&
   for (const ast::Expression* field : syntax.fields) {
     if (const auto* name = field->try_as<ast::Column>()) {
       file.fields.push_back(
-          {add_column(binders_.names.get_column(*name, relation, Clause::kInsert, kAccessInsert))});
+          {add_column(binders_.names.get_column(*name, relation, Clause::kInsert))});
     } else {
       file.fields.push_back({.variable = field->as<ast::UserVariable>().name});
     }
@@ -144,8 +144,7 @@ void InsertBinder::bind_local_file(const ast::LocalFile& syntax, const Relation&
   Scope scope{.relation = &relation};
   for (const ast::Assignment& assignment : syntax.assignments) {
     file.assignments.push_back(
-        {add_column(binders_.names.get_column(*assignment.column, relation, Clause::kAssignment,
-                                              kAccessInsert)),
+        {add_column(binders_.names.get_column(*assignment.column, relation, Clause::kAssignment)),
          binders_.writes.bind_assigned_value(*assignment.value, scope)});
   }
   list_omitted_columns(*plan_.tables[insert.target.table].definition, insert);
@@ -232,7 +231,7 @@ void InsertBinder::bind_on_duplicate_key(const ast::InsertStatement& statement,
   Scope scope{.relation = &visible};
   for (const ast::Assignment& assignment : statement.on_duplicate_key) {
     const NamedColumn& column =
-        binders_.names.get_column(*assignment.column, target, Clause::kAssignment, kAccessUpdate);
+        binders_.names.get_column(*assignment.column, target, Clause::kAssignment);
     insert.on_duplicate_key.push_back(
         {get_stored_column(column), binders_.writes.bind_assigned_value(*assignment.value, scope)});
   }

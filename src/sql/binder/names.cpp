@@ -80,19 +80,13 @@ void NameResolver::record_column(const ast::Column& name, const NamedColumn& col
     names->columns[&name] = qualify_column(column, relation, scope);
 }
 
-void NameResolver::record_access(const NamedColumn& column, TableAccess access) {
-  if (const auto& granted = column.granted_column)
-    plan_.tables[granted->first].column_accesses[granted->second] |= access;
-}
-
 const NamedColumn* NameResolver::find_column(const ast::Column& column, const Relation& relation,
-                                             Clause clause, TableAccess access) {
+                                             Clause clause) {
   const NamedColumn* found = nullptr;
   const auto consider = [&](const NamedColumn& candidate) {
     if (!are_names_equal(candidate.description.name, column.name)) return;
     if (found != nullptr) throw_ambiguous_column(column, clause);
     found = &candidate;
-    record_access(candidate, access);
   };
   if (column.table.name.empty()) {
     if (state_.text.has_qualified_columns) return nullptr;
@@ -106,8 +100,8 @@ const NamedColumn* NameResolver::find_column(const ast::Column& column, const Re
 }
 
 const NamedColumn& NameResolver::get_column(const ast::Column& column, const Relation& relation,
-                                            Clause clause, TableAccess access) {
-  const NamedColumn* found = find_column(column, relation, clause, access);
+                                            Clause clause) {
+  const NamedColumn* found = find_column(column, relation, clause);
   if (found == nullptr) throw_unknown_column(column, clause);
   record_column(column, *found, relation);
   return *found;

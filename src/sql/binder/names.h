@@ -15,12 +15,9 @@ class NameResolver : public ClauseBinder {
 
   using ClauseBinder::ClauseBinder;
 
-  const NamedColumn* find_column(const ast::Column& column, const Relation& relation, Clause clause,
-                                 TableAccess access = kAccessSelect);
-  const NamedColumn& get_column(const ast::Column& column, const Relation& relation, Clause clause,
-                                TableAccess access = kAccessSelect);
-  // For column privileges. The two functions above call it.
-  void record_access(const NamedColumn& column, TableAccess access);
+  const NamedColumn* find_column(const ast::Column& column, const Relation& relation,
+                                 Clause clause);
+  const NamedColumn& get_column(const ast::Column& column, const Relation& relation, Clause clause);
   bool is_table_named(const NamedTable& table, const ast::TableName& name);
   SelectItem* find_item(const ast::Column& column, Scope& scope);
   ExpressionPtr bind_column(const ast::Column& column, Scope& scope);

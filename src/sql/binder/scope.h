@@ -26,8 +26,6 @@ struct NamedColumn {
   bool is_invisible = false;  // To `*`, NATURAL JOIN and an INSERT without a column list.
   // For a column without `origin`: NOT NULL, although an outer join makes its type nullable.
   bool is_declared_not_null = false;
-  // For a column of a table or view: the indexes into Plan::tables and into that one's columns.
-  std::optional<std::pair<std::uint32_t, std::uint32_t>> granted_column;
   bool is_merged = false;  // It belongs to a view or derived table that MariaDB merges.
 };
 

@@ -122,7 +122,6 @@ void SelectBinder::expand_star(const ast::Star& star, Scope& scope) {
   if (names != nullptr) names->stars[&star].clear();  // A common table is bound at each use.
   const auto add = [&](const NamedColumn& column) {
     if (column.is_invisible) return;
-    binders_.names.record_access(column, kAccessSelect);
     if (names != nullptr)
       names->stars[&star].push_back(binders_.names.qualify_column(column, *scope.relation));
     scope.items.push_back(

@@ -228,7 +228,7 @@ ModifyPlan WriteBinder::bind_update(const ast::UpdateStatement& statement) {
 
   for (const ast::Assignment& assignment : statement.assignments) {
     const NamedColumn& column =
-        binders_.names.get_column(*assignment.column, relation, Clause::kAssignment, kAccessUpdate);
+        binders_.names.get_column(*assignment.column, relation, Clause::kAssignment);
     const NamedTable& table = find_owner(relation, column);
     check_updatable(table, "UPDATE");
     if (!column.origin) {

@@ -45,9 +45,9 @@ bool is_definer(CatalogCache& catalog, const Login& login, const ProgramDefiniti
 }
 
 void require_routine_privilege(CatalogCache& catalog, const Login& login, Privilege privilege,
-                               ProgramKind kind, std::string_view database, std::string_view name,
+                               std::string_view database, std::string_view name,
                                const ProgramDefinition* routine) {
-  if ((login.get_routine_privileges(kind, database, name) & privilege) == 0 &&
+  if ((login.get_privileges(database) & privilege) == 0 &&
       (routine == nullptr || !is_definer(catalog, login, *routine))) {
     throw_error(ErrorNumber::kRoutineAccessDenied,
                 "{} command denied to user '{}'@'{}' for routine '{}.{}'",

@@ -31,7 +31,7 @@ bool is_definer(CatalogCache& catalog, const Login& login, const ProgramDefiniti
 // A routine's definer needs no grant, as with MariaDB's automatic_sp_privileges. `routine` is null
 // if it does not exist.
 void require_routine_privilege(CatalogCache& catalog, const Login& login, Privilege privilege,
-                               ProgramKind kind, std::string_view database, std::string_view name,
+                               std::string_view database, std::string_view name,
                                const ProgramDefinition* routine);
 
 std::string describe_missing_program(ProgramKind kind, std::string_view database,

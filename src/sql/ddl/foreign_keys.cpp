@@ -316,9 +316,7 @@ void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, T
   for (ForeignKeyDefinition& foreign_key :
        std::span(draft.definition.foreign_keys).last(draft.added_foreign_key_count)) {
     const QualifiedName parent_name = get_parent_name(name.database, foreign_key);
-    const Login& login = context.get_session_login().get_login();
-    if (parent_name.database != name.database ||
-        (parent_name != name && (login.get_privileges(name.database) & kTablePrivileges) == 0)) {
+    if (parent_name.database != name.database) {
       context.get_session_login().require_table_privileges(parent_name.database, parent_name.name,
                                                            kReferencesPrivilege);
     }

@@ -2,8 +2,6 @@
 
 #include "sql/ddl/programs.h"
 
-#include "sql/access/object_grants.h"
-
 #include "sql/ddl/columns.h"
 #include "sql/ddl/definers.h"
 #include "sql/ddl/names.h"
@@ -28,7 +26,7 @@ LockedRoutine lock_routine_to_change(SchemaChange& change, ProgramKind kind,
     routine.definition = change.get_store().find_program(routine.database->id, kind, name.name);
   }
   require_routine_privilege(context.get_catalog(), context.get_session_login().get_login(),
-                            kAlterRoutinePrivilege, kind, name.database, name.name,
+                            kAlterRoutinePrivilege, name.database, name.name,
                             routine.definition.get());
   if (!routine.definition) {
     context.report_failure(if_exists, ErrorNumber::kRoutineOrSavepointMissing,
@@ -64,8 +62,7 @@ void create_routine(SessionContext& context, const ast::DefineProgram& statement
                       name.name));
     }
     require_routine_privilege(context.get_catalog(), context.get_session_login().get_login(),
-                              kAlterRoutinePrivilege, existing->kind, name.database, name.name,
-                              existing.get());
+                              kAlterRoutinePrivilege, name.database, name.name, existing.get());
   }
   store_routine(change, database, routine);
 }
@@ -86,7 +83,6 @@ void drop_routine(SessionContext& context, const ast::DropProgram& statement) {
       lock_routine_to_change(change, *statement.program_kind, statement.name, statement.if_exists);
   if (routine) {
     change.get_store().erase_program(database->id, routine->kind, routine->name);
-    remove_routine_grants(change.get_transaction(), routine->kind, {database->name, routine->name});
     change.annotate(database->id);
   }
   change.commit();

@@ -41,8 +41,6 @@ struct ViewScope {
   bool allows_missing_definer = false;  // As in ViewDefinition.
 };
 
-struct TableReference;
-
 // The session's services to the executor. Every method may throw SqlError.
 class StatementHost {
  public:
@@ -65,9 +63,6 @@ class StatementHost {
   virtual void check_table_access(std::string_view database, std::string_view name,
                                   std::string_view alias, std::uint8_t access,
                                   const ViewScope& scope) = 0;
-  // Follows check_table_access(), which admits a login that has the privileges on some columns.
-  virtual void check_column_access(std::string_view /*database*/, const TableReference& /*table*/) {
-  }
   // Has the generated columns of a table with TableDefinition::has_unverified_values brought up to
   // date. It may wait for that, and the table may have been replaced afterwards.
   virtual void migrate_table(const Table& /*table*/) {}

@@ -131,39 +131,16 @@ std::string_view parse_privilege(TokenStream& tokens) {
   if (name.empty()) {
     tokens.throw_syntax_error();
   }
-
+  if (tokens.is_at("(")) {
+    throw_not_supported("column privileges");
+  }
   absl::AsciiStrToUpper(&name);
   return name == "ALL PRIVILEGES" ? "ALL" : tokens.copy_text(name);
 }
 
-void parse_privileges(TokenStream& tokens, ast::Grant& grant) {
-  ListBuilder<std::string_view> privileges;
-  ListBuilder<ast::Grant::ColumnPrivilege> column_privileges;
-  do {
-    const bool allows_columns = tokens.is_at_any({"SELECT", "INSERT", "UPDATE", "REFERENCES"});
-    const std::string_view name = parse_privilege(tokens);
-    if (allows_columns && tokens.is_at("(")) {
-      column_privileges.push_back({name, tokens.read_identifier_list()});
-    } else {
-      privileges.push_back(name);
-    }
-  } while (tokens.accept(","));
-  grant.privileges = tokens.copy_list(privileges);
-  grant.column_privileges = tokens.copy_list(column_privileges);
-}
-
 // After ON.
 void parse_grant_level(TokenStream& tokens, ast::Grant& grant) {
-  tokens.reject_any({"PACKAGE"}, "privileges on a ");
-  if (tokens.is_at_any({"FUNCTION", "PROCEDURE"}) && !tokens.peek_token().matches(".")) {
-    grant.level =
-        tokens.is_at("FUNCTION") ? ast::Grant::Level::kFunction : ast::Grant::Level::kProcedure;
-    tokens.advance();
-    const ast::TableName name = tokens.read_table_name();
-    grant.database = name.database;
-    grant.object_name = name.name;
-    return;
-  }
+  tokens.reject_any({"FUNCTION", "PROCEDURE", "PACKAGE"}, "privileges on a ");
   tokens.accept("TABLE");
   if (tokens.accept("*", ".", "*")) {
     grant.level = ast::Grant::Level::kAccount;
@@ -175,8 +152,7 @@ void parse_grant_level(TokenStream& tokens, ast::Grant& grant) {
   }
   grant.database = tokens.read_identifier();
   if (!tokens.accept(".", "*")) {
-    grant.level = ast::Grant::Level::kTable;
-    grant.object_name = tokens.accept(".") ? tokens.read_name() : std::exchange(grant.database, {});
+    throw_not_supported("table privileges");
   }
 }
 
@@ -248,10 +224,10 @@ ast::Statement& parse_grant(TokenStream& tokens, bool is_revoke) {
   tokens.reject_any({"PROXY"}, "GRANT ");
   auto& grant = tokens.create<ast::Grant>();
   grant.is_revoke = is_revoke;
-  parse_privileges(tokens, grant);
+  grant.privileges = tokens.read_list(parse_privilege);
   if (tokens.accept("ON")) {
     parse_grant_level(tokens, grant);
-  } else if (is_revoke && !grant.privileges.empty() && grant.privileges.front() == "ALL") {
+  } else if (is_revoke && grant.privileges.front() == "ALL") {
     grant.level = ast::Grant::Level::kEverywhere;
   } else {
     throw_not_supported("roles");

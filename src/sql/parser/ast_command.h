@@ -199,21 +199,12 @@ struct Grant : NodeOf<Statement, StatementKind::kGrant> {
     kAccount,     // ON *.*
     kDatabase,    // ON database.*, or ON * with an empty `database`.
     kEverywhere,  // REVOKE ALL PRIVILEGES, GRANT OPTION
-    kTable,
-    kProcedure,
-    kFunction,
-  };
-  struct ColumnPrivilege {
-    std::string_view privilege;
-    List<std::string_view> columns;
   };
   bool is_revoke = false;
   // Upper case, with single spaces. ALL PRIVILEGES is "ALL".
   List<std::string_view> privileges;
-  List<ColumnPrivilege> column_privileges;
   Level level = Level::kAccount;
   std::string_view database;
-  std::string_view object_name;  // From kTable on.
   List<UserSpecification> users;
   LoginOptions options;
 };

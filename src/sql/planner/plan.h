@@ -30,8 +30,7 @@ struct TableReference {
   std::uint8_t access = 0;  // TableAccess bits.
   ReadLock lock = ReadLock::kNone;
   txn::LockWait wait = txn::LockWait::kWait;
-  bool is_in_materialized_table = false;      // By the rules of MariaDB.
-  std::vector<std::uint8_t> column_accesses;  // TableAccess bits, of the columns that are named.
+  bool is_in_materialized_table = false;  // By the rules of MariaDB.
 };
 
 // What a plan assumes about a stored function.

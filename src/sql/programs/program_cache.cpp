@@ -94,7 +94,7 @@ ProgramPtr ProgramCache::get_routine(ProgramKind kind, std::string_view database
     throw_not_supported(fmt::format("function {}", name));
   }
   if (!database.empty()) {
-    require_routine_privilege(catalog_, invoker, kExecutePrivilege, kind, database, name,
+    require_routine_privilege(catalog_, invoker, kExecutePrivilege, database, name,
                               routine ? &routine->get_definition() : nullptr);
   }
   if (routine == nullptr) {

@@ -1,9 +1,5 @@
 #include "sql/session/session_login.h"
 
-#include <fmt/format.h>
-
-#include <algorithm>
-
 #include "sql/show/information_schema.h"
 
 namespace tenantdb::sql {
@@ -49,22 +45,8 @@ bool SessionLogin::has_account_privilege(Privilege privilege) {
 }
 
 bool SessionLogin::can_see_database(std::string_view database) {
-  const Login& login = get_login();
-  return (login.get_privileges(database) & kDatabasePrivileges) != 0 ||
-         is_information_schema(database) ||
-         std::ranges::count(login.object_grants, database, &ObjectGrant::database) != 0;
-}
-
-bool SessionLogin::can_see_table(std::string_view database, std::string_view name) {
-  return (get_login().get_table_privileges(database, name, true) &
-          (kTablePrivileges | kGrantPrivilege)) != 0 ||
+  return (get_login().get_privileges(database) & kDatabasePrivileges) != 0 ||
          is_information_schema(database);
-}
-
-const Login& SessionLogin::get_scope_login(const ViewScope& scope) const {
-  const Login* login =
-      scope.definer.empty() ? nullptr : find_cached_definer(*catalog_, scope.definer);
-  return login != nullptr ? *login : get_login();
 }
 
 void SessionLogin::require_account_privilege(Privilege privilege) {
@@ -82,8 +64,7 @@ void SessionLogin::require_database_privilege(std::string_view database, Privile
 }
 
 void SessionLogin::require_table_privileges(std::string_view definer, std::string_view database,
-                                            std::string_view name, Privileges privileges,
-                                            bool includes_columns) {
+                                            std::string_view name, Privileges privileges) {
   if (is_information_schema(database)) [[unlikely]] {
     if ((privileges & ~kSelectPrivilege) != 0) {
       throw_database_access_denied(database);
@@ -91,42 +72,36 @@ void SessionLogin::require_table_privileges(std::string_view definer, std::strin
     return;
   }
   const Login& login = get_login(definer);
-  const Privileges missing =
-      privileges & ~login.get_table_privileges(database, name, includes_columns);
+  const Privileges missing = privileges & ~login.get_privileges(database);
   if (missing != 0) [[unlikely]] {
     throw_error(ErrorNumber::kTableAccessDenied,
                 "{} command denied to user '{}'@'{}' for table `{}`.`{}`",
-                fmt::to_string(fmt::join(list_privilege_names(missing), ", ")), login.name,
+                format_privileges(missing, kAccountPrivileges), login.name,
                 definer.empty() ? identity_.client_host : login.host, database, name);
   }
 }
 
-void SessionLogin::require_query_privileges(const ViewScope& scope, std::string_view database,
-                                            std::string_view name, Privileges privileges) {
+void SessionLogin::require_definer_privileges(const ViewScope& scope, std::string_view database,
+                                              Privileges privileges) {
   const std::string_view definer = scope.definer;
-  if (definer.empty() || is_information_schema(database)) {
-    return require_table_privileges(get_definer(), database, name, privileges, true);
-  }
   const Login* login = find_cached_definer(*catalog_, definer);
   if (login == nullptr) {
-    if (scope.allows_missing_definer &&
-        (privileges & ~get_login().get_table_privileges(database, name, true)) == 0) {
+    if (scope.allows_missing_definer && (privileges & ~get_login().get_privileges(database)) == 0) {
       return;
     }
     throw_unknown_definer(definer);
   }
-  if ((privileges & ~login->get_table_privileges(database, name, true)) != 0) {
+  if ((privileges & ~login->get_privileges(database)) != 0) {
     throw_error(ErrorNumber::kViewInvalid,
                 "The view's definer '{}' lacks the rights to use its tables", definer);
   }
 }
 
 // As in MariaDB, either the session's login or the view's definer needs them.
-void SessionLogin::require_lock_privileges(const ViewScope& scope, std::string_view database,
-                                           std::string_view name) {
-  const auto may_lock = [database, name](const Login* login) {
+void SessionLogin::require_lock_privileges(const ViewScope& scope, std::string_view database) {
+  const auto may_lock = [database](const Login* login) {
     constexpr Privileges kRequired = kSelectPrivilege | kLockTablesPrivilege;
-    return login != nullptr && (kRequired & ~login->get_table_privileges(database, name)) == 0;
+    return login != nullptr && (kRequired & ~login->get_privileges(database)) == 0;
   };
   if (!may_lock(&get_login()) &&
       (scope.definer.empty() || !may_lock(find_cached_definer(*catalog_, scope.definer)))) {

@@ -36,8 +36,6 @@ class SessionLogin {
   std::string_view get_definer() const {
     return frame_->program ? frame_->program->definer : std::string_view();
   }
-  // The login whose privileges apply to the tables that are named in `scope`.
-  const Login& get_scope_login(const ViewScope& scope) const;
   Duration get_max_statement_time() const {
     return login_ != nullptr ? login_->max_statement_time : Duration();
   }
@@ -46,7 +44,6 @@ class SessionLogin {
 
   bool has_account_privilege(Privilege privilege);
   bool can_see_database(std::string_view database);
-  bool can_see_table(std::string_view database, std::string_view name);
   void require_account_privilege(Privilege privilege);
   void require_database_privilege(std::string_view database, Privilege privilege);
   void require_table_privileges(std::string_view database, std::string_view name,
@@ -54,13 +51,10 @@ class SessionLogin {
     require_table_privileges(get_definer(), database, name, privileges);
   }
   void require_table_privileges(std::string_view definer, std::string_view database,
-                                std::string_view name, Privileges privileges,
-                                bool includes_columns = false);
-  // A privilege on some columns suffices; see require_column_privileges().
-  void require_query_privileges(const ViewScope& scope, std::string_view database,
                                 std::string_view name, Privileges privileges);
-  void require_lock_privileges(const ViewScope& scope, std::string_view database,
-                               std::string_view name);
+  void require_definer_privileges(const ViewScope& scope, std::string_view database,
+                                  Privileges privileges);
+  void require_lock_privileges(const ViewScope& scope, std::string_view database);
   [[noreturn]] void throw_database_access_denied(std::string_view database);
 
  private:

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/access/object_grants.h"
-#include "sql/planner/plan.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_schema.h"
 
@@ -126,10 +124,14 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
   }
   const bool is_for_update = (access & kAccessForUpdate) != 0 && !is_information_schema(database);
   access &= ~kAccessForUpdate;
-  context_.get_session_login().require_query_privileges(scope, database, name, access);
+  if (scope.definer.empty() || is_information_schema(database)) {
+    context_.get_session_login().require_table_privileges(database, name, access);
+  } else {
+    context_.get_session_login().require_definer_privileges(scope, database, access);
+  }
   if (context_.get_frame().checks_lock_privileges && !is_information_schema(database))
       [[unlikely]] {
-    context_.get_session_login().require_lock_privileges(scope, database, name);
+    context_.get_session_login().require_lock_privileges(scope, database);
   }
   if (is_write || is_for_update) {
     context_.get_transactions().require_writable();
@@ -142,16 +144,6 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
   if (!context_.get_settings().table_locks.empty() && !is_information_schema(database) &&
       !context_.get_transactions().is_nested()) [[unlikely]] {
     check_table_lock(database, name, alias, access);
-  }
-}
-
-void SessionStatementHost::check_column_access(std::string_view database,
-                                               const TableReference& table) {
-  const Login& login = context_.get_session_login().get_scope_login(table.scope);
-  if (login.object_grants.empty()) [[likely]]
-    return;
-  if (table.scope.is_in_view || context_.find_temporary_table(database, table.name) == nullptr) {
-    require_column_privileges(login, database, table);
   }
 }
 

@@ -49,8 +49,6 @@ void add_global_variable_rows(const RowOutput& output);
 void add_status_rows(const RowOutput& output);
 void add_account_privilege_rows(const RowOutput& output);
 void add_database_privilege_rows(const RowOutput& output);
-void add_table_privilege_rows(const RowOutput& output);
-void add_column_privilege_rows(const RowOutput& output);
 void add_keyword_rows(const RowOutput& output);
 void add_function_rows(const RowOutput& output);
 void add_stop_word_rows(const RowOutput& output);
@@ -63,8 +61,7 @@ Cell make_seconds_cell(Duration duration);
 // The names of all databases, or only `filter`.
 std::vector<std::string> list_database_names(SessionContext& context,
                                              std::optional<std::string_view> filter = {});
-// The tables and views of a database that the session may see, as of the newest commit; none if
-// there is no such database.
+// The tables and views of a database, as of the newest commit; none if there is no such database.
 void visit_current_tables(
     SessionContext& context, std::string_view database,
     absl::FunctionRef<void(const TablePtr&)> visit,

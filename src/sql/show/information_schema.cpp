@@ -41,8 +41,7 @@ constexpr InformationTable kInformationTables[] = {
      "GENERATION_EXPRESSION*",
      nullptr, add_column_rows},
     {"COLUMN_PRIVILEGES",
-     "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,COLUMN_NAME,PRIVILEGE_TYPE,IS_GRANTABLE",
-     add_column_privilege_rows},
+     "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,COLUMN_NAME,PRIVILEGE_TYPE,IS_GRANTABLE"},
     {"ENABLED_ROLES", "ROLE_NAME", add_enabled_role_rows},
     {"ENGINES", "ENGINE,SUPPORT,COMMENT,TRANSACTIONS,XA,SAVEPOINTS", add_engine_rows},
     {"EVENTS",
@@ -130,8 +129,7 @@ constexpr InformationTable kInformationTables[] = {
      "CONSTRAINT_TYPE",
      nullptr, add_constraint_rows},
     {"TABLE_PRIVILEGES",
-     "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,PRIVILEGE_TYPE,IS_GRANTABLE",
-     add_table_privilege_rows},
+     "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,PRIVILEGE_TYPE,IS_GRANTABLE"},
     {"TRIGGERS",
      "TRIGGER_CATALOG,TRIGGER_SCHEMA,TRIGGER_NAME,EVENT_MANIPULATION,EVENT_OBJECT_CATALOG,"
      "EVENT_OBJECT_SCHEMA,EVENT_OBJECT_TABLE,ACTION_ORDER#,ACTION_CONDITION*,ACTION_STATEMENT*,"
@@ -224,10 +222,7 @@ void visit_current_tables(SessionContext& context, std::string_view database_nam
   }
   CatalogStore store(context.get_catalog_transaction(), txn::LockMode::kNone);
   if (const std::optional<Database> database = store.find_database(database_name)) {
-    store.visit_tables(*database, visit, [&](std::string_view name) {
-      return is_name_selected(name) &&
-             context.get_session_login().can_see_table(database_name, name);
-    });
+    store.visit_tables(*database, visit, is_name_selected);
   }
 }
 
@@ -285,9 +280,7 @@ void scan_information_table(SessionContext& context, const Table& table,
             source.add_rows_of_table(output, *subject);
           },
           [&](std::string_view name) { return admits_value(filters, name_column, name); });
-    } else if (const Table* subject = context.get_catalog().find_table(database, *name_filter);
-               subject != nullptr &&
-               context.get_session_login().can_see_table(database, *name_filter)) {
+    } else if (const Table* subject = context.get_catalog().find_table(database, *name_filter)) {
       source.add_rows_of_table(output, *subject);
     }
   }

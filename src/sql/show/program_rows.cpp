@@ -17,6 +17,9 @@ namespace {
 
 using Role = ast::VariableDeclaration::Role;
 
+constexpr Privileges kRoutinePrivileges =
+    kExecutePrivilege | kAlterRoutinePrivilege | kCreateRoutinePrivilege;
+
 bool has_any_privilege(SessionContext& context, std::string_view database, Privileges privileges) {
   return (context.get_session_login().get_login().get_privileges(database) & privileges) != 0;
 }
@@ -30,9 +33,7 @@ bool can_see_body(SessionContext& context, std::string_view database,
 
 bool can_see_routine(SessionContext& context, std::string_view database,
                      const ProgramDefinition& routine) {
-  return (context.get_session_login().get_login().get_routine_privileges(routine.kind, database,
-                                                                         routine.name) &
-          (kRoutinePrivileges | kCreateRoutinePrivilege)) != 0 ||
+  return has_any_privilege(context, database, kRoutinePrivileges) ||
          can_see_body(context, database, routine);
 }
 
@@ -194,8 +195,7 @@ void add_trigger_rows(const RowOutput& output, std::string_view database) {
   };
   // A dump asks for the triggers of each table, so this must not read the other tables.
   for (const std::string& name : store.list_trigger_tables(found->id)) {
-    const bool is_selected = (!output.is_table_selected || output.is_table_selected(name)) &&
-                             context.get_session_login().can_see_table(database, name);
+    const bool is_selected = !output.is_table_selected || output.is_table_selected(name);
     const TablePtr table = is_selected ? store.find_table(*found, name) : nullptr;
     if (table == nullptr) {
       continue;

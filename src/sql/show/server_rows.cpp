@@ -189,35 +189,6 @@ void add_database_privilege_rows(const RowOutput& output) {
   }
 }
 
-void add_table_privilege_rows(const RowOutput& output) {
-  for (const Login& login : list_visible_logins(output.context)) {
-    for (const ObjectGrant& grant : login.object_grants) {
-      if (grant.kind != ObjectGrant::Kind::kTable || (grant.privileges & kTablePrivileges) == 0)
-        continue;
-      visit_privileges(
-          login, grant.privileges,
-          [&](const std::string& grantee, std::string_view name, const char* is_grantable) {
-            output.add_row({grantee, "def", grant.database, grant.name, name, is_grantable});
-          });
-    }
-  }
-}
-
-void add_column_privilege_rows(const RowOutput& output) {
-  for (const Login& login : list_visible_logins(output.context)) {
-    for (const ObjectGrant& grant : login.object_grants) {
-      for (const ObjectGrant::Column& column : grant.columns) {
-        visit_privileges(
-            login, column.privileges | (grant.privileges & kGrantPrivilege),
-            [&](const std::string& grantee, std::string_view name, const char* is_grantable) {
-              output.add_row(
-                  {grantee, "def", grant.database, grant.name, column.name, name, is_grantable});
-            });
-      }
-    }
-  }
-}
-
 void add_keyword_rows(const RowOutput& output) {
   for (const std::string& word : list_reserved_words()) output.add_row({word});
 }

@@ -135,7 +135,7 @@ class ShowRunner {
             context_.get_statement_host().find_session_table(name.database, name.name)) {
       return *table;
     }
-    if (!context_.get_session_login().can_see_table(name.database, name.name)) {
+    if (!context_.get_session_login().can_see_database(name.database)) {
       context_.get_session_login().require_table_privileges(name.database, name.name,
                                                             kSelectPrivilege);
     }
@@ -241,12 +241,6 @@ class ShowRunner {
     if (statement_.type == Form::kCreateView) {
       throw_error(ErrorNumber::kWrongObjectType, "'{}.{}' is not of type 'VIEW'",
                   table.database_name, name);
-    }
-    SessionLogin& session = context_.get_session_login();
-    if (table.definition->kind == TableKind::kBase && !table.is_temporary() &&
-        (session.get_login().get_table_privileges(table.database_name, name) &
-         kDatabasePrivileges) == 0) {
-      session.require_table_privileges(table.database_name, name, kSelectPrivilege);
     }
     ResultTable result(parse_columns("Table,Create Table*"));
     if (lists_rows_) {  // Reading the auto-increment counter needs a transaction.

@@ -97,8 +97,10 @@ std::pair<Cell, Cell> get_maximum_lengths(const Type& type) {
           type.is_large_object() ? length : length * get_max_character_bytes(type.get_charset())};
 }
 
-std::string format_column_privileges(Privileges privileges) {
-  privileges &= kColumnPrivileges;
+std::string format_column_privileges(SessionContext& context, const Table& table) {
+  const Privileges privileges =
+      context.get_session_login().get_login().get_privileges(table.database_name) &
+      (kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kReferencesPrivilege);
   return absl::AsciiStrToLower(fmt::to_string(fmt::join(list_privilege_names(privileges), ",")));
 }
 
@@ -262,14 +264,10 @@ void add_column_rows(const RowOutput& output, const Table& stored_table) {
                           ? refresh_view_columns(output.context, stored_table)
                           : stored_table;
   const TableDefinition& definition = *table.definition;
-  const Login& login = output.context.get_session_login().get_login();
-  const bool sees_all_columns = definition.kind == TableKind::kVirtual || table.is_temporary() ||
-                                (login.get_privileges(table.database_name) & kTablePrivileges) != 0;
+  const std::string privileges = format_column_privileges(output.context, table);
   for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
     const ColumnDefinition& column = definition.columns[index];
-    const std::string privileges = format_column_privileges(
-        login.get_column_privileges(table.database_name, definition.name, column.name));
-    if (column.is_index_expression() || (privileges.empty() && !sees_all_columns)) {
+    if (column.is_index_expression()) {
       continue;
     }
     const Type& type = column.type;
