@@ -90,7 +90,6 @@ enum class ErrorNumber : std::uint16_t {
   kBlobKeyWithoutLength = 1170,
   kPrimaryKeyCannotBeNull = 1171,
   kTooManyRows = 1172,
-  kUpdateWithoutKey = 1175,
   kNoSuchKey = 1176,
   kNoFulltextIndex = 1191,
   kLockOrActiveTransaction = 1192,

@@ -69,7 +69,7 @@ def test_refused_statement_changes_nothing(account: Account) -> None:
     with account.connect() as connection:
         for assignment, error_number in [
             ("time_zone = 'Nowhere'", 1298), ("max_connections = 1", 1227), ("timestamp = 1", 1228),
-            ("default_week_format = 1", 1235),
+            ("sql_safe_updates = 1", 1235),
         ]:
             statement = f"SET GLOBAL time_zone = '+01:00', {assignment}"
             assert get_error_number(connection, statement) == error_number

@@ -19,6 +19,7 @@ UNSUPPORTED_STATEMENTS = [
     "CREATE TABLE x (a CHAR(1) CHARSET ujis)",
     "GRANT SELECT ON t TO x",
     "FLUSH TABLES WITH READ LOCK",
+    "SET sql_safe_updates = 1",
     "SELECT a FROM t INTO OUTFILE 'x'",
 ]
 

@@ -6,7 +6,6 @@
 #include "sql/executor/query_runner.h"
 #include "sql/executor/row_editor.h"
 #include "sql/executor/write_runner.h"
-#include "sql/planner/access_paths.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -17,8 +16,6 @@ class ModifyRunner {
       : plan_(plan), execution_(execution), consume_(consume) {}
 
   void run(ExecutionResult& result) {
-    if (execution_.statement().requires_safe_updates) [[unlikely]]
-      require_restricted_rows();
     if (plan_.is_buffered && plan_.has_sequential_assignments && !plan_.is_delete) {
       update_buffered_rows_sequentially();
     } else if (plan_.is_buffered) {
@@ -39,31 +36,6 @@ class ModifyRunner {
   }
 
  private:
-  // As in MariaDB, a LIMIT replaces the condition on a key, but a DELETE needs some condition too.
-  void require_restricted_rows() const {
-    const Join& join = plan_.block->join;
-    bool reads_row = false;
-    for (const JoinCondition& condition : join.nest.conditions) {
-      reads_row |= condition.sources != 0;
-      if (condition.expression->is_statement_constant() &&
-          !condition.expression->is_true(execution_))
-        return;
-    }
-    if (plan_.block->limit && (reads_row || !plan_.is_delete)) return;
-    for (const Source& source : join.sources) {
-      if (source.required_match != nullptr ||
-          std::ranges::any_of(source.indexes, [&](const IndexOption& index) {
-            return make_access_path(source, index, 0).method != AccessPath::Method::kScan;
-          }))
-        return;
-    }
-    const std::vector<JoinStep>& steps = execution_.get_order(join).steps;
-    if (steps[1].path.method != AccessPath::Method::kScan) return;
-    throw_error(ErrorNumber::kUpdateWithoutKey,
-                "You are using safe update mode and you tried to update a table without a WHERE "
-                "that uses a KEY column");
-  }
-
   // A cursor does not see later writes, but the next range of the same scan does. An update could
   // move a row into that range.
   bool may_revisit_rows() {

@@ -116,7 +116,6 @@ struct StatementContext {
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
   bool checks_foreign_keys = true;
   bool runs_triggers = true;
-  bool requires_safe_updates = false;  // @@sql_safe_updates
   std::uint64_t auto_increment_increment = 1;
   std::uint64_t auto_increment_offset = 1;
   std::uint64_t select_limit = std::numeric_limits<std::uint64_t>::max();  // @@sql_select_limit

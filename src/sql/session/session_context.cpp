@@ -274,7 +274,6 @@ StatementContext SessionContext::make_statement_context(Diagnostics& diagnostics
       .reports_found_rows = identity_.reports_found_rows,
       .checks_foreign_keys = variables.checks_foreign_keys,
       .runs_triggers = variables.runs_triggers,
-      .requires_safe_updates = variables.requires_safe_updates,
       .auto_increment_increment = variables.auto_increment_increment,
       .auto_increment_offset = variables.auto_increment_offset,
       .select_limit = frame_->program ? UINT64_MAX : variables.select_limit,

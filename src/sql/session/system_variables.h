@@ -46,7 +46,6 @@ struct SystemVariables {
   bool quotes_all_identifiers = true;
   bool runs_triggers = true;
   bool records_notes = true;
-  bool requires_safe_updates = false;
   bool is_profiling = false;
   bool tracks_database = true;
   std::string tracked_variables =

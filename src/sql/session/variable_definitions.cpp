@@ -236,7 +236,6 @@ std::vector<Definition> list_numeric_variables() {
       define_flag("foreign_key_checks", &Variables::checks_foreign_keys),
       define_flag("session_track_schema", &Variables::tracks_database),
       define_flag("profiling", &Variables::is_profiling),
-      define_flag("sql_safe_updates", &Variables::requires_safe_updates),
       define_flag("sql_notes", &Variables::records_notes),
       define_flag("sql_quote_show_create", &Variables::quotes_all_identifiers),
       define_flag("tenantdb_run_triggers", &Variables::runs_triggers),
@@ -421,6 +420,7 @@ constexpr NamedValue kFixedDefaults[] = {
     {"session_track_transaction_info", "OFF"},
     {"sql_auto_is_null", "OFF"},
     {"sql_log_bin", "ON"},
+    {"sql_safe_updates", "OFF"},
     {"wsrep_on", "OFF"},
 };
 
