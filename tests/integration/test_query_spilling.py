@@ -12,14 +12,6 @@ QUERIES = [
     "SELECT SUM(CRC32(CONCAT(id, word, a, b, c))) FROM (SELECT id, word,"
     " ROW_NUMBER() OVER (ORDER BY word, id) AS a, DENSE_RANK() OVER (ORDER BY word) AS b,"
     " SUM(id) OVER (PARTITION BY id % 100 ORDER BY id DESC) AS c FROM t) w",
-    "SELECT SUM(CRC32(CONCAT_WS(',', id, a, b, c))) FROM (SELECT id,"
-    " LAG(word, 3) OVER (ORDER BY word, id) AS a, COUNT(word) OVER () AS b,"
-    " MAX(word) OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING) AS c FROM t) w",
-    "SELECT COUNT(*), SUM(CRC32(a.word)) FROM (SELECT * FROM t LIMIT 50000) a"
-    " JOIN (SELECT * FROM t LIMIT 50000) b ON b.id = a.id + 1 AND b.word > a.word",
-    "UPDATE t a JOIN t b ON b.id = a.id DIV 2 SET a.word = REVERSE(a.word) WHERE b.id > 9",
-    "DELETE a FROM t a JOIN t b ON b.id = a.id DIV 2 WHERE b.id % 7 > 0",
-    "SELECT COUNT(*), SUM(CRC32(word)) FROM t",
 ]
 
 

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,7 +10,6 @@
 
 #include "base/hash.h"
 #include "sql/executor/execution.h"
-#include "sql/executor/spilled_rows.h"
 
 // Containers for operators that keep rows. Their memory counts against the statement's limit.
 namespace tenantdb::sql {
@@ -23,12 +21,8 @@ class OperatorMemory {
   ~OperatorMemory() { execution_.adjust_memory(-static_cast<std::ptrdiff_t>(charged_bytes_)); }
 
   Arena& arena() { return arena_; }
-  // Whether an operator that can continue on disk must do so: it has a quarter of the limit, or a
-  // sixteenth while the statement's operators together have half.
-  bool is_full() const {
-    const std::uint64_t limit = execution_.get_memory_limit();
-    return charged_bytes_ > limit / (execution_.get_used_memory() > limit / 2 ? 16 : 4);
-  }
+  // Whether an operator that can continue on disk must do so: it has a quarter of the limit.
+  bool is_full() const { return charged_bytes_ > execution_.get_memory_limit() / 4; }
 
   // Charges the statement for the arena and for `container_bytes` outside it.
   void update_charge(std::size_t container_bytes) {
@@ -74,30 +68,30 @@ inline void clear_slots(Execution& execution, std::span<const Slot> slots) {
   for (const Slot slot : slots) execution.slots[slot] = Value();
 }
 
-// Rows of equal length, in order of insertion. Once its memory is full, later rows go to disk.
+// Rows of equal length, in order of insertion.
 class RowBuffer {
  public:
-  explicit RowBuffer(Execution& execution) : execution_(execution), memory_(execution) {}
+  explicit RowBuffer(Execution& execution) : memory_(execution) {}
 
-  void append(std::span<const Value> row);
-  void clear();
-
-  std::size_t size() const { return rows_.size() + spilled_row_count_; }
-  // A row from disk takes memory from the row arena.
-  std::span<const Value> operator[](std::size_t index) const {
-    return index < rows_.size() ? std::span(rows_[index], column_count_)
-                                : spilled_rows_->read_row(index);
+  void append(std::span<const Value> row) {
+    column_count_ = row.size();
+    rows_.push_back(memory_.copy_row(row));
+    memory_.update_charge(rows_.capacity() * sizeof(Value*));
   }
-  // Returns false if `consume` does.
-  bool emit_rows(RowConsumer consume) const;
+  void clear() {
+    rows_.clear();
+    memory_.arena().reset();
+  }
+
+  std::size_t size() const { return rows_.size(); }
+  std::span<const Value> operator[](std::size_t index) const {
+    return {rows_[index], column_count_};
+  }
 
  private:
-  Execution& execution_;
   OperatorMemory memory_;
   std::vector<const Value*> rows_;
   std::size_t column_count_ = 0;
-  std::unique_ptr<SpilledRows> spilled_rows_;
-  std::size_t spilled_row_count_ = 0;
 };
 
 // A hash table that copies its keys.
@@ -140,20 +134,6 @@ class KeyMap {
 };
 
 using KeySet = KeyMap<bool>;
-
-// A set that continues on disk once its memory is full.
-class SpillingKeySet {
- public:
-  explicit SpillingKeySet(Execution& execution) : execution_(execution), keys_(execution) {}
-
-  // Returns whether the key is new.
-  bool insert(std::string_view key);
-
- private:
-  Execution& execution_;
-  KeySet keys_;
-  std::unique_ptr<SpilledRows> spilled_keys_;
-};
 
 // Appends the key of each expression's value. Returns false if a value is NULL.
 bool append_keys(std::string& key, const ExpressionList& expressions, Execution& execution);

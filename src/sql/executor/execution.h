@@ -54,7 +54,6 @@ class Execution final : public PlanContext {
 
   // Accounts for buffered rows. Throws error 1037 beyond the statement's limit.
   void adjust_memory(std::ptrdiff_t byte_count);
-  std::uint64_t get_used_memory() const { return memory_bytes_; }
   // The number of join steps that are active, each of which takes stack space.
   std::size_t& get_loop_depth() { return loop_depth_; }
 

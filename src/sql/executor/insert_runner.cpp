@@ -233,7 +233,7 @@ class InsertRunner {
       rows.append(values);
       return true;
     });
-    rows.emit_rows(insert);
+    replay_rows(rows, execution_, insert);
   }
 
   void load_file(const InsertPlan::File& file) {

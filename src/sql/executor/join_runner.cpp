@@ -35,7 +35,6 @@ struct StepState {
   std::optional<TableReader> reader;
   std::unique_ptr<RowBuffer> rows;
   std::unique_ptr<KeyMap<HashChain>> hash_table;
-  std::unique_ptr<SpilledRows> spilled_rows;  // Those for which `hash_table` had no memory.
   std::string hash_key;
   std::uint64_t probe_count = 0;
   bool has_run = false;
@@ -90,7 +89,6 @@ class JoinRunner {
       if (steps_[step].source != nullptr && steps_[step].source->is_correlated()) {
         states_[step]->rows.reset();
         states_[step]->hash_table.reset();
-        states_[step]->spilled_rows.reset();
         states_[step]->has_run = false;
       }
     }
@@ -212,7 +210,8 @@ class JoinRunner {
       return consume();
     };
     if (source.kind == Source::Kind::kWorkingTable) {
-      return get_working_table(source.working_table, execution_).emit_rows(consume_row);
+      return replay_rows(get_working_table(source.working_table, execution_), execution_,
+                         consume_row);
     }
     if (source.json_table) return run_json_table(*source.json_table, execution_, consume_row);
     // A derived table that may be read only once needs no copy.
@@ -221,7 +220,7 @@ class JoinRunner {
       return run_query(*source.query, execution_, consume_row);
     }
     if (!state.rows) state.rows = materialize(source);
-    return state.rows->emit_rows(consume_row);
+    return replay_rows(*state.rows, execution_, consume_row);
   }
 
   std::unique_ptr<RowBuffer> materialize(const Source& source) {
@@ -258,23 +257,12 @@ class JoinRunner {
     StepState& state = *states_[step];
     state.hash_table = std::make_unique<KeyMap<HashChain>>(execution_);
     OperatorMemory& memory = state.hash_table->memory();
-    const SlotList& slots = steps_[step].source->used_slots;
-    std::vector<Value> row;
-    std::uint64_t spilled_row_count = 0;
     read_source(step, [&] {
       if (!execution_.are_all_true(steps_[step].build_filters) ||
           !make_hash_key(step, &HashKey::build))
         return true;
-      if (!state.spilled_rows && memory.is_full())
-        state.spilled_rows = std::make_unique<SpilledRows>(execution_, slots.size());
-      if (state.spilled_rows) {
-        row.clear();
-        append_slots(row, execution_, slots);
-        state.spilled_rows->add_row(state.hash_key, spilled_row_count++, row);
-        return true;
-      }
       auto* link = memory.arena().create<HashChain::Link>(
-          HashChain::Link{memory.save_slots(slots), nullptr});
+          HashChain::Link{memory.save_slots(steps_[step].source->used_slots), nullptr});
       HashChain& chain = state.hash_table->insert(state.hash_key).mapped;
       (chain.last == nullptr ? chain.first : chain.last->next) = link;
       chain.last = link;
@@ -303,11 +291,7 @@ class JoinRunner {
       if (!finish_step(step)) return false;
       scope.rewind();
     }
-    const auto consume_row = [&](std::span<const Value> row) {
-      restore_slots(execution_, steps_[step].source->used_slots, row.data());
-      return finish_step(step);
-    };
-    return !state.spilled_rows || state.spilled_rows->emit_rows(consume_row, state.hash_key);
+    return true;
   }
 
   const Join& join_;

@@ -94,7 +94,7 @@ class ModifyRunner {
     });
     RowEditor editor(plan_.targets.front().target, execution_);
     editor.enable_triggers();
-    row_keys.emit_rows([&](std::span<const Value> found) {
+    replay_rows(row_keys, execution_, [&](std::span<const Value> found) {
       return modify_row_by_key(plan_.targets.front(), editor, found[0].as_string(), {});
     });
   }
@@ -161,7 +161,7 @@ class ModifyRunner {
       new_rows.append(slots);
       return true;
     });
-    new_rows.emit_rows([&](std::span<const Value> row) {
+    replay_rows(new_rows, execution_, [&](std::span<const Value> row) {
       const auto stored = editor.read_row(row.back().as_string());
       if (!stored) return true;
       editor.begin_row(++matched_count_);
@@ -179,7 +179,7 @@ class ModifyRunner {
   void modify_buffered_rows() {
     struct PendingRows {
       explicit PendingRows(Execution& execution) : row_keys(execution), rows(execution) {}
-      SpillingKeySet row_keys;
+      KeySet row_keys;
       RowBuffer rows;
     };
     std::deque<PendingRows> pending;
@@ -207,7 +207,7 @@ class ModifyRunner {
         const ModifyPlan::Target& entry = plan_.targets[target];
         const Value row_key = found[target];
         if (&entry == immediate || row_key.is_null() ||
-            !pending[target].row_keys.insert(row_key.as_string()))
+            !pending[target].row_keys.insert(row_key.as_string()).is_new)
           continue;
         // A target that is listed before the immediate one reads that row's old values.
         const bool reads_old_row =
@@ -227,11 +227,12 @@ class ModifyRunner {
       if (entry == plan_.targets.end()) continue;
       RowEditor editor(entry->target, execution_, true, cause);
       editor.enable_triggers();
-      pending[entry - plan_.targets.begin()].rows.emit_rows([&](std::span<const Value> row) {
-        const std::string_view row_key =
-            moved_rows.get_current_key(editor.writer().table(), row[0].as_string());
-        return modify_row_by_key(*entry, editor, row_key, row.subspan(1));
-      });
+      replay_rows(pending[entry - plan_.targets.begin()].rows, execution_,
+                  [&](std::span<const Value> row) {
+                    const std::string_view row_key =
+                        moved_rows.get_current_key(editor.writer().table(), row[0].as_string());
+                    return modify_row_by_key(*entry, editor, row_key, row.subspan(1));
+                  });
     }
   }
 

@@ -138,6 +138,16 @@ bool run_query(const Query& query, Execution& execution, RowConsumer consume) {
   return run_block(static_cast<const QueryBlock&>(query), execution, consume).is_complete;
 }
 
+bool replay_rows(const RowBuffer& rows, Execution& execution, RowConsumer consume) {
+  RowScope scope(execution);
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    execution.poll();
+    if (!consume(rows[index])) return false;
+    scope.rewind();
+  }
+  return true;
+}
+
 const RowBuffer& get_working_table(StateId working_table, Execution& execution) {
   const RowBuffer* rows = execution.get_state<WorkingTable>(working_table).rows;
   if (rows == nullptr) throw_not_supported("a use of a recursive table outside its recursion");

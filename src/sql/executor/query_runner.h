@@ -6,8 +6,9 @@
 
 namespace tenantdb::sql {
 
-// Returns false if `consume` does.
+// Both return false if `consume` does.
 bool run_query(const Query& query, Execution& execution, RowConsumer consume);
+bool replay_rows(const RowBuffer& rows, Execution& execution, RowConsumer consume);
 
 // The rows of the previous iteration of a recursive query that is running.
 const RowBuffer& get_working_table(StateId working_table, Execution& execution);

@@ -33,27 +33,12 @@ bool SpilledRows::emit_rows(RowConsumer consume, std::string_view key_prefix) {
   while (get_or_throw(cursor->next())) {
     const RowScope scope(execution_);
     execution_.poll();
-    if (!consume(decode_row(cursor->value()))) return false;
+    const std::span<Value> row = execution_.arena->create_array<Value>(column_count_);
+    std::string_view input = cursor->value();
+    for (Value& value : row) value = read_value(input, *execution_.arena);
+    if (!consume(row)) return false;
   }
   return true;
-}
-
-std::span<const Value> SpilledRows::read_row(std::uint64_t arrival) {
-  key_.clear();
-  append_big_endian(key_, arrival);
-  return decode_row(execution_.arena->copy(*get_or_throw(transaction_->get(kSpace, key_, value_))));
-}
-
-bool SpilledRows::add_key(std::string_view key) {
-  if (get_or_throw(transaction_->get(kSpace, key, value_))) return false;
-  get_or_throw(transaction_->put(kSpace, key, std::nullopt, ""));
-  return true;
-}
-
-std::span<const Value> SpilledRows::decode_row(std::string_view bytes) {
-  const std::span<Value> row = execution_.arena->create_array<Value>(column_count_);
-  for (Value& value : row) value = read_value(bytes, *execution_.arena);
-  return row;
 }
 
 }  // namespace tenantdb::sql

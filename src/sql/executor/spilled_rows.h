@@ -20,14 +20,7 @@ class SpilledRows {
   // Yields the rows whose keys start with `key_prefix`. Returns false if `consume` does.
   bool emit_rows(RowConsumer consume, std::string_view key_prefix = {});
 
-  // Returns the row that was added with an empty key and `arrival`, in memory from the row arena.
-  std::span<const Value> read_row(std::uint64_t arrival);
-  // Adds a key without a row. Returns whether it is new. Requires: add_row() is not used.
-  bool add_key(std::string_view key);
-
  private:
-  std::span<const Value> decode_row(std::string_view bytes);
-
   Execution& execution_;
   const std::size_t column_count_;
   const std::unique_ptr<txn::Transaction> transaction_;

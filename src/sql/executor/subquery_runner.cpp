@@ -202,7 +202,7 @@ Value SubqueryRunner::test_partial_membership() {
 bool SubqueryRunner::visit_rows(RowConsumer consume) {
   if (subquery_.query->is_correlated()) return run_query(*subquery_.query, execution_, consume);
   materialize();
-  return rows_.emit_rows(consume);
+  return replay_rows(rows_, execution_, consume);
 }
 
 void SubqueryRunner::load_result(std::span<const Value> row) {

@@ -1,7 +1,6 @@
 #include "sql/executor/windows.h"
 
 #include <algorithm>
-#include <boost/iterator/counting_iterator.hpp>
 
 #include "sql/executor/buffers.h"
 #include "sql/executor/sorter.h"
@@ -12,12 +11,20 @@ namespace {
 using Kind = WindowFunction::Kind;
 using BoundType = ast::FrameBound::Type;
 
-// Computes one function over one sorted partition. The last value of each row is the key of its
-// position in the function's order.
+struct WindowRow {
+  const Value* values = nullptr;
+  // The partition's key, then that of the order.
+  std::string_view key;
+  std::size_t partition_key_size = 0;
+
+  std::string_view get_partition_key() const { return key.substr(0, partition_key_size); }
+};
+
+// Computes one function over one sorted partition.
 class PartitionEvaluator {
  public:
-  PartitionEvaluator(const QueryBlock& block, const WindowFunction& function, const RowBuffer& rows,
-                     Execution& execution)
+  PartitionEvaluator(const QueryBlock& block, const WindowFunction& function,
+                     std::span<const WindowRow> rows, Execution& execution)
       : block_(block),
         function_(function),
         rows_(rows),
@@ -29,9 +36,7 @@ class PartitionEvaluator {
   Value evaluate(std::int64_t position) {
     if (position == peer_end_) {
       peer_start_ = position;
-      const std::string_view key = rows_[position].back().as_string();
-      ++peer_end_;
-      while (peer_end_ < row_count_ && compare_key(peer_end_, key) == 0) ++peer_end_;
+      while (peer_end_ < row_count_ && rows_[peer_end_].key == rows_[position].key) ++peer_end_;
     }
     load_row(position);
     switch (function_.kind) {
@@ -54,15 +59,9 @@ class PartitionEvaluator {
     return Value::from_double(static_cast<double>(dividend) / static_cast<double>(divisor));
   }
 
-  int compare_key(std::int64_t position, std::string_view key) {
-    const RowScope scope(execution_);
-    execution_.poll();
-    return rows_[position].back().as_string().compare(key);
-  }
-
   void load_row(std::int64_t position) {
     execution_.poll();
-    restore_slots(execution_, block_.window_slots, rows_[position].data());
+    restore_slots(execution_, block_.window_slots, rows_[position].values);
   }
 
   // Limited to just beyond the partition's size, which keeps sums of positions from overflowing.
@@ -115,11 +114,12 @@ class PartitionEvaluator {
             ? Value::from_double(current.as_double() + step.to_double())
             : Value::from_decimal(Decimal::add(current.as_decimal(), step).value_or(step),
                                   *execution_.arena);
-    std::string key;
+    std::string key(rows_.front().get_partition_key());
     append_key_part(key, target, type, {.is_descending = order.is_descending});
-    return *std::partition_point(
-        boost::counting_iterator<std::int64_t>(0), boost::counting_iterator(row_count_),
-        [&](std::int64_t other) { return compare_key(other, key) < (is_end ? 1 : 0); });
+    return std::ranges::partition_point(
+               rows_,
+               [&](const WindowRow& row) { return is_end ? row.key <= key : row.key < key; }) -
+           rows_.begin();
   }
 
   std::int64_t find_bound(const WindowFunction::Bound& bound, std::int64_t position, bool is_end) {
@@ -189,7 +189,7 @@ class PartitionEvaluator {
 
   const QueryBlock& block_;
   const WindowFunction& function_;
-  const RowBuffer& rows_;
+  const std::span<const WindowRow> rows_;
   const std::int64_t row_count_;
   Execution& execution_;
   std::int64_t peer_start_ = 0;
@@ -214,7 +214,7 @@ class WindowStage {
         sort_keys_(list_sort_keys(function)),
         execution_(execution),
         sorter_(execution, sort_keys_, input_slots_, UINT64_MAX),
-        rows_(execution) {}
+        memory_(execution) {}
 
   // Adds the row that is in the slots.
   void add_row() { sorter_.add_row(); }
@@ -257,13 +257,15 @@ class WindowStage {
   }
 
   bool buffer_row(std::size_t partition_key_size, Continuation consume) {
-    next_row_.clear();
-    append_slots(next_row_, execution_, input_slots_);
-    next_row_.push_back(Value::from_string(std::string_view(key_).substr(partition_key_size)));
-    if (rows_.size() != 0 && !key_.starts_with(previous_key_) && !emit_partition(consume))
-      return false;
-    if (rows_.size() == 0) previous_key_.assign(key_, 0, partition_key_size);
-    rows_.append(next_row_);
+    if (!rows_.empty() && !key_.starts_with(rows_.front().get_partition_key())) {
+      next_row_.clear();
+      append_slots(next_row_, execution_, input_slots_);
+      if (!emit_partition(consume)) return false;
+      restore_slots(execution_, input_slots_, next_row_.data());
+    }
+    rows_.push_back(
+        {memory_.save_slots(input_slots_), memory_.arena().copy(key_), partition_key_size});
+    memory_.update_charge(rows_.capacity() * sizeof(WindowRow));
     return true;
   }
 
@@ -272,10 +274,11 @@ class WindowStage {
     for (std::int64_t position = 0; position < std::ssize(rows_); ++position) {
       const RowScope scope(execution_);
       execution_.slots[function_.slot] = evaluator.evaluate(position);
-      restore_slots(execution_, input_slots_, rows_[position].data());
+      restore_slots(execution_, input_slots_, rows_[position].values);
       if (!consume()) return false;
     }
     rows_.clear();
+    memory_.arena().reset();
     return true;
   }
 
@@ -287,11 +290,12 @@ class WindowStage {
   Sorter sorter_;
   std::string key_;
 
-  std::string previous_key_;  // Of the last ranked row, or of the buffered partition.
+  std::string previous_key_;
   std::int64_t row_number_ = 0;
   std::int64_t rank_ = 0;
 
-  RowBuffer rows_;
+  OperatorMemory memory_;
+  std::vector<WindowRow> rows_;
   std::vector<Value> next_row_;
 };
 
