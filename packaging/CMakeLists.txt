@@ -12,8 +12,7 @@ install(CODE "
     OUTPUT_FILE \"${completion}\" COMMAND_ERROR_IS_FATAL ANY)")
 
 install(TARGETS tenantdb)
-install(FILES ${configuration} alerts.yml grafana-dashboard.json etcd.env
-  DESTINATION ${CMAKE_INSTALL_DATADIR}/tenantdb)
+install(FILES ${configuration} alerts.yml etcd.env DESTINATION ${CMAKE_INSTALL_DATADIR}/tenantdb)
 install(PROGRAMS restrict-etcd DESTINATION ${CMAKE_INSTALL_DATADIR}/tenantdb)
 install(FILES ${completion} RENAME tenantdb
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
