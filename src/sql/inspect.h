@@ -84,7 +84,6 @@ struct AccountLimits {
   std::optional<std::uint64_t> max_query_memory_bytes;
   std::optional<std::uint64_t> max_storage_bytes;
   std::optional<std::uint64_t> max_commits_per_second;
-  std::optional<std::uint64_t> max_cpu_percent;  // Never 0. 100 is one CPU.
 };
 
 // Cached.

@@ -6,8 +6,6 @@
 #include <memory>
 #include <string>
 
-#include "base/resources/cpu_limiter.h"
-
 namespace tenantdb {
 
 // While sessions use more, a long request returns its freed pages. They would stay in its thread's
@@ -26,9 +24,8 @@ struct AccountUsage {
   std::atomic<std::uint64_t> read_bytes = 0;
   std::atomic<std::uint64_t> written_bytes = 0;
 
-  // Each statement reads these, so they have their own cache line.
-  alignas(64) CpuLimiter cpu_limiter;
-  std::atomic<bool> exceeds_cpu_share = false;  // See ResourceGovernor.
+  // Each statement reads this, so it has its own cache line.
+  alignas(64) std::atomic<bool> exceeds_cpu_share = false;  // See ResourceGovernor.
 
   // Guarded by the lock of RequestWorkers.
   std::size_t running_worker_count = 0;

@@ -17,9 +17,6 @@ constexpr std::uint32_t kMinPreemptionPointCount = 3;
 constexpr Duration kSlotDuration = 5ms;
 constexpr Duration kReportInterval = 50ms;
 constexpr Duration kMemoryPollInterval = 10ms;
-constexpr Duration kInterruptCheckInterval = 50ms;
-// A longer statement pays for the rest at its preemption points.
-constexpr Duration kMaxReservedCpuTime = 1ms;
 // A request of this size is never delayed or refused, so that a session can always free memory.
 constexpr std::int64_t kSmallRequestBytes = std::int64_t{1} << 20;
 
@@ -81,11 +78,6 @@ void SessionMeter::end_request() {
   limits_ = nullptr;
   state_.store(State::kIdle, std::memory_order_relaxed);
   restart_timer();
-  if (charged_cpu_time_) [[unlikely]] {
-    charge_cpu_time(get_request_cpu_time());
-    expected_cpu_time_ =
-        std::min(*std::exchange(charged_cpu_time_, std::nullopt), kMaxReservedCpuTime);
-  }
   if (is_on_worker_) [[unlikely]] {
     release_freed_pages();
     release_slot();
@@ -108,15 +100,9 @@ Result<void> SessionMeter::admit_work(std::size_t input_bytes) {
     report_usage();
   }
   const bool is_long = ++preemption_point_count_ >= kMinPreemptionPointCount &&
-                       get_request_cpu_time() >= kMaxTimeOnLoop;
+                       request_cpu_time_ + unreported_.cpu_time >= kMaxTimeOnLoop;
   if (is_long || input_bytes >= kLargeInputBytes) {
     continue_on_worker();
-  }
-  // Without limits, the request is committing, and others wait for it.
-  if (limits_ != nullptr && account_->cpu_limiter.is_limited()) [[unlikely]] {
-    // A limit that was set during the statement does not apply to its past.
-    charged_cpu_time_ = charged_cpu_time_.value_or(get_request_cpu_time());
-    wait_for_cpu(charge_cpu_time(get_request_cpu_time()), [this] { return is_interrupted(); });
   }
   const auto byte_count = static_cast<std::int64_t>(input_bytes);
   // Any number of requests may wait for a slot, each with the value that it has read.
@@ -138,28 +124,8 @@ Result<void> SessionMeter::admit_work(std::size_t input_bytes) {
   }
 }
 
-// Charging in advance gives each waiting statement its own time, so that they do not start
-// together.
-void SessionMeter::reserve_cpu_time(absl::FunctionRef<bool()> is_interrupted) {
-  wait_for_cpu(charge_cpu_time(get_request_cpu_time() + expected_cpu_time_), is_interrupted);
-}
-
 void SessionMeter::defer_statement() {
   EventLoop::defer_request();
-}
-
-TimePoint SessionMeter::charge_cpu_time(Duration cpu_time) {
-  const Duration previous_time =
-      std::exchange(charged_cpu_time_, cpu_time).value_or(Duration::zero());
-  return account_->cpu_limiter.charge_cpu_time(read_clock(), cpu_time - previous_time);
-}
-
-void SessionMeter::wait_for_cpu(TimePoint time, absl::FunctionRef<bool()> is_interrupted) {
-  for (TimePoint now = read_clock();
-       now < time && account_->cpu_limiter.is_limited() && !is_interrupted(); now = read_clock()) {
-    release_slot();
-    get_current_task().park(std::min(time, now + kInterruptCheckInterval));
-  }
 }
 
 Result<void> SessionMeter::admit_copy(std::size_t byte_count) {

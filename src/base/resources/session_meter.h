@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -82,12 +80,10 @@ class SessionMeter {
   // Null unless the calling task is running a request.
   static SessionMeter* get_current();
 
-  // Precedes a statement on its owner. Waits for the account's CPU limit. If the account exceeds
-  // its share of a busy server, work outside a transaction lets the other accounts' go first.
-  void admit_statement(bool is_in_transaction, absl::FunctionRef<bool()> is_interrupted) {
-    if (account_->cpu_limiter.is_limited()) [[unlikely]] {
-      reserve_cpu_time(is_interrupted);
-    } else if (!is_in_transaction && account_->exceeds_cpu_share.load(std::memory_order_relaxed))
+  // Precedes a statement on its owner. If the account exceeds its share of a busy server, work
+  // outside a transaction lets the other accounts' go first.
+  void admit_statement(bool is_in_transaction) {
+    if (!is_in_transaction && account_->exceeds_cpu_share.load(std::memory_order_relaxed))
         [[unlikely]] {
       defer_statement();
     }
@@ -157,12 +153,7 @@ class SessionMeter {
   void begin_request();
   void end_request();
   void renew_slot();
-  void reserve_cpu_time(absl::FunctionRef<bool()> is_interrupted);
   static void defer_statement();
-  // Charges the request for `cpu_time` in all. Returns when it may go on.
-  TimePoint charge_cpu_time(Duration cpu_time);
-  void wait_for_cpu(TimePoint time, absl::FunctionRef<bool()> is_interrupted);
-  Duration get_request_cpu_time() const { return request_cpu_time_ + unreported_.cpu_time; }
   void restart_timer();
   void report_usage();
   std::int64_t get_request_bytes() const { return charge_->get_bytes() - initial_bytes_; }
@@ -177,8 +168,7 @@ class SessionMeter {
   Usage unreported_;  // Collected here, because all of an account's sessions share its totals.
   TimePoint report_time_;
   TimePoint timer_start_;
-  Duration worker_cpu_time_{};    // The CPU clock of the worker at `timer_start_`.
-  Duration expected_cpu_time_{};  // Of the next request, under a CPU limit.
+  Duration worker_cpu_time_{};  // The CPU clock of the worker at `timer_start_`.
 
   // The running request.
   std::atomic<State> state_ = State::kIdle;
@@ -188,7 +178,6 @@ class SessionMeter {
   std::string_view statement_;
   Duration request_cpu_time_{};  // Excludes `unreported_`.
   std::uint32_t preemption_point_count_ = 0;
-  std::optional<Duration> charged_cpu_time_;  // Set under a CPU limit.
   bool is_on_worker_ = false;
   std::optional<TimePoint> slot_deadline_;  // Set while it has a slot.
 };

@@ -11,23 +11,11 @@ struct LimitOptions {
   std::optional<std::string> query_memory;
   std::optional<std::string> storage;
   std::optional<std::string> commit_rate;
-  std::optional<std::string> cpu;
 };
 
 Result<std::uint64_t> parse_milliseconds(std::string_view text) {
   TDB_ASSIGN(const Duration duration, server::parse_duration(text));
   return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
-}
-
-// A bare number could mean CPUs as well.
-Result<std::uint64_t> parse_percentage(std::string_view text) {
-  const Result<std::uint64_t> percent = server::parse_count(text.substr(0, text.size() - 1));
-  if (!text.ends_with('%') || !percent) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid --cpu '{}': expected a whole percentage of one CPU, such as 150%",
-                      text);
-  }
-  return percent;
 }
 
 Result<void> add_limit(json::object& parameters, std::string_view key,
@@ -51,7 +39,6 @@ Result<void> run_limits(Context& context, const LimitOptions& options) {
       add_limit(parameters, "query_memory_bytes", options.query_memory, server::parse_byte_count));
   TDB_TRY(add_limit(parameters, "storage_bytes", options.storage, server::parse_byte_count));
   TDB_TRY(add_limit(parameters, "commits_per_second", options.commit_rate, server::parse_count));
-  TDB_TRY(add_limit(parameters, "cpu_percent", options.cpu, parse_percentage));
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(auto response, cluster->call_owner(options.name, {"account/limits", parameters}));
   if (context.prints_json) {
@@ -67,8 +54,7 @@ Result<void> run_limits(Context& context, const LimitOptions& options) {
                 {"Statement time", "statement_time_ms", CellFormat::kMilliseconds},
                 {"Query memory", "query_memory_bytes", CellFormat::kByteCount},
                 {"Storage", "storage_bytes", CellFormat::kByteCount},
-                {"Commits per second", "commits_per_second"},
-                {"CPU percent", "cpu_percent"}},
+                {"Commits per second", "commits_per_second"}},
                response.body);
   return {};
 }
@@ -85,7 +71,6 @@ void add_limits_command(Command group) {
   command.add_parameter("--query-memory", options.query_memory, "Memory per statement: 64MiB");
   command.add_parameter("--storage", options.storage, "Rows and indexes, uncompressed: 10GiB");
   command.add_parameter("--commit-rate", options.commit_rate, "The most commits per second");
-  command.add_parameter("--cpu", options.cpu, "CPU time, where 100% is one CPU: 150%");
 }
 
 }  // namespace tenantdb::cli

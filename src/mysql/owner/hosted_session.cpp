@@ -364,9 +364,7 @@ Response HostedSession::run_statement(const Request& request, ReplyChannel& chan
   handle_.get_activity().set_statement(statement, start_time - session_->get_interrupted_duration(),
                                        request.statement_number);
   if (SessionMeter* meter = SessionMeter::get_current()) [[likely]] {
-    meter->admit_statement(session_->get_status().is_in_transaction, [this] {
-      return handle_.is_connection_closed() || handle_.is_statement_killed();
-    });
+    meter->admit_statement(session_->get_status().is_in_transaction);
   }
   const Response response = runner_->run_request(request, channel);
   const TimePoint end_time = context_.runtime.now();

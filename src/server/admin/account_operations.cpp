@@ -39,8 +39,7 @@ json::object update_limits(const json::object& parameters, sql::AccountLimits& l
                                    {"statement_time_ms", &statement_time_ms},
                                    {"query_memory_bytes", &limits.max_query_memory_bytes},
                                    {"storage_bytes", &limits.max_storage_bytes},
-                                   {"commits_per_second", &limits.max_commits_per_second},
-                                   {"cpu_percent", &limits.max_cpu_percent}}) {
+                                   {"commits_per_second", &limits.max_commits_per_second}}) {
     update_limit(parameters, key, *limit);
     result[key] = *limit == UINT64_MAX ? json::value("unlimited") : encode_optional(*limit);
   }
@@ -147,11 +146,6 @@ OperationResult update_account_limits(const ServerParts& server, Request& reques
   const json::object& parameters = request.get_parameters();
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
-  if (const json::value* percent = parameters.if_contains("cpu_percent");
-      percent != nullptr && *percent == 0) {
-    return Error{ErrorCode::kInvalidArgument,
-                 "a CPU limit must be at least 1%; `account suspend` stops an account"};
-  }
   if (!changes_limits(parameters)) {
     TDB_ASSIGN(sql::AccountLimits limits, sql::get_account_limits(*transactions));
     TDB_TRY(transactions->confirm_ownership());

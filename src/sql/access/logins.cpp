@@ -239,7 +239,6 @@ AccountLimits decode_limits(std::string_view bytes) {
       read_limit(stored.has_max_query_memory_bytes(), stored.max_query_memory_bytes()),
       read_limit(stored.has_max_storage_bytes(), stored.max_storage_bytes()),
       read_limit(stored.has_max_commits_per_second(), stored.max_commits_per_second()),
-      read_limit(stored.max_cpu_percent() != 0, stored.max_cpu_percent()),
   };
 }
 
@@ -267,9 +266,6 @@ void LoginStore::put_limits(const AccountLimits& limits) {
   }
   if (limits.max_commits_per_second) {
     stored.set_max_commits_per_second(*limits.max_commits_per_second);
-  }
-  if (limits.max_cpu_percent) {
-    stored.set_max_cpu_percent(*limits.max_cpu_percent);
   }
   write_entry(transaction_, kLimitsKey, stored.SerializeAsString());
 }

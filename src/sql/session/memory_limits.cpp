@@ -13,8 +13,6 @@ constexpr std::size_t kMaxEffectiveMemoryLimit = std::size_t{1} << 56;
 void MemoryLimits::apply_limits() {
   if (SessionMeter* meter = SessionMeter::get_current()) {
     meter->set_limits(this);
-    meter->get_account()->cpu_limiter.set_limit(
-        login_.get_limits().max_cpu_percent.value_or(CpuLimiter::kUnlimited));
   }
 }
 
