@@ -35,9 +35,8 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::open(SystemRuntime& runtim
   TDB_TRY(settings.load_file(fmt::format("{}/{}", cluster_directory, kClusterFileName)));
   TDB_ASSIGN(auto access, server::ClusterAccess::open(runtime, options, /*keep_warm=*/false));
   // These roles can use neither etcd nor the admin API, and etcd would not say why.
-  if (const net::PeerRole role = access->get_role(); role == net::PeerRole::kMonitor ||
-
-                                                     role == net::PeerRole::kEtcd) {
+  if (const net::PeerRole role = access->get_role();
+      role == net::PeerRole::kMonitor || role == net::PeerRole::kEtcd) {
     TDB_TRY(net::require_role(role, net::PeerRole::kOperator,
                               "tls.certificate=" + options.tls.certificate));
   }

@@ -50,7 +50,6 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_archive_commands(root);
   add_backup_commands(root);
   add_verify_command(root);
-  add_audit_commands(root);
   add_directory_commands(root);
   add_certificate_commands(root);
   root.add_subcommand("completion", "Print the bash completion script")

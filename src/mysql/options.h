@@ -24,8 +24,6 @@ struct SlowQuery {
   // With its literals replaced by "?", so that it holds no password or customer data.
   std::string_view statement;
   Duration duration;
-  std::string_view client_host;
-  std::uint64_t connection_id = 0;
 };
 
 struct ServerOptions {

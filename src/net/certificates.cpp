@@ -117,9 +117,7 @@ Result<Credentials> create_credentials(const CertificateRequest& request, X509* 
     TDB_TRY(add_extension(subject, issuer, NID_key_usage, "critical,digitalSignature"));
     // etcd refuses a client without clientAuth, also before its access control is enabled.
     TDB_TRY(add_extension(subject, issuer, NID_ext_key_usage,
-                          request.role == PeerRole::kMonitor ||
-                                  request.role == PeerRole::kGateway ||
-                                  request.role == PeerRole::kViewer
+                          request.role == PeerRole::kMonitor || request.role == PeerRole::kGateway
                               ? "serverAuth"
                               : "serverAuth,clientAuth"));
     TDB_TRY(add_extension(subject, issuer, NID_authority_key_identifier, "keyid"));

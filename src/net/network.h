@@ -45,8 +45,6 @@ class Stream {
   // Returns the role in the peer's verified certificate, after completing the TLS handshake if
   // there is one.
   virtual Result<PeerRole> authenticate_peer(TimePoint /*deadline*/) { return PeerRole::kNone; }
-  // The holder that the peer's certificate names, after authenticate_peer(). Empty without one.
-  virtual std::string get_peer_name() { return {}; }
 };
 
 class Listener {

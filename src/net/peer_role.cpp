@@ -8,8 +8,8 @@
 namespace tenantdb::net {
 namespace {
 
-constexpr std::array<std::string_view, 7> kRoleNames = {"none",    "server", "gateway", "operator",
-                                                        "monitor", "etcd",   "viewer"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"none",     "server",  "gateway",
+                                                        "operator", "monitor", "etcd"};
 
 }  // namespace
 

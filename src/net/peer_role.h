@@ -16,7 +16,6 @@ enum class PeerRole : std::uint8_t {
   kOperator,  // The admin API.
   kMonitor,   // Only metrics and health checks, which every role may read.
   kEtcd,
-  kViewer,  // The admin operations that change nothing, and reads of the directory through servers.
 };
 
 std::string_view get_role_name(PeerRole role);

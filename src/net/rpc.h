@@ -82,7 +82,7 @@ class RpcNode {
   using CallHandler = std::function<Result<std::string>(std::string_view request)>;
 
   // `network` provides the authentication: pass the result of make_tls_network(). Only
-  // servers are dialed, and only servers, gateways and viewers are accepted.
+  // servers are dialed, and only servers and gateways are accepted.
   RpcNode(Runtime& runtime, Network& network);
   ~RpcNode();
 

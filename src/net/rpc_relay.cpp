@@ -54,9 +54,7 @@ StreamTarget get_first_hop(const std::string& address, std::string_view method) 
 
 std::optional<StreamTarget> find_next_hop(std::string_view method, PeerRole caller) {
   const std::size_t separator = method.find(' ', kRelayPrefix.size());
-  // The target would take a viewer for a gateway.
-  if (caller == PeerRole::kViewer || !method.starts_with(kRelayPrefix) ||
-      separator == std::string_view::npos) {
+  if (!method.starts_with(kRelayPrefix) || separator == std::string_view::npos) {
     return std::nullopt;
   }
   return StreamTarget{
@@ -66,7 +64,7 @@ std::optional<StreamTarget> find_next_hop(std::string_view method, PeerRole call
 }
 
 PeerRole take_caller_role(std::string& method, PeerRole caller) {
-  if (caller == PeerRole::kViewer || !method.starts_with(kGatewayPrefix)) {
+  if (!method.starts_with(kGatewayPrefix)) {
     return caller;
   }
   method.erase(0, kGatewayPrefix.size());

@@ -32,17 +32,13 @@ std::string take_tls_error() {
   return text.data();
 }
 
-std::string read_subject_entry(const X509* certificate, int identifier) {
+PeerRole read_role(const X509* certificate) {
   std::array<char, 256> name{};
   if (certificate != nullptr) {
-    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), identifier, name.data(),
+    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
                               name.size());
   }
-  return name.data();
-}
-
-PeerRole read_role(const X509* certificate) {
-  const Result<PeerRole> role = parse_role(read_subject_entry(certificate, NID_commonName));
+  const Result<PeerRole> role = parse_role(name.data());
   return role ? *role : PeerRole::kNone;
 }
 
@@ -181,12 +177,6 @@ class TlsStream final : public Stream {
     TDB_TRY(complete_handshake(deadline));
     const std::lock_guard guard(session_mutex_);
     return read_role(SSL_get0_peer_certificate(session_.get()));
-  }
-
-  std::string get_peer_name() override {
-    const std::lock_guard guard(session_mutex_);
-    return read_subject_entry(SSL_get0_peer_certificate(session_.get()),
-                              NID_organizationalUnitName);
   }
 
   Result<void> complete_handshake(TimePoint deadline) {

@@ -62,13 +62,7 @@ Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtim
   access->plain_network_ = net::make_socket_network(runtime);
   access->tls_network_ =
       net::make_tls_network(runtime, *access->plain_network_, std::move(tls_context));
-  if (access->role_ == net::PeerRole::kViewer && options.directory_servers.empty()) {
-    return Error{ErrorCode::kInvalidArgument,
-                 "etcd refuses a viewer's certificate: set directory.servers to the rpc addresses "
-                 "of three or more servers"};
-  }
-  if ((access->role_ == net::PeerRole::kGateway || access->role_ == net::PeerRole::kViewer) &&
-      !options.directory_servers.empty()) {
+  if (access->role_ == net::PeerRole::kGateway && !options.directory_servers.empty()) {
     access->proxy_rpc_ = std::make_unique<net::RpcNode>(runtime, *access->tls_network_);
     access->store_ = cluster::etcd::make_directory(
         runtime, cluster::etcd::make_proxy_connector(*access->proxy_rpc_),

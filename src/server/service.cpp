@@ -141,9 +141,6 @@ Service::~Service() {
   if (rpc_) {
     rpc_->stop();
   }
-  if (support_logs_) {
-    support_logs_->stop();
-  }
   if (store_) {
     if (const auto result = has_served ? store_->run_checkpoint(runtime_.now() + kFinalFlushTimeout)
                                        : Result<void>();
@@ -166,8 +163,6 @@ Result<void> Service::open(bool replaces_gateway) {
     parts_->directory = &access_->get_directory();
     parts_->archive_options = &configuration_.archive;
     parts_->archive = archive_.get();
-    parts_->logs = &support_logs_.emplace(runtime_, parts_->file_system,
-                                          configuration_.store.directory + "/support");
     gateways_.emplace(runtime_, *rpc_);
     cluster::etcd::register_read_proxy(runtime_, *rpc_, access_->get_directory().get_store());
   } else {
@@ -182,7 +177,6 @@ Result<void> Service::open(bool replaces_gateway) {
   }
   TDB_TRY(create_mysql_server());
   if (node_) {
-    support_logs_->start(mysql_server_->get_governor());
     TDB_TRY(rpc_->listen(configuration_.rpc_endpoint.listen));
   }
   return open_http_ports();
@@ -321,12 +315,7 @@ Result<void> Service::create_mysql_server() {
     TDB_ASSIGN(sql_tls_context_, net::TlsContext::load(configuration_.sql_tls));
     options.tls_context = sql_tls_context_;
   }
-  // Only a server runs statements.
-  options.slow_query_hook =
-      [this, log_query = make_slow_query_logger(runtime_)](const mysql::SlowQuery& query) {
-        log_query(query);
-        support_logs_->record_slow_query(query);
-      };
+  options.slow_query_hook = make_slow_query_logger(runtime_);
   const mysql::Server::Dependencies dependencies{
       runtime_,       access_->get_plain_network(),
       *rpc_,          node_ ? node_->get_router() : *gateway_router_,

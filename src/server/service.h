@@ -18,7 +18,6 @@
 #include "server/gateway/saved_routes.h"
 #include "server/local_logins.h"
 #include "server/pending_space_collector.h"
-#include "server/support/support_logs.h"
 
 namespace tenantdb::server {
 
@@ -80,8 +79,7 @@ class Service {
   std::unique_ptr<SavedRoutes> saved_routes_;
   std::unique_ptr<GatewayReplacement> replacement_;
   std::unique_ptr<GatewayReporter> gateway_reporter_;
-  std::optional<GatewayTable> gateways_;     // Empty in a gateway.
-  std::optional<SupportLogs> support_logs_;  // Empty in a gateway.
+  std::optional<GatewayTable> gateways_;  // Empty in a gateway.
   std::unique_ptr<mysql::Server> mysql_server_;
   std::optional<CrashReporter> crash_reporter_;           // Empty in a gateway.
   std::optional<ServerParts> parts_;                      // Empty in a gateway.

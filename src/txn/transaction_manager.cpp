@@ -212,10 +212,6 @@ class LocalTransactionManager final : public TransactionManager,
     return oldest;
   }
 
-  std::map<SessionId, SessionLocks> list_session_locks() override {
-    return shared_.locks.list_session_locks();
-  }
-
   TransactionStatistics get_statistics() const override {
     return {get_open_count(), shared_.locks.get_wait_count(), shared_.locks.get_deadlock_count()};
   }

@@ -4,9 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <memory>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -53,12 +51,6 @@ struct TransactionStatistics {
   std::uint64_t open_count = 0;
   std::uint64_t lock_wait_count = 0;
   std::uint64_t deadlock_count = 0;
-};
-
-// The locks of one session, for an operator.
-struct SessionLocks {
-  bool holds_locks = false;      // Row, table or named locks that can make another session wait.
-  std::set<SessionId> blockers;  // The holders of the lock that it waits for.
 };
 
 // See TransactionManager::export_ahead().
@@ -212,8 +204,6 @@ class TransactionManager {
   // Whether any transaction is open or waits to be resumed.
   virtual bool has_open_transactions() = 0;
   virtual TransactionStatistics get_statistics() const = 0;
-  // Only the sessions that hold a lock or wait for one.
-  virtual std::map<SessionId, SessionLocks> list_session_locks() = 0;
   // To continue on another copy, the open transactions need no commit up to this one.
   virtual Sequence find_oldest_sequence() = 0;
 };

@@ -56,17 +56,6 @@ UsageReport ResourceGovernor::get_usage(const std::string& account_name) const {
   return report;
 }
 
-absl::flat_hash_map<std::string, UsageTotals> ResourceGovernor::take_totals() {
-  const std::lock_guard guard(mutex_);
-  return std::exchange(totals_, {});
-}
-
-UsageTotals ResourceGovernor::get_totals(const std::string& account_name) const {
-  const std::lock_guard guard(mutex_);
-  const auto entry = totals_.find(account_name);
-  return entry == totals_.end() ? UsageTotals() : entry->second;
-}
-
 ResourceStatistics ResourceGovernor::get_statistics() const {
   return {MemoryCharge::get_process_bytes(), MemoryCharge::get_peak_process_bytes(), memory_budget_,
           eviction_count_, workers_.get_thread_count()};
@@ -191,25 +180,17 @@ SessionMeter* ResourceGovernor::find_largest_session() const {
 
 void ResourceGovernor::update_rates(TimePoint now, Duration interval) {
   const double weight = 1 - std::exp(-to_seconds(interval) / to_seconds(kRateTimeConstant));
-  const auto update_rate = [&](double& rate, double amount) {
-    rate += weight * (amount / to_seconds(interval) - rate);
+  const auto update_rate = [&](double& rate, std::atomic<std::uint64_t>& total, double unit) {
+    const double latest_rate = static_cast<double>(total.exchange(0)) * unit / to_seconds(interval);
+    rate += weight * (latest_rate - rate);
+    return latest_rate;
   };
   const std::lock_guard guard(mutex_);
   for (auto& [name, account] : accounts_) {
-    const UsageTotals added{account.usage->cpu_nanoseconds.exchange(0),
-                            account.usage->read_bytes.exchange(0),
-                            account.usage->written_bytes.exchange(0)};
-    const double cpu_seconds = to_seconds(Duration(added.cpu_nanoseconds));
-    update_rate(account.rates.cpu_count, cpu_seconds);
-    update_rate(account.rates.read_bytes_per_second, static_cast<double>(added.read_bytes));
-    update_rate(account.rates.written_bytes_per_second, static_cast<double>(added.written_bytes));
-    account.latest_cpu_count = cpu_seconds / to_seconds(interval);
-    if (collects_totals_ && added.cpu_nanoseconds + added.read_bytes + added.written_bytes > 0) {
-      UsageTotals& totals = totals_[name];
-      totals.cpu_nanoseconds += added.cpu_nanoseconds;
-      totals.read_bytes += added.read_bytes;
-      totals.written_bytes += added.written_bytes;
-    }
+    account.latest_cpu_count =
+        update_rate(account.rates.cpu_count, account.usage->cpu_nanoseconds, to_seconds(1ns));
+    update_rate(account.rates.read_bytes_per_second, account.usage->read_bytes, 1);
+    update_rate(account.rates.written_bytes_per_second, account.usage->written_bytes, 1);
     if (account.usage.use_count() > 1) {
       account.last_use_time = now;
     }

@@ -27,13 +27,6 @@ struct UsageReport {
   std::int64_t memory_bytes = 0;
 };
 
-// One account's use of this process over some time.
-struct UsageTotals {
-  std::uint64_t cpu_nanoseconds = 0;
-  std::uint64_t read_bytes = 0;
-  std::uint64_t written_bytes = 0;
-};
-
 struct ResourceStatistics {
   std::int64_t memory_bytes = 0;
   std::int64_t peak_memory_bytes = 0;
@@ -54,11 +47,6 @@ class ResourceGovernor {
   ~ResourceGovernor();
 
   UsageReport get_usage(const std::string& account_name) const;
-  // By account, since the last call of take_totals().
-  absl::flat_hash_map<std::string, UsageTotals> take_totals();
-  UsageTotals get_totals(const std::string& account_name) const;
-  // Until this call, no totals are collected.
-  void enable_totals() { collects_totals_ = true; }
   ResourceStatistics get_statistics() const;
   StatementQuarantine& get_quarantine() { return quarantine_; }
 
@@ -98,14 +86,12 @@ class ResourceGovernor {
   std::atomic<std::int64_t> memory_budget_;
   std::atomic<std::int64_t> requested_bytes_ = 0;
   std::atomic<std::uint64_t> eviction_count_ = 0;
-  std::atomic<bool> collects_totals_ = false;
   PreemptionTicker ticker_;
   RequestWorkers workers_;
   StatementQuarantine quarantine_;
 
   mutable Mutex mutex_;
   absl::flat_hash_map<std::string, Account> accounts_ TDB_GUARDED_BY(mutex_);
-  absl::flat_hash_map<std::string, UsageTotals> totals_ TDB_GUARDED_BY(mutex_);
   // The evicted session whose memory is awaited.
   SessionMeter* victim_ TDB_GUARDED_BY(mutex_) = nullptr;
   TimePoint victim_deadline_ TDB_GUARDED_BY(mutex_);

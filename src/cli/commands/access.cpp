@@ -39,25 +39,8 @@ Result<void> run_resume(Context& context, const AccessOptions& options) {
   return {};
 }
 
-std::string describe_locks(const json::object& session) {
-  std::string text = get_flag(session, "holds_locks") ? "holds" : "";
-  if (const json::value* blockers = session.if_contains("blocked_by");
-      blockers != nullptr && !blockers->as_array().empty()) {
-    text += text.empty() ? "waits for" : "; waits for";
-    for (const json::value& id : blockers->as_array()) {
-      text += ' ' + format_cell(id);
-    }
-  }
-  return text.empty() ? "-" : text;
-}
-
 Result<void> run_sessions(Context& context, const AccessOptions& options) {
-  TDB_ASSIGN(json::object result, send_request(context, options, {"account/sessions"}));
-  for (json::value& session : result.at("sessions").as_array()) {
-    if (!context.prints_json) {
-      session.as_object()["locks"] = describe_locks(session.as_object());
-    }
-  }
+  TDB_ASSIGN(const json::object result, send_request(context, options, {"account/sessions"}));
   print_rows(context, "sessions",
              {{"ID", "id", CellFormat::kNumber},
               {"LOGIN", "login"},
@@ -65,7 +48,6 @@ Result<void> run_sessions(Context& context, const AccessOptions& options) {
               {"DATABASE", "database"},
               {"STATE", "state"},
               {"SECONDS", "elapsed_seconds", CellFormat::kNumber},
-              {"LOCKS", "locks"},
               {"STATEMENT", "statement"}},
              result.at("sessions").as_array());
   return {};

@@ -242,7 +242,6 @@ void add_account_commands(Command root) {
       "1 to 3, or \"default\" for replication.copies; the owner adds or retires standbys");
 
   add_limits_command(group);
-  add_usage_commands(group);
   add_access_commands(group);
 
   add_recover_command(group);

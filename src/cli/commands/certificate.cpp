@@ -72,7 +72,7 @@ void add_certificate_commands(Command root) {
   Command issue = group.add_subcommand("issue", "Issue a certificate with one role");
   CertificateOptions& options = issue.set_action(run_issue);
   issue.add_parameter("NAME", options.name, "The holder; names the files").set_required();
-  issue.add_parameter("--role", options.role, "server, gateway, operator, viewer, monitor or etcd")
+  issue.add_parameter("--role", options.role, "server, gateway, operator, monitor or etcd")
       .set_required();
   issue.add_parameter("--host", options.hosts,
                       "A DNS name or IP address of the holder, which etcd and Prometheus check");

@@ -16,8 +16,6 @@ void add_account_commands(Command root);
 void add_access_commands(Command group);
 void add_drop_commands(Command group);
 void add_limits_command(Command group);
-void add_usage_commands(Command group);
-void add_audit_commands(Command root);
 void add_recover_command(Command group);
 void add_import_command(Command root);
 void add_export_command(Command root);

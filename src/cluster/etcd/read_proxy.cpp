@@ -10,7 +10,7 @@ constexpr const char* kProxyMethod = "cluster.v1.directory_read";
 constexpr Duration kMinReadTimeout = 1s;
 
 Error make_read_only_error() {
-  return {ErrorCode::kPermissionDenied, "a gateway or a viewer may only read the directory"};
+  return {ErrorCode::kPermissionDenied, "a gateway may only read the directory"};
 }
 
 void add_entry(RangeResponse& response, const DirectoryEntry& entry) {
@@ -99,19 +99,17 @@ class ProxyConnection final : public net::GrpcConnection {
 }  // namespace
 
 void register_read_proxy(Runtime& runtime, net::RpcNode& rpc, Directory& store) {
-  for (const net::PeerRole caller : {net::PeerRole::kGateway, net::PeerRole::kViewer}) {
-    rpc.register_stream_handler(
-        kProxyMethod,
-        [&runtime, &store](net::RpcStream& stream) -> Result<void> {
-          while (true) {
-            TDB_ASSIGN(const std::string request, stream.receive());
-            const TimePoint deadline = runtime.now() + store.get_timeout(kMinReadTimeout);
-            TDB_ASSIGN(const std::string response, answer_request(store, request, deadline));
-            TDB_TRY(stream.send(response));
-          }
-        },
-        caller);
-  }
+  rpc.register_stream_handler(
+      kProxyMethod,
+      [&runtime, &store](net::RpcStream& stream) -> Result<void> {
+        while (true) {
+          TDB_ASSIGN(const std::string request, stream.receive());
+          const TimePoint deadline = runtime.now() + store.get_timeout(kMinReadTimeout);
+          TDB_ASSIGN(const std::string response, answer_request(store, request, deadline));
+          TDB_TRY(stream.send(response));
+        }
+      },
+      net::PeerRole::kGateway);
 }
 
 Connector make_proxy_connector(net::RpcNode& rpc) {

@@ -441,7 +441,7 @@ void HostedSession::report_slow_query(std::string_view statement, Duration durat
     context_.options.slow_query_hook(
         {header_.account_name, header_.identity.login_name, session_->get_database(),
          redact_statement(statement, session_->get_status(), session_->get_client_charset()),
-         duration, header_.identity.client_host, header_.identity.connection_id});
+         duration});
   }
 }
 

@@ -23,8 +23,6 @@ class HttpExchange {
       : runtime_(runtime), stream_(stream), reader_(reader), peer_role_(peer_role) {}
 
   PeerRole get_peer_role() const { return peer_role_; }
-  std::string get_peer_name() const { return stream_.get_peer_name(); }
-  std::string get_peer_address() const { return stream_.get_peer_address(); }
   std::string_view get_method() const;
   std::string_view get_target() const;
   // Returns "" at the end of the request's body. A response first discards what is unread.

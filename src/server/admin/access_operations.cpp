@@ -58,29 +58,13 @@ OperationResult resume_account(const ServerParts& server, Request& request) {
 OperationResult list_sessions(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const OwnedAccount account, open_account(server, request));
   json::array sessions;
-  const std::vector<mysql::ListedSession> listed_sessions =
-      server.sessions->list_sessions(account.id);
-  std::map<txn::SessionId, std::uint64_t> connection_ids;
-  for (const mysql::ListedSession& session : listed_sessions) {
-    connection_ids[txn::SessionId{session.id}] = session.process.connection_id;
-  }
-  std::map<txn::SessionId, txn::SessionLocks> locks = account.transactions->list_session_locks();
-  for (const auto& [id, process, is_pending] : listed_sessions) {
-    const txn::SessionLocks& session_locks = locks[txn::SessionId{id}];
-    json::array blockers;
-    for (const txn::SessionId blocker : session_locks.blockers) {
-      if (const auto entry = connection_ids.find(blocker); entry != connection_ids.end()) {
-        blockers.emplace_back(entry->second);
-      }
-    }
+  for (const sql::ProcessInfo& process : server.sessions->list_processes(account.id)) {
     sessions.push_back({{"id", process.connection_id},
                         {"login", process.login_name},
                         {"host", process.client_host},
                         {"database", process.database},
                         {"state", process.statement.empty() ? "idle" : "running"},
                         {"elapsed_seconds", process.elapsed_seconds},
-                        {"holds_locks", session_locks.holds_locks},
-                        {"blocked_by", std::move(blockers)},
                         {"statement", mysql::redact_unambiguous_prefix(process.statement)}});
   }
   return json::object{{"sessions", std::move(sessions)}};

@@ -136,17 +136,11 @@ OperationResult show_account(const ServerParts& server, Request& request) {
                       {"databases", std::move(databases)}};
 }
 
-bool changes_limits(const json::object& parameters) {
-  sql::AccountLimits limits;
-  return std::ranges::any_of(update_limits({}, limits),
-                             [&](const auto& limit) { return parameters.contains(limit.key()); });
-}
-
 OperationResult update_account_limits(const ServerParts& server, Request& request) {
   const json::object& parameters = request.get_parameters();
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
-  if (!changes_limits(parameters)) {
+  if (parameters.size() == 1) {
     TDB_ASSIGN(sql::AccountLimits limits, sql::get_account_limits(*transactions));
     TDB_TRY(transactions->confirm_ownership());
     return update_limits(parameters, limits);

@@ -16,8 +16,6 @@ OperationResult undrop_account(const ServerParts& server, Request& request);
 OperationResult purge_account(const ServerParts& server, Request& request);
 OperationResult show_account(const ServerParts& server, Request& request);
 OperationResult update_account_limits(const ServerParts& server, Request& request);
-// Otherwise that request only reads them.
-bool changes_limits(const json::object& parameters);
 OperationResult recover_account(const ServerParts& server, Request& request);
 OperationResult repair_account(const ServerParts& server, Request& request);
 OperationResult exchange_import_record(const ServerParts& server, Request& request);
@@ -39,10 +37,6 @@ OperationResult list_peers(const ServerParts& server, Request& request);
 OperationResult set_draining(const ServerParts& server, Request& request);
 OperationResult log_server_removal(const ServerParts& server, Request& request);
 OperationResult list_copies(const ServerParts& server, Request& request);
-
-OperationResult list_changes(const ServerParts& server, Request& request);
-OperationResult list_usage(const ServerParts& server, Request& request);
-OperationResult list_slow_queries(const ServerParts& server, Request& request);
 
 OperationResult survey_disk(const ServerParts& server, Request& request);
 OperationResult rejoin_cluster(const ServerParts& server, Request& request);

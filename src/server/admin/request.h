@@ -27,8 +27,6 @@ class SessionRegistry;
 
 namespace tenantdb::server {
 
-class SupportLogs;
-
 // The parts of a running server that admin operations use.
 struct ServerParts {
   Runtime& runtime;
@@ -45,7 +43,6 @@ struct ServerParts {
   // These are set before the first request.
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;
-  SupportLogs* logs = nullptr;
   sql::SqlOptions sql_options;
   cluster::Directory* directory = nullptr;
   const archive::ArchiveOptions* archive_options = nullptr;
@@ -82,7 +79,6 @@ class Request {
   static Result<Request> read(net::HttpExchange& exchange);
 
   const json::object& get_parameters() const { return parameters_; }
-  const net::HttpExchange& get_exchange() const { return *exchange_; }
   // Returns "" at the end of the attachment.
   Result<std::string> read_attachment_part();
   // Streams a part of the response. The operation's result is then not sent, but its error is.

@@ -1035,28 +1035,6 @@ void LockTable::import_replacements(ReplacementState state) {
 }
 
 // Each holder of a key or gap lock also holds its space.
-std::map<SessionId, SessionLocks> LockTable::list_session_locks() {
-  std::map<SessionId, SessionLocks> sessions;
-  absl::flat_hash_map<TransactionId, SessionId> sessions_by_group;
-  const Guard guard(lock_);
-  for (const auto& [space, locks] : spaces_) {
-    for (const LockQueue::Holder& holder : locks->queue.get_holders()) {
-      sessions_by_group[holder.group] = holder.owner->session_id;
-      sessions[holder.owner->session_id].holds_locks |=
-          !waiting_groups_.contains(holder.group) || holder.owner->weight > 0;
-    }
-  }
-  for (const auto& [group, request] : waiting_groups_) {
-    for (const TransactionId blocker : list_blocking_groups(*request)) {
-      if (const auto entry = sessions_by_group.find(blocker); entry != sessions_by_group.end()) {
-        sessions[request->owner.session_id].blockers.insert(entry->second);
-        sessions[entry->second].holds_locks = true;
-      }
-    }
-  }
-  return sessions;
-}
-
 void LockTable::close() {
   const Guard guard(lock_);
   is_closed_ = true;

@@ -34,7 +34,6 @@ namespace tenantdb::txn {
 namespace transfer {
 class Locks;
 }
-struct SessionLocks;
 
 // The locks in one space. It exists while its own queue is in use, which every holder of a key or
 // gap lock ensures with an intention lock.
@@ -214,8 +213,6 @@ class LockTable {
   // Makes current and later waits fail with kNotOwner.
   void close();
 
-  // Its cost follows the numbers of holders of spaces and of waiters, not that of the keys.
-  std::map<SessionId, SessionLocks> list_session_locks();
   std::uint64_t get_wait_count() const { return wait_count_; }
   std::uint64_t get_deadlock_count() const { return deadlock_count_; }
 

@@ -89,8 +89,4 @@ bool has_waiter_for(const WaitGraph& graph, TransactionId group) {
   });
 }
 
-std::vector<TransactionId> list_blocking_groups(const LockRequest& request) {
-  return request.is_granted ? std::vector<TransactionId>() : list_blockers(request);
-}
-
 }  // namespace tenantdb::txn

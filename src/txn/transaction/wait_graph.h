@@ -11,9 +11,6 @@ namespace tenantdb::txn {
 // The request for which each lock group waits.
 using WaitGraph = absl::btree_map<TransactionId, LockRequest*>;
 
-// The groups that hold what `request` waits for. None once it is granted.
-std::vector<TransactionId> list_blocking_groups(const LockRequest& request);
-
 // Returns the other requests of a cycle of waits that `request` closes, starting with the one that
 // waits for its group, or nothing. Only a new wait can close a cycle, so a search from each new
 // request finds them all.
