@@ -176,8 +176,7 @@ Result<void> run_process(ProcessKind kind, Configuration configuration,
   umask(S_IRWXG | S_IRWXO);  // Customers' code may run on this machine.
   configure_logging(configuration.logging);
   enable_iteration_log();
-  log_info("starting: name={} version={} pid={} build={}", configuration.name, get_version(),
-           getpid(), get_build_id());
+  log_info("starting: name={} version={} pid={}", configuration.name, get_version(), getpid());
   // The other half is for connections.
   configuration.store.open_descriptor_count =
       raise_descriptor_limit(configuration.mysql.max_connections) / 2;

@@ -125,7 +125,6 @@ Service::~Service() {
   if (mysql_server_) {
     mysql_server_->stop();
   }
-  gateway_reporter_.reset();
   if (saved_routes_) {
     saved_routes_->save_routes();
   }
@@ -163,7 +162,6 @@ Result<void> Service::open(bool replaces_gateway) {
     parts_->directory = &access_->get_directory();
     parts_->archive_options = &configuration_.archive;
     parts_->archive = archive_.get();
-    gateways_.emplace(runtime_, *rpc_);
     cluster::etcd::register_read_proxy(runtime_, *rpc_, access_->get_directory().get_store());
   } else {
     replacement_ = std::make_unique<GatewayReplacement>(runtime_, access_->get_plain_network(),
@@ -219,9 +217,6 @@ void Service::enable_replacement() {
                              },
                          .on_last_connection = [] { kill(getpid(), SIGINT); }});
   }
-  gateway_reporter_ = std::make_unique<GatewayReporter>(runtime_, *rpc_, access_->get_registry(),
-                                                        configuration_.access.directory_servers,
-                                                        [this] { return describe_gateway(); });
 }
 
 Result<void> Service::reload_certificates(const Configuration& configuration) {
@@ -412,7 +407,6 @@ json::object Service::describe_status() const {
       {"kind", node_ ? "server" : "gateway"},
       {"state", get_state_name()},
       {"version", get_version()},
-      {"build", get_build_id()},
       {"connection_count", mysql_server_->get_statistics().open_connection_count}};
   if (const std::string problem = describe_directory_problem(); !problem.empty()) {
     status["directory_error"] = problem;
@@ -450,7 +444,6 @@ json::object Service::describe_status() const {
                                   {"is_undecided", copy.is_undecided}});
   }
   status.insert({{"unexplained_copies", std::move(unexplained_copies)},
-                 {"gateways", gateways_->list_gateways()},
                  {"owner_count", copies.owner_count},
                  {"standby_count", copies.standby_count},
                  {"witness_count", node_->get_statistics().witness_count},
@@ -459,18 +452,6 @@ json::object Service::describe_status() const {
                  {"usable_disk_bytes", store_->get_disk_statistics().disk_usable_bytes},
                  {"degraded_accounts", std::move(degraded_accounts)}});
   return status;
-}
-
-json::object Service::describe_gateway() const {
-  json::object report = describe_status();
-  report.erase("kind");
-  report.erase("directory_error");
-  const std::string& address = configuration_.sql_endpoint.get_public_address();
-  report["sql_address"] = address.empty() ? configuration_.sql_socket : address;
-  if (is_replaced_) {
-    report["state"] = "replaced";
-  }
-  return report;
 }
 
 std::string Service::format_metrics() const {

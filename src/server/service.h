@@ -13,7 +13,6 @@
 #include "server/configuration.h"
 #include "server/crash_reporter.h"
 #include "server/directory_monitor.h"
-#include "server/gateway/gateway_reports.h"
 #include "server/gateway/replacement.h"
 #include "server/gateway/saved_routes.h"
 #include "server/local_logins.h"
@@ -54,7 +53,6 @@ class Service {
   bool serve_monitoring_request(net::HttpExchange& exchange) const;
   OperationResult run_admin_request(std::string_view target, Request& request) const;
   json::object describe_status() const;
-  json::object describe_gateway() const;
   std::string format_metrics() const;
   // Why this process cannot use the directory, or "".
   std::string describe_directory_problem() const;
@@ -78,8 +76,6 @@ class Service {
   std::unique_ptr<cluster::RouteTable> gateway_router_;  // Null in a server, like the next three.
   std::unique_ptr<SavedRoutes> saved_routes_;
   std::unique_ptr<GatewayReplacement> replacement_;
-  std::unique_ptr<GatewayReporter> gateway_reporter_;
-  std::optional<GatewayTable> gateways_;  // Empty in a gateway.
   std::unique_ptr<mysql::Server> mysql_server_;
   std::optional<CrashReporter> crash_reporter_;           // Empty in a gateway.
   std::optional<ServerParts> parts_;                      // Empty in a gateway.

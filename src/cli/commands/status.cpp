@@ -35,50 +35,12 @@ json::object describe_server(const cluster::ServerRecord& server,
   }
   row.insert(response->begin(), response->end());
   row.erase("kind");
-  row.erase("gateways");
   row.erase("unexplained_copies");
   row.erase("degraded_accounts");
   if (server.draining && row.at("state") == "ready") {
     row["state"] = "draining";
   }
   return row;
-}
-
-// Of several servers' reports on one gateway, the latest counts.
-json::array list_gateways(const std::vector<Result<json::object>>& responses) {
-  std::map<std::string, json::object> gateways;
-  for (const Result<json::object>& response : responses) {
-    const json::value* reports = response ? response->if_contains("gateways") : nullptr;
-    for (const json::value& report : reports != nullptr ? reports->as_array() : json::array()) {
-      json::object& gateway = gateways[get_text(report.as_object(), "id")];
-      if (gateway.empty() || report.at("age_seconds").to_number<double>() <
-                                 gateway.at("age_seconds").to_number<double>()) {
-        gateway = report.as_object();
-      }
-    }
-  }
-  json::array rows;
-  for (auto& [id, gateway] : gateways) {
-    gateway.erase("id");
-    rows.push_back(std::move(gateway));
-  }
-  return rows;
-}
-
-void print_gateways(const json::array& gateways) {
-  if (gateways.empty()) {
-    return;
-  }
-  print_line("");
-  print_table({{"GATEWAY", "name"},
-               {"STATE", "state"},
-               {"VERSION", "version"},
-               {"BUILD", "build"},
-               {"HOST", "host"},
-               {"SQL ADDRESS", "sql_address"},
-               {"PID", "pid", CellFormat::kNumber},
-               {"CONNECTIONS", "connection_count", CellFormat::kNumber}},
-              gateways);
 }
 
 // By rising severity. An account does not serve from "not_serving" on.
@@ -124,8 +86,6 @@ Result<void> add_accounts_of_silent_server(const ClusterClient& cluster, const s
 void print_status_tables(const json::array& servers, json::array degraded_accounts) {
   print_table({{"NAME", "name"},
                {"STATE", "state"},
-               {"VERSION", "version"},
-               {"BUILD", "build"},
                {"SQL ADDRESS", "sql_address"},
                {"PID", "pid", CellFormat::kNumber},
                {"OWNER", "owner_count", CellFormat::kNumber},
@@ -186,7 +146,6 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   for (std::size_t index = 0; index < servers.size(); ++index) {
     rows.push_back(describe_server(servers[index], responses[index]));
   }
-  const json::array gateways = list_gateways(responses);
   DegradedAccounts accounts;
   // A failover can remove a silent server from the records before they are read. Only later answers
   // of the other servers then show the missing copy.
@@ -237,13 +196,11 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   }
   if (context.prints_json) {
     print_json({{"servers", rows},
-                {"gateways", gateways},
                 {"degraded_accounts", degraded_accounts},
                 {"unexplained_copies", unexplained_copies}});
   } else {
     print_status_tables(rows, degraded_accounts);
     print_unexplained_copies(std::move(unexplained_copies));
-    print_gateways(gateways);
   }
   const auto failed_count =
       std::ranges::count_if(degraded_accounts, [](const json::value& account) {
