@@ -26,8 +26,6 @@ inline constexpr char kRecordHintMethod[] = "cluster.v1.record_hint";
 inline constexpr char kRecordRewriteMethod[] = "cluster.v1.record_rewrite";
 inline constexpr char kRouteWatchMethod[] = "cluster.v1.route_watch";
 inline constexpr char kRouteQueryMethod[] = "cluster.v1.route_query";
-// The request is a login. The answer is a RouteEvent, from what the server knows without etcd.
-inline constexpr char kLoginQueryMethod[] = "cluster.v1.login_query";
 
 Result<void> send_message(net::RpcStream& stream, const google::protobuf::MessageLite& message,
                           TimePoint deadline = kNoDeadline);

@@ -76,9 +76,6 @@ struct Context : Server::Dependencies {
   std::atomic<std::size_t> extra_fiber_count = 0;      // See LoopAffinity.
   std::atomic<bool> is_stopping = false;
   TableMigrator table_migrator{runtime, node, sql_options};
-  std::atomic<bool> is_transferring = false;  // Set after `connection_sender`.
-  ConnectionSender connection_sender;
-  std::atomic<std::size_t> running_transfer_count = 0;
 };
 
 }  // namespace tenantdb::mysql

@@ -98,36 +98,6 @@ class Server::Implementation {
     context_.handovers.join();
   }
 
-  void transfer_connections(ConnectionSender sender) {
-    context_.connection_sender = std::move(sender);
-    context_.is_transferring = true;
-    for (net::StreamServer& listener : listeners_) {
-      listener.stop_accepting();
-      listener.interrupt_reads();
-    }
-  }
-
-  bool has_connections() {
-    return std::ranges::any_of(listeners_, &net::StreamServer::has_streams);
-  }
-
-  Result<void> adopt_connection(std::unique_ptr<net::Stream> socket,
-                                std::shared_ptr<cluster::AccountRoute> account,
-                                std::string_view state) {
-    Result<void> result;
-    Event has_result;
-    listeners_.front().add_stream(std::move(socket), [&](net::Stream& stream) {
-      ++context_.connection_count;
-      serve_adopted_client(context_, stream, std::move(account), state, [&](Result<void> outcome) {
-        result = std::move(outcome);
-        has_result.set();
-      });
-      --context_.connection_count;
-    });
-    has_result.wait();
-    return result;
-  }
-
   ServerStatistics get_statistics() const {
     ServerStatistics statistics{.open_connection_count = context_.connection_count,
                                 .open_session_count = context_.registry.count_sessions()};
@@ -197,20 +167,6 @@ Result<std::vector<std::string>> Server::start() {
 
 void Server::stop() {
   implementation_->stop();
-}
-
-void Server::transfer_connections(ConnectionSender sender) {
-  implementation_->transfer_connections(std::move(sender));
-}
-
-bool Server::has_connections() {
-  return implementation_->has_connections();
-}
-
-Result<void> Server::adopt_connection(std::unique_ptr<net::Stream> socket,
-                                      std::shared_ptr<cluster::AccountRoute> account,
-                                      std::string_view state) {
-  return implementation_->adopt_connection(std::move(socket), std::move(account), state);
 }
 
 ResourceGovernor& Server::get_governor() const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,7 +21,6 @@ class Repository;
 }
 
 namespace tenantdb::cluster {
-class AccountRoute;
 class Node;
 class Router;
 }  // namespace tenantdb::cluster
@@ -34,11 +32,6 @@ class Store;
 namespace tenantdb::mysql {
 
 class SessionRegistry;
-
-// Passes a client's socket and encoded state to another process, and waits until that has resumed
-// the session. Returns false only if this process may go on using the socket.
-using ConnectionSender =
-    std::function<bool(int descriptor, AccountId account, std::string_view state)>;
 
 // The MySQL endpoint of one process. It accepts any account's login, runs the session here if the
 // router names this server as the owner, and otherwise forwards it. It also runs the sessions that
@@ -69,16 +62,6 @@ class Server {
   // any remain after `drain_timeout`, it closes them and cancels their statements. Call it before
   // stopping the router and the RPC node; forwarded sessions are served until then.
   void stop();
-
-  // Stops accepting. From then on, each connection goes to `sender` once it is between two commands
-  // and has no TLS, cursor or long data. Call it once, before stop().
-  void transfer_connections(ConnectionSender sender);
-  bool has_connections();
-  // Serves a connection that another process has passed to its ConnectionSender. Returns once the
-  // session has resumed, or has tried to. After an error, `socket` has not been used.
-  Result<void> adopt_connection(std::unique_ptr<net::Stream> socket,
-                                std::shared_ptr<cluster::AccountRoute> account,
-                                std::string_view state);
 
   ServerStatistics get_statistics() const;
   ResourceGovernor& get_governor() const;

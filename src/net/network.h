@@ -39,9 +39,6 @@ class Stream {
   virtual std::string get_peer_address() const = 0;
   // Whether it holds one of the process's last file descriptors, which files and peers need.
   virtual bool has_reserved_descriptor() const { return false; }
-  // Returns the descriptor of a plain socket, for another process, or else -1. From then on,
-  // shut_down() affects only this process.
-  virtual int share_descriptor() { return -1; }
   // Returns the role in the peer's verified certificate, after completing the TLS handshake if
   // there is one.
   virtual Result<PeerRole> authenticate_peer(TimePoint /*deadline*/) { return PeerRole::kNone; }

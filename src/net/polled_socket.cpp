@@ -95,9 +95,7 @@ void PolledSocket::interrupt_read() {
 
 void PolledSocket::shut_down() {
   is_shut_down_ = true;
-  if (!is_shared_) {
-    shutdown(descriptor_.get(), SHUT_RDWR);
-  }
+  shutdown(descriptor_.get(), SHUT_RDWR);
   readiness_->handle_events(EPOLLHUP);
 }
 

@@ -26,9 +26,6 @@ class PolledSocket {
   Result<void> wait_for_edge(Direction direction, std::uint64_t edge_count, TimePoint deadline);
   void interrupt_read();
   void shut_down();
-  // Makes shut_down() leave the socket usable for the other processes that have it.
-  void mark_as_shared() { is_shared_ = true; }
-  bool is_shared() const { return is_shared_; }
   bool is_shut_down() const { return is_shut_down_; }
   // Whether either side has closed the socket.
   bool is_closed() const;
@@ -40,7 +37,6 @@ class PolledSocket {
   const Descriptor descriptor_;
   const std::shared_ptr<Readiness> readiness_;
   std::atomic<bool> is_shut_down_ = false;
-  std::atomic<bool> is_shared_ = false;
   std::mutex registration_mutex_;
   std::atomic<EventLoop*> loop_ = nullptr;  // Written under `registration_mutex_`.
 };

@@ -1,6 +1,5 @@
 #include "net/socket_network.h"
 
-#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
@@ -155,10 +154,6 @@ class SocketStream final : public Stream {
   }
   std::string get_peer_address() const override { return peer_.to_string(); }
   bool has_reserved_descriptor() const override { return has_reserved_descriptor_; }
-  int share_descriptor() override {
-    socket_.mark_as_shared();
-    return socket_.get_descriptor();
-  }
   void set_has_reserved_descriptor(bool value) { has_reserved_descriptor_ = value; }
 
  private:
@@ -200,31 +195,18 @@ class SocketStream final : public Stream {
   std::optional<std::uint64_t> drained_edge_count_;
 };
 
-struct ListenerTable {
-  ThreadMutex mutex;
-  std::map<PolledSocket*, std::string> open_listeners TDB_GUARDED_BY(mutex);
-  SocketNetwork::ListenerDescriptors inherited_listeners TDB_GUARDED_BY(mutex);
-};
-
 class SocketListener final : public Listener {
  public:
-  SocketListener(SystemRuntime& runtime, BulkPacers& pacers, ListenerTable& table,
-                 const std::string& name, Descriptor descriptor)
-      : runtime_(runtime), pacers_(pacers), table_(table), socket_(runtime, std::move(descriptor)) {
+  SocketListener(SystemRuntime& runtime, BulkPacers& pacers, Descriptor descriptor)
+      : runtime_(runtime), pacers_(pacers), socket_(runtime, std::move(descriptor)) {
     getsockname(socket_.get_descriptor(), address_.get_pointer(), &address_.length);
-    const std::lock_guard guard(table_.mutex);
-    table_.open_listeners[&socket_] = name;
   }
 
   ~SocketListener() override {
-    if (address_.get_family() == AF_UNIX && !socket_.is_shared()) {
+    if (address_.get_family() == AF_UNIX) {
       unlink(address_.get_unix_path());
     }
-    const std::lock_guard guard(table_.mutex);
-    table_.open_listeners.erase(&socket_);
   }
-
-  void mark_as_shared() { socket_.mark_as_shared(); }
 
   Result<std::unique_ptr<Stream>> accept() override {
     while (!socket_.is_shut_down()) {
@@ -258,26 +240,16 @@ class SocketListener final : public Listener {
  private:
   SystemRuntime& runtime_;
   BulkPacers& pacers_;
-  ListenerTable& table_;
   PolledSocket socket_;
   SocketAddress address_;
 };
 
-class SystemNetwork final : public SocketNetwork {
+class SocketNetwork final : public Network {
  public:
-  explicit SystemNetwork(SystemRuntime& runtime)
+  explicit SocketNetwork(SystemRuntime& runtime)
       : runtime_(runtime), hosts_(runtime), pacers_(runtime) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
-    std::unique_lock lock(listeners_.mutex);
-    auto inherited = listeners_.inherited_listeners.extract(address);
-    lock.unlock();
-    if (inherited) {
-      auto listener = std::make_unique<SocketListener>(runtime_, pacers_, listeners_, address,
-                                                       std::move(inherited.mapped()));
-      listener->mark_as_shared();
-      return listener;
-    }
     TDB_ASSIGN(const auto candidates, resolve_address(runtime_, address));
     const SocketAddress& local = candidates.front();
     const bool is_unix = local.get_family() == AF_UNIX;
@@ -291,32 +263,7 @@ class SystemNetwork final : public SocketNetwork {
         ::listen(descriptor.get(), SOMAXCONN) != 0) {
       return make_socket_error("listen", address);
     }
-    return std::make_unique<SocketListener>(runtime_, pacers_, listeners_, address,
-                                            std::move(descriptor));
-  }
-
-  ListenerDescriptors share_listeners() override {
-    ListenerDescriptors descriptors;
-    const std::lock_guard guard(listeners_.mutex);
-    for (const auto& [socket, address] : listeners_.open_listeners) {
-      socket->mark_as_shared();
-      descriptors.emplace(address, fcntl(socket->get_descriptor(), F_DUPFD_CLOEXEC, 0));
-    }
-    return descriptors;
-  }
-
-  void inherit_listeners(ListenerDescriptors listeners) override {
-    const std::lock_guard guard(listeners_.mutex);
-    listeners_.inherited_listeners = std::move(listeners);
-  }
-
-  std::unique_ptr<Stream> adopt_stream(Descriptor descriptor) override {
-    SocketAddress peer;
-    // After a failure the connection has been reset, which its first read reports.
-    if (getpeername(descriptor.get(), peer.get_pointer(), &peer.length) != 0) {
-      getsockname(descriptor.get(), peer.get_pointer(), &peer.length);
-    }
-    return std::make_unique<SocketStream>(runtime_, pacers_, std::move(descriptor), peer);
+    return std::make_unique<SocketListener>(runtime_, pacers_, std::move(descriptor));
   }
 
   Result<std::unique_ptr<Stream>> connect(const std::string& address, TimePoint deadline) override {
@@ -386,13 +333,12 @@ class SystemNetwork final : public SocketNetwork {
   SystemRuntime& runtime_;
   HostCache hosts_;
   BulkPacers pacers_;
-  ListenerTable listeners_;
 };
 
 }  // namespace
 
-std::unique_ptr<SocketNetwork> make_socket_network(SystemRuntime& runtime) {
-  return std::make_unique<SystemNetwork>(runtime);
+std::unique_ptr<Network> make_socket_network(SystemRuntime& runtime) {
+  return std::make_unique<SocketNetwork>(runtime);
 }
 
 }  // namespace tenantdb::net

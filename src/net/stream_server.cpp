@@ -13,24 +13,6 @@ StreamServer::StreamServer(Runtime& runtime, std::unique_ptr<Listener> listener,
   acceptor_.spawn("acceptor", [this] { accept_connections(); });
 }
 
-void StreamServer::add_stream(std::unique_ptr<Stream> stream, Handler handler) {
-  std::unique_lock lock(mutex_);
-  const auto entry = streams_.insert(streams_.end(), std::move(stream));
-  lock.unlock();
-  handlers_.spawn("connection", [this, entry, handler = std::move(handler)] {
-    handler(**entry);
-    std::unique_ptr<Stream> ended_stream;  // Closed after the mutex is released.
-    const std::lock_guard guard(mutex_);
-    ended_stream = std::move(*entry);
-    streams_.erase(entry);
-  });
-}
-
-bool StreamServer::has_streams() {
-  const std::lock_guard guard(mutex_);
-  return !streams_.empty();
-}
-
 void StreamServer::stop_accepting() {
   if (listener_ != nullptr) {
     listener_->shut_down();
@@ -65,7 +47,16 @@ void StreamServer::accept_connections() {
       yield_if_due();
       continue;
     }
-    add_stream(std::move(*accepted), std::cref(handler_));
+    std::unique_lock lock(mutex_);
+    const auto entry = streams_.insert(streams_.end(), std::move(*accepted));
+    lock.unlock();
+    handlers_.spawn("connection", [this, entry] {
+      handler_(**entry);
+      std::unique_ptr<Stream> stream;  // Closed after the mutex is released.
+      const std::lock_guard guard(mutex_);
+      stream = std::move(*entry);
+      streams_.erase(entry);
+    });
     yield_if_due();
   }
 }

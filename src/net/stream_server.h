@@ -20,9 +20,6 @@ class StreamServer {
   ~StreamServer() { stop(); }
 
   std::string get_address() const { return address_; }
-  // Serves `stream` as if it had been accepted, but with its own `handler`.
-  void add_stream(std::unique_ptr<Stream> stream, Handler handler);
-  bool has_streams();
   // Closes the listener and leaves the open streams alone.
   void stop_accepting();
   // Calls interrupt_read() on every open stream.

@@ -10,7 +10,6 @@
 #include "cluster/etcd/directory.h"
 #include "net/network.h"
 #include "net/rpc.h"
-#include "net/socket_network.h"
 #include "net/tls.h"
 #include "server/settings.h"
 
@@ -37,7 +36,7 @@ class ClusterAccess {
   net::PeerRole get_role() const { return role_; }
   // Later connections use the credentials of `context`, which must have the same role.
   Result<void> replace_credentials(std::shared_ptr<net::TlsContext> context);
-  net::SocketNetwork& get_plain_network() { return *plain_network_; }
+  net::Network& get_plain_network() { return *plain_network_; }
   net::Network& get_tls_network() { return *tls_network_; }
   // See cluster/etcd/access_control.h. It needs a server's or an operator's certificate.
   Result<void> enable_access_control(TimePoint deadline) {
@@ -49,7 +48,7 @@ class ClusterAccess {
  private:
   net::PeerRole role_ = net::PeerRole::kNone;
   std::shared_ptr<net::TlsContext> tls_context_;
-  std::unique_ptr<net::SocketNetwork> plain_network_;
+  std::unique_ptr<net::Network> plain_network_;
   std::unique_ptr<net::Network> tls_network_;
   std::unique_ptr<net::RpcNode> proxy_rpc_;  // For `AccessOptions::directory_servers`.
   std::unique_ptr<cluster::etcd::Store> store_;

@@ -1,7 +1,5 @@
 #include "server/configuration.h"
 
-#include <filesystem>
-
 #include <sys/un.h>
 
 #include <absl/strings/match.h>
@@ -394,7 +392,6 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
   Settings settings = bind_settings(configuration);
   if (!path.empty()) {
     TDB_TRY(settings.load_file(path));
-    configuration.path = std::filesystem::absolute(path).lexically_normal();
   }
   for (const std::string& assignment : assignments) {
     TDB_TRY(settings.apply_assignment(assignment));

@@ -29,7 +29,6 @@ struct Endpoint {
 
 // The settings of a server or a gateway. docs/configuration.md describes them.
 struct Configuration {
-  std::string path;  // Of its file, if it has one; absolute.
   std::string name;
   std::string zone;
   std::size_t thread_count = 0;

@@ -71,17 +71,18 @@ void notify_service_manager(std::string_view message) {
 }
 
 Result<void> reload_certificates(Service& service, ProcessKind kind,
-                                 const ProcessOptions& options) {
-  TDB_ASSIGN(const Configuration configuration, options.load_configuration());
+                                 const ConfigurationLoader& load_configuration) {
+  TDB_ASSIGN(const Configuration configuration, load_configuration());
   TDB_TRY(check_credentials(kind, configuration));
   TDB_TRY(check_sql_certificate(configuration));
   return service.reload_certificates(configuration);
 }
 
 Result<void> run_service(SystemRuntime& runtime, ProcessKind kind,
-                         const Configuration& configuration, const ProcessOptions& options) {
+                         const Configuration& configuration,
+                         const ConfigurationLoader& load_configuration) {
   Service service(runtime, kind, configuration);
-  TDB_TRY(service.open(options.replaces_gateway));
+  TDB_TRY(service.open());
 
   Result<void> start_result;
   TaskGroup starter(runtime);
@@ -91,11 +92,8 @@ Result<void> run_service(SystemRuntime& runtime, ProcessKind kind,
       kill(getpid(), SIGINT);
       return;
     }
-    // Before a predecessor exits, which the service manager would take for the service's end.
-    notify_service_manager(fmt::format(
-        "{}READY=1", options.replaces_gateway ? fmt::format("MAINPID={}\n", getpid()) : ""));
-    service.enable_replacement();
     log_info("ready: sql_address={}", configuration.sql_endpoint.listen);
+    notify_service_manager("READY=1");
   });
 
   std::optional<int> signal_number;
@@ -104,7 +102,8 @@ Result<void> run_service(SystemRuntime& runtime, ProcessKind kind,
     if (signal_number != SIGHUP) {
       continue;
     }
-    if (const Result<void> result = reload_certificates(service, kind, options); result) {
+    if (const Result<void> result = reload_certificates(service, kind, load_configuration);
+        result) {
       log_info("reloaded the certificates");
     } else {
       log_error("keeping the previous certificates: {}", result.error().message);
@@ -114,9 +113,7 @@ Result<void> run_service(SystemRuntime& runtime, ProcessKind kind,
   starter.join();
   TDB_TRY(start_result);
   log_info("stopping: signal={}", *signal_number);
-  if (!service.is_replaced()) {
-    notify_service_manager("STOPPING=1");
-  }
+  notify_service_manager("STOPPING=1");
   if (signal_number != SIGINT) {
     service.hand_over_accounts();
   }
@@ -170,7 +167,7 @@ Result<void> check_credentials(ProcessKind kind, const Configuration& configurat
 }
 
 Result<void> run_process(ProcessKind kind, Configuration configuration,
-                         const ProcessOptions& options) {
+                         const ConfigurationLoader& load_configuration) {
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   umask(S_IRWXG | S_IRWXO);  // Customers' code may run on this machine.
@@ -198,7 +195,7 @@ Result<void> run_process(ProcessKind kind, Configuration configuration,
       runtime.get_loop_count() == list_usable_cpus().size()) {
     governor.emplace();
   }
-  TDB_TRY(run_service(runtime, kind, configuration, options));
+  TDB_TRY(run_service(runtime, kind, configuration, load_configuration));
   log_info("stopped: name={}", configuration.name);
   return {};
 }

@@ -16,16 +16,13 @@ void block_stop_signals();
 // Returns the signal's number, or nullopt after `timeout`.
 std::optional<int> wait_for_stop_signal(Duration timeout);
 
-struct ProcessOptions {
-  // Reads the configuration again, for the certificates that it names.
-  std::function<Result<Configuration>()> load_configuration;
-  bool replaces_gateway = false;
-};
+// Reads the configuration again, for the certificates that it names.
+using ConfigurationLoader = std::function<Result<Configuration>()>;
 
 // Runs a server or a gateway until a signal stops it. SIGTERM first hands the accounts to their
 // standbys, and SIGINT does not. SIGHUP reloads the certificates. Requires: no other thread exists.
 Result<void> run_process(ProcessKind kind, Configuration configuration,
-                         const ProcessOptions& options);
+                         const ConfigurationLoader& load_configuration);
 
 // Checks that the certificates and keys load, and that the certificate's role suits `kind`.
 Result<void> check_credentials(ProcessKind kind, const Configuration& configuration);

@@ -93,15 +93,6 @@ std::size_t limit_connections_to_mappings(std::size_t max_connections) {
   return std::min(limit, max_connections);
 }
 
-// systemd gives the service a directory that it may write to, unlike that of its configuration.
-std::string get_saved_routes_path(const Configuration& configuration) {
-  const char* directory = std::getenv("STATE_DIRECTORY");
-  if (directory != nullptr || configuration.path.empty()) {
-    return directory != nullptr ? fmt::format("{}/routes", directory) : "";
-  }
-  return configuration.path + ".routes";
-}
-
 }  // namespace
 
 Service::Service(SystemRuntime& runtime, ProcessKind kind, Configuration configuration)
@@ -121,12 +112,8 @@ Service::~Service() {
   if (space_collector_) {
     space_collector_->request_stop();
   }
-  replacement_.reset();
   if (mysql_server_) {
     mysql_server_->stop();
-  }
-  if (saved_routes_) {
-    saved_routes_->save_routes();
   }
   if (node_) {
     for (const std::shared_ptr<txn::Account>& account : store_->list_copies()) {
@@ -150,7 +137,7 @@ Service::~Service() {
   }
 }
 
-Result<void> Service::open(bool replaces_gateway) {
+Result<void> Service::open() {
   TDB_ASSIGN(access_, ClusterAccess::open(runtime_, configuration_.access, /*keep_warm=*/true));
   TDB_ASSIGN(CertificateExpiries expiries, read_certificate_expiries(configuration_));
   certificate_expiries_ = std::make_shared<const CertificateExpiries>(std::move(expiries));
@@ -164,14 +151,7 @@ Result<void> Service::open(bool replaces_gateway) {
     parts_->archive = archive_.get();
     cluster::etcd::register_read_proxy(runtime_, *rpc_, access_->get_directory().get_store());
   } else {
-    replacement_ = std::make_unique<GatewayReplacement>(runtime_, access_->get_plain_network(),
-                                                        configuration_.path);
-    TDB_TRY(replaces_gateway ? replacement_->inherit_listeners() : Result<void>());
-    gateway_router_ =
-        std::make_unique<cluster::RouteTable>(runtime_, access_->get_directory(), *rpc_, "");
-    saved_routes_ = std::make_unique<SavedRoutes>(runtime_, *gateway_router_, *rpc_,
-                                                  get_saved_routes_path(configuration_),
-                                                  configuration_.access.directory_servers);
+    gateway_router_ = cluster::make_gateway_router(runtime_, access_->get_directory(), *rpc_);
   }
   TDB_TRY(create_mysql_server());
   if (node_) {
@@ -198,25 +178,6 @@ Result<void> Service::start() {
   TDB_TRY(mysql_server_->start());
   state_ = State::kReady;
   return {};
-}
-
-void Service::enable_replacement() {
-  if (!replacement_) {
-    return;
-  }
-  if (!configuration_.path.empty()) {
-    replacement_->start(*mysql_server_, *gateway_router_,
-                        {.before_replacement = [this] { saved_routes_->save_routes(); },
-                         .on_replacement =
-                             [this] {
-                               is_replaced_ = true;
-                               saved_routes_->stop_saving();
-                               for (const auto& server : http_servers_) {
-                                 server->stop();
-                               }
-                             },
-                         .on_last_connection = [] { kill(getpid(), SIGINT); }});
-  }
 }
 
 Result<void> Service::reload_certificates(const Configuration& configuration) {

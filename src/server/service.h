@@ -13,8 +13,6 @@
 #include "server/configuration.h"
 #include "server/crash_reporter.h"
 #include "server/directory_monitor.h"
-#include "server/gateway/replacement.h"
-#include "server/gateway/saved_routes.h"
 #include "server/local_logins.h"
 #include "server/pending_space_collector.h"
 
@@ -27,15 +25,10 @@ class Service {
   // Stops whatever is running.
   ~Service();
 
-  // Recovers the data directory and opens the peer and admin ports. With `replaces_gateway`, the
-  // ports are those of the gateway that runs with the same configuration file.
-  Result<void> open(bool replaces_gateway);
+  // Recovers the data directory and opens the peer and admin ports.
+  Result<void> open();
   // Joins the cluster, which waits for the directory, and opens the MySQL port.
   Result<void> start();
-  // Call it after start(). A gateway takes over its predecessor's connections, and accepts its own
-  // replacement, after which the last connection's end raises SIGINT.
-  void enable_replacement();
-  bool is_replaced() const { return is_replaced_; }
   // Later connections use the certificates that `configuration` names. An error changes nothing.
   Result<void> reload_certificates(const Configuration& configuration);
   // Makes a start() that has not finished fail. Callable from another task.
@@ -62,7 +55,6 @@ class Service {
   const ProcessKind kind_;
   const Configuration configuration_;
   std::atomic<State> state_ = State::kStarting;
-  std::atomic<bool> is_replaced_ = false;
 
   std::atomic<std::shared_ptr<const CertificateExpiries>> certificate_expiries_;
   std::shared_ptr<net::TlsContext> sql_tls_context_;  // Null without TLS for clients.
@@ -72,10 +64,8 @@ class Service {
   std::unique_ptr<net::RpcNode> rpc_;
   std::unique_ptr<archive::Repository> archive_;  // Null without an archive, as are its users.
   std::unique_ptr<archive::HistoryOffloader> history_offloader_;
-  std::unique_ptr<cluster::Node> node_;                  // Null in a gateway.
-  std::unique_ptr<cluster::RouteTable> gateway_router_;  // Null in a server, like the next three.
-  std::unique_ptr<SavedRoutes> saved_routes_;
-  std::unique_ptr<GatewayReplacement> replacement_;
+  std::unique_ptr<cluster::Node> node_;              // Null in a gateway.
+  std::unique_ptr<cluster::Router> gateway_router_;  // Null in a server.
   std::unique_ptr<mysql::Server> mysql_server_;
   std::optional<CrashReporter> crash_reporter_;           // Empty in a gateway.
   std::optional<ServerParts> parts_;                      // Empty in a gateway.

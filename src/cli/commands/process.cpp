@@ -13,13 +13,9 @@ struct ProcessOptions {
   std::string path;
   std::vector<std::string> assignments;
   bool only_checks = false;
-  bool replaces_gateway = false;
 };
 
 Result<void> run_process(Context& context, const ProcessOptions& options) {
-  if (options.replaces_gateway && options.path.empty()) {
-    return Error{ErrorCode::kInvalidArgument, "--replace requires --config"};
-  }
   const auto load_configuration = [&] {
     return server::load_configuration(options.kind, options.path, options.assignments);
   };
@@ -30,8 +26,7 @@ Result<void> run_process(Context& context, const ProcessOptions& options) {
     print_result(context, {{"valid", true}}, "The configuration is valid.");
     return {};
   }
-  return server::run_process(options.kind, configuration,
-                             {load_configuration, options.replaces_gateway});
+  return server::run_process(options.kind, configuration, load_configuration);
 }
 
 Result<void> print_default_configuration(Context& /*context*/) {
@@ -50,11 +45,6 @@ void add_process_command(Command command, ProcessKind kind) {
   command.add_parameter("--config", options.path, "The TOML configuration file");
   command.add_parameter("--set", options.assignments, "NAME=VALUE, which overrides the file");
   command.add_flag("--check", options.only_checks, "Check the configuration and exit");
-  if (kind == ProcessKind::kGateway) {
-    command.add_flag(
-        "--replace", options.replaces_gateway,
-        "Take over the sockets and connections of the gateway that runs with the same --config");
-  }
 }
 
 }  // namespace

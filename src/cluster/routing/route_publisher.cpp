@@ -22,8 +22,6 @@ RoutePublisher::RoutePublisher(Runtime& runtime, net::RpcNode& rpc, RouteTable& 
                                 std::bind_front(&RoutePublisher::serve_watcher, this), caller);
     rpc.register_stream_handler(kRouteQueryMethod,
                                 std::bind_front(&RoutePublisher::answer_query, this), caller);
-    rpc.register_call_handler(kLoginQueryMethod,
-                              std::bind_front(&RoutePublisher::answer_login_query, this), caller);
   }
   rpc.enable_relaying([&routes](const std::string& address) {
     return routes.get_addresses().has_address(address);
@@ -46,12 +44,17 @@ void RoutePublisher::report_isolation() {
   isolated_until_ = runtime_.now() + kIsolationDuration;
 }
 
-Result<std::string> RoutePublisher::answer_login_query(std::string_view login) const {
-  const std::shared_ptr<RouteEntry> entry = routes_.find_login_locally(std::string(login));
-  if (!entry) {
-    return Error{ErrorCode::kNotFound, "the login is not known here"};
+wire::RouteEvent RoutePublisher::make_event(const AccountRecord& record) const {
+  wire::RouteEvent event;
+  *event.mutable_record() = to_wire(record);
+  for (const std::string& server : get_copy_servers(record)) {
+    if (const auto address = routes_.get_addresses().find_address(server)) {
+      wire::ServerAddress& element = *event.add_addresses();
+      element.set_name(server);
+      element.set_address(*address);
+    }
   }
-  return routes_.make_event(entry->get_record()).SerializeAsString();
+  return event;
 }
 
 Result<void> RoutePublisher::answer_query(net::RpcStream& stream) const {
@@ -69,7 +72,7 @@ Result<void> RoutePublisher::answer_query(net::RpcStream& stream) const {
     if (const std::shared_ptr<RouteEntry> entry = routes_.find_entry(AccountId{account_id})) {
       entry->report_demand();
       if (const AccountRecord record = entry->get_record(); !record.is_undecided) {
-        *answer.add_events() = routes_.make_event(record);
+        *answer.add_events() = make_event(record);
       }
     }
     yield_if_due();
@@ -78,7 +81,7 @@ Result<void> RoutePublisher::answer_query(net::RpcStream& stream) const {
 }
 
 void RoutePublisher::broadcast_event(const AccountRecord& record, bool is_announcement) {
-  wire::RouteEvent event = routes_.make_event(record);
+  wire::RouteEvent event = make_event(record);
   event.set_is_announcement(is_announcement);
   const std::string bytes = event.SerializeAsString();
   {

@@ -38,7 +38,7 @@ class RoutePublisher {
  private:
   Result<void> serve_watcher(net::RpcStream& stream);
   Result<void> answer_query(net::RpcStream& stream) const;
-  Result<std::string> answer_login_query(std::string_view login) const;
+  wire::RouteEvent make_event(const AccountRecord& record) const;
   void broadcast_event(const AccountRecord& record, bool is_announcement);
 
   Runtime& runtime_;

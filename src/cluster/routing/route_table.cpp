@@ -4,9 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/ownership.h"
-#include "cluster/peer_protocol.h"
-
 namespace tenantdb::cluster {
 namespace {
 
@@ -75,20 +72,8 @@ Result<std::shared_ptr<AccountRoute>> RouteTable::try_resolve_login(const std::s
   if (cached && lookup == LoginLookup::kCached) {
     return cached;
   }
-  const auto find_without_directory = [&]() -> std::shared_ptr<RouteEntry> {
-    if (!context_.local_server.empty()) {
-      return find_login_locally(login);
-    }
-    // A gateway's fallback is older than its cache. The refusal by an account that the directory
-    // has never confirmed proves nothing, since another account may have the login by now.
-    if (!cached && lookup == LoginLookup::kCached) {
-      return find_login_locally(login);
-    }
-    const std::lock_guard guard(mutex_);
-    return unconfirmed_logins_.contains(login) ? nullptr : cached;
-  };
   if (context_.runtime.now() < directory_retry_time_.load()) {
-    if (std::shared_ptr<RouteEntry> local = find_without_directory()) {
+    if (std::shared_ptr<RouteEntry> local = find_login_locally(login)) {
       return local;
     }
   }
@@ -99,15 +84,10 @@ Result<std::shared_ptr<AccountRoute>> RouteTable::try_resolve_login(const std::s
   if (entry.has_error(ErrorCode::kNotFound)) {
     const std::lock_guard guard(mutex_);
     accounts_by_login_.erase(login);
-    unconfirmed_logins_.erase(login);
-    return entry.error();
-  }
-  // A gateway's fallback may date from before the directory was emptied.
-  if (entry.has_error(ErrorCode::kFailedPrecondition) && context_.local_server.empty() && !cached) {
     return entry.error();
   }
   directory_retry_time_ = context_.runtime.now() + kDirectoryRetryInterval;
-  if (std::shared_ptr<RouteEntry> local = find_without_directory()) {
+  if (std::shared_ptr<RouteEntry> local = find_login_locally(login)) {
     return local;
   }
   return make_unavailable(entry.error());
@@ -126,9 +106,6 @@ std::shared_ptr<RouteEntry> RouteTable::find_login_locally(const std::string& lo
   }
   const std::lock_guard guard(mutex_);
   accounts_by_login_[login] = entry->get_account_id();
-  if (context_.local_server.empty()) {
-    unconfirmed_logins_.insert(login);
-  }
   return entry;
 }
 
@@ -167,7 +144,6 @@ Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& lo
   }
   const std::lock_guard guard(mutex_);
   accounts_by_login_[login] = holder.account_id;
-  unconfirmed_logins_.erase(login);
   return entry;
 }
 
@@ -187,54 +163,6 @@ std::shared_ptr<RouteEntry> RouteTable::find_entry(AccountId account_id) const {
   const std::lock_guard guard(mutex_);
   const auto entry = entries_.find(account_id);
   return entry == entries_.end() || entry->second->is_closed() ? nullptr : entry->second;
-}
-
-std::map<AccountId, std::vector<std::string>> RouteTable::list_cached_logins() const {
-  std::map<AccountId, std::vector<std::string>> logins;
-  const std::lock_guard guard(mutex_);
-  for (const auto& [login, account_id] : accounts_by_login_) {
-    logins[account_id].push_back(login);
-  }
-  return logins;
-}
-
-std::size_t RouteTable::count_cached_logins() const {
-  const std::lock_guard guard(mutex_);
-  return accounts_by_login_.size();
-}
-
-wire::RouteEvent RouteTable::make_event(const AccountRecord& record) const {
-  wire::RouteEvent event;
-  *event.mutable_record() = to_wire(record);
-  for (const std::string& server : get_copy_servers(record)) {
-    if (const auto address = addresses_.find_address(server)) {
-      wire::ServerAddress& element = *event.add_addresses();
-      element.set_name(server);
-      element.set_address(*address);
-    }
-  }
-  return event;
-}
-
-Result<wire::SavedRoute> RouteTable::export_route(AccountId account_id) const {
-  const std::shared_ptr<RouteEntry> entry = find_entry(account_id);
-  if (!entry || entry->is_dropped()) {
-    return make_error(ErrorCode::kNotFound, "no route: account_id={:016x}", to_number(account_id));
-  }
-  wire::SavedRoute route;
-  *route.mutable_event() = make_event(entry->get_record());
-  const auto [epoch, sequence] = entry->get_watermark();
-  route.set_watermark_epoch(to_number(epoch));
-  route.set_watermark_sequence(to_number(sequence));
-  return route;
-}
-
-Result<std::shared_ptr<RouteEntry>> RouteTable::import_route(const wire::SavedRoute& route) {
-  TDB_ASSIGN(const AccountRecord record, from_wire(route.event().record()));
-  remember_addresses(context_, route.event());
-  std::shared_ptr<RouteEntry> entry = observe_record(record);
-  entry->raise_watermark({Epoch{route.watermark_epoch()}, Sequence{route.watermark_sequence()}});
-  return entry;
 }
 
 void RouteTable::prepare_relay(const std::string& server) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <map>
@@ -11,7 +10,6 @@
 
 #include "base/sync.h"
 #include "cluster/directory/address_book.h"
-#include "cluster/peer.pb.h"
 #include "cluster/router.h"
 #include "cluster/routing/route_entry.h"
 #include "cluster/routing/route_watcher.h"
@@ -40,15 +38,6 @@ class RouteTable final : public Router {
   std::shared_ptr<RouteEntry> observe_record(const AccountRecord& record);
   // nullptr if the account is unknown or was dropped. Never suspends.
   std::shared_ptr<RouteEntry> find_entry(AccountId account_id) const;
-  // Without the directory. nullptr if the login is unknown.
-  std::shared_ptr<RouteEntry> find_login_locally(const std::string& login);
-  std::map<AccountId, std::vector<std::string>> list_cached_logins() const;
-  std::size_t count_cached_logins() const;
-  // `record` with the known addresses of its servers. Never suspends.
-  wire::RouteEvent make_event(const AccountRecord& record) const;
-  // These carry one account's route to another process.
-  Result<wire::SavedRoute> export_route(AccountId account_id) const;
-  Result<std::shared_ptr<RouteEntry>> import_route(const wire::SavedRoute& route);
   // See RoutingContext::report_silence. Set it before the first lookup.
   void set_silence_handler(std::function<void(const std::string&)> handler) {
     context_.report_silence = std::move(handler);
@@ -76,6 +65,8 @@ class RouteTable final : public Router {
                                                           LoginLookup lookup, TimePoint deadline);
   Result<std::shared_ptr<RouteEntry>> read_login(const std::string& login, LoginLookup lookup,
                                                  TimePoint deadline);
+  // Without the directory. nullptr if the login is unknown.
+  std::shared_ptr<RouteEntry> find_login_locally(const std::string& login);
   void evict_unused_entries() TDB_REQUIRES(mutex_);
 
   AddressBook addresses_;
@@ -90,8 +81,6 @@ class RouteTable final : public Router {
   std::map<AccountId, std::shared_ptr<RouteEntry>> entries_ TDB_GUARDED_BY(mutex_);
   NameIndex accounts_by_name_ TDB_GUARDED_BY(mutex_);
   NameIndex accounts_by_login_ TDB_GUARDED_BY(mutex_);
-  // On a gateway, those that it has found only without the directory.
-  absl::flat_hash_set<std::string> unconfirmed_logins_ TDB_GUARDED_BY(mutex_);
   std::size_t eviction_size_ TDB_GUARDED_BY(mutex_);
   std::atomic<bool> is_stopped_ = false;
 };

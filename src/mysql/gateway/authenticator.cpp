@@ -3,7 +3,6 @@
 #include <limits>
 #include <optional>
 
-#include "mysql/gateway/connection_state.pb.h"
 #include "mysql/protocol/constants.h"
 #include "sql/access/login_namespace.h"
 #include "sql/parser/dialect.h"
@@ -42,21 +41,6 @@ std::unique_ptr<RoutedSession> Authenticator::perform_handshake() {
 std::unique_ptr<RoutedSession> Authenticator::change_user(std::string_view arguments) {
   return authenticate(parse_change_user(arguments, login_),
                       context_.runtime.now() + context_.options.handshake_timeout);
-}
-
-void Authenticator::export_state(wire::ConnectionState& state) const {
-  state.set_challenge(challenge_.data(), challenge_.size());
-  state.set_login_revocation_count(revocation_count_);
-}
-
-void Authenticator::import_state(const wire::ConnectionState& state, const SessionHeader& header) {
-  state.challenge().copy(challenge_.data(), challenge_.size());
-  revocation_count_ = state.login_revocation_count();
-  session_id_ = to_number(header.identity.session_id);
-  account_id_ = header.account_id;
-  login_ = {.capabilities = header.capabilities,
-            .collation_id = header.identity.collation_id,
-            .user = header.identity.login_name};
 }
 
 // The greeting precedes the login, so the id cannot come from the account's owner. It is random to

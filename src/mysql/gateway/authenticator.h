@@ -14,10 +14,6 @@
 
 namespace tenantdb::mysql {
 
-namespace wire {
-class ConnectionState;
-}
-
 // The connection phase of one client. The password is checked on the account's owner, so a gateway
 // never holds a password hash. The functions leave their last packet unflushed, and return null if
 // the connection must be closed.
@@ -29,10 +25,6 @@ class Authenticator {
   std::unique_ptr<RoutedSession> change_user(std::string_view arguments);
 
   std::uint32_t get_capabilities() const { return login_.capabilities; }
-
-  // These carry what COM_CHANGE_USER needs to another process.
-  void export_state(wire::ConnectionState& state) const;
-  void import_state(const wire::ConnectionState& state, const SessionHeader& header);
 
  private:
   std::string_view get_challenge() const { return {challenge_.data(), challenge_.size()}; }
@@ -48,8 +40,8 @@ class Authenticator {
 
   Context& context_;
   ClientChannel& channel_;
-  std::uint64_t session_id_;
-  std::array<char, kChallengeBytes> challenge_ = generate_challenge();
+  const std::uint64_t session_id_;
+  const std::array<char, kChallengeBytes> challenge_ = generate_challenge();
   LoginPacket login_;
   // Of the last successful login.
   std::optional<AccountId> account_id_;

@@ -53,15 +53,6 @@ class ClientChannel final : public ReplyChannel {
   net::Stream& get_socket() const { return socket_; }
   // An IP address, or "localhost" for a Unix socket.
   const std::string& get_client_host() const { return client_host_; }
-  // For a transferred connection, whose PROXY header another process has read.
-  void restore_client_host(std::string host) {
-    is_unix_socket_ = is_unix_socket_ && host == client_host_;
-    client_host_ = std::move(host);
-  }
-  // Whether the socket alone continues the connection, in any process.
-  bool can_transfer() const {
-    return !uses_compression() && !uses_tls() && reader_.get_buffered_bytes().empty();
-  }
 
  private:
   void set_client_host(std::string host);

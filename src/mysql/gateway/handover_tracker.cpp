@@ -79,9 +79,6 @@ void HandoverTracker::remove_session(const std::shared_ptr<cluster::AccountRoute
   }
   update_account(route, [&](Account& account) {
     account.sessions.erase(&session);
-    if (session.is_transferred) {
-      return;
-    }
     if (session.route_version != route->get_version()) {
       account.ended_sessions.push_back(session.id);
       account.changed.notify_one();

@@ -50,7 +50,6 @@ class HandoverTracker {
     std::uint64_t killed_statement_number = 0;  // Guarded by the tracker's lock.
     // Whether a move may carry locks of it that it releases on the former owner. For its own task.
     bool may_leave_locks = false;
-    bool is_transferred = false;           // It continues in another process. For its own task.
     std::atomic<bool> is_tracked = false;  // Changes under the tracker's lock.
     bool is_woken = false;                 // Guarded by the tracker's lock.
 

@@ -73,16 +73,6 @@ std::string ReplayJournal::encode() const {
   return fields.SerializeAsString();
 }
 
-void ReplayJournal::import_journal(TransactionId id, const std::string& bytes) {
-  transaction_id_ = id;
-  if (wire::Journal fields; fields.ParseFromString(bytes)) {
-    settings_ = fields.has_settings() ? std::optional(fields.settings()) : std::nullopt;
-    progress_ = fields.progress();
-    requests_ = fields.requests();
-    try_reserve(0);
-  }
-}
-
 bool ReplayJournal::try_reserve(std::size_t added_bytes) {
   const std::size_t byte_count =
       requests_.size() + (settings_ ? settings_->size() : 0) + added_bytes;

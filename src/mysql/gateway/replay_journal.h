@@ -22,8 +22,6 @@ class ReplayJournal {
   void record_old_settings(std::string settings);
   // Empty if there is no transaction, or the journal lacks one of its requests.
   std::string encode() const;
-  // Continues another process's journal, which may be empty, of the open transaction `id`.
-  void import_journal(TransactionId id, const std::string& bytes);
 
  private:
   void append_request(Request request, const Response& response);

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/task.h"
-#include "mysql/gateway/connection_state.pb.h"
 #include "mysql/gateway/remote_backend.h"
 #include "mysql/owner/hosted_session.h"
 #include "net/rpc_relay.h"
@@ -212,45 +211,6 @@ TimePoint RoutedSession::release_idle_account(TimePoint now) {
     }
   }
   return *release_time_;
-}
-
-void RoutedSession::export_state(wire::ConnectionState& state) const {
-  encode_header(header_, *state.mutable_session_header());
-  encode_reply({.response = Response{.session = summary_},
-                .settings = state_.settings,
-                .database = state_.database,
-                .progress = state_.progress},
-               *state.mutable_last_reply());
-  state.set_journal(journal_.encode());
-  state.set_statement_count(statement_count_);
-}
-
-Result<void> RoutedSession::import_state(const wire::ConnectionState& state) {
-  TDB_ASSIGN(const ForwardedReply reply, decode_reply(state.last_reply()));
-  if (!reply.response || !reply.response->session || !reply.settings) {
-    return Error{ErrorCode::kCorruption, "a connection's state lacks its session"};
-  }
-  summary_ = *reply.response->session;
-  state_ = {std::string(*reply.settings), std::string(reply.progress), std::string(reply.database)};
-  activity_.set_database(state_.database);
-  journal_.import_journal(summary_.transaction_id, state.journal());
-  statement_count_ = state.statement_count();
-  has_transaction = summary_.transaction_id != TransactionId{};
-  revocation_count = summary_.revocation_count;
-  may_leave_locks = summary_.status.has_session_state;
-  // An owner refuses a backend with a lower number than the session's last one.
-  for (std::uint64_t number = context_.last_backend_number;
-       number < header_.backend_number &&
-       !context_.last_backend_number.compare_exchange_weak(number, header_.backend_number);) {
-  }
-  return {};
-}
-
-// Without an owner, follow_owner() tries again.
-bool RoutedSession::resume_imported_session(ReplyChannel& channel) {
-  const Response response =
-      resume_session(channel, context_.runtime.now() + context_.options.routing_timeout);
-  return backend_ != nullptr || response.completion == Completion::kNotOwner;
 }
 
 bool RoutedSession::needs_replay() {

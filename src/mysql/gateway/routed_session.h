@@ -15,10 +15,6 @@
 
 namespace tenantdb::mysql {
 
-namespace wire {
-class ConnectionState;
-}
-
 // A client's session, wherever its account is. It keeps a backend on the current owner, and
 // replaces it after a move or a failover. Only the connection's own fiber may call it.
 class RoutedSession final : private HandoverTracker::Session {
@@ -39,15 +35,6 @@ class RoutedSession final : private HandoverTracker::Session {
   // Calls Backend::release_account() once the session has been idle for some time. Returns when to
   // call it again at the latest.
   TimePoint release_idle_account(TimePoint now);
-
-  // These carry the session to another process, between two requests.
-  void export_state(wire::ConnectionState& state) const;
-  Result<void> import_state(const wire::ConnectionState& state);
-  // Takes the session over from the exporter's backend, with its transaction and locks. Returns
-  // false if the connection must be closed.
-  bool resume_imported_session(ReplyChannel& channel);
-  // The destructor then does not report the session's end.
-  void mark_as_transferred() { is_transferred = true; }
 
   AccountId get_account_id() const { return header_.account_id; }
   SessionId get_session_id() const { return id; }

@@ -1,10 +1,6 @@
 #include "mysql/gateway/statement_table.h"
 
-#include <algorithm>
 #include <limits>
-
-#include "mysql/forwarding.h"
-#include "mysql/gateway/connection_state.pb.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -109,35 +105,6 @@ void StatementTable::discard_long_data(Entry& entry) {
   entry.bindings.long_data.clear();
   entry.long_data_result = {};
   update_reservation();
-}
-
-bool StatementTable::has_long_data() const {
-  return long_data_bytes_ > 0 || std::ranges::any_of(entries_, [](const auto& entry) {
-           return !entry.second.long_data_result.ok();
-         });
-}
-
-void StatementTable::export_state(wire::ConnectionState& state) const {
-  state.set_last_statement_id(last_id_);
-  for (const auto& [id, entry] : entries_) {
-    wire::ConnectionState::Statement& fields = *state.add_statements();
-    sql::PreparedStatement statement = entry.statement;
-    fields.set_id(id);
-    fields.set_parameter_types(entry.bindings.types);
-    encode_request({{.kind = RequestKind::kExecute, .statement = &statement}},
-                   *fields.mutable_request());
-  }
-}
-
-Result<void> StatementTable::import_state(const wire::ConnectionState& state) {
-  last_id_ = state.last_statement_id();
-  for (const wire::ConnectionState::Statement& fields : state.statements()) {
-    sql::PreparedStatement statement;
-    TDB_TRY(decode_request(fields.request(), statement));
-    add_statement(fields.id(), std::move(statement));
-    entries_.at(fields.id()).bindings.types = fields.parameter_types();
-  }
-  return update_reservation() ? Result<void>() : make_budget_error();
 }
 
 bool StatementTable::update_reservation(std::size_t added_bytes) {

@@ -14,10 +14,6 @@
 
 namespace tenantdb::mysql {
 
-namespace wire {
-class ConnectionState;
-}
-
 // A connection's prepared statements. They live at the gateway and an owner keeps nothing about
 // them, so they survive any change of owner.
 class StatementTable {
@@ -46,12 +42,6 @@ class StatementTable {
   void discard_long_data(std::uint32_t id);
   // As build_parameter_block(). Consumes the long data.
   Result<void> bind_parameters(std::uint32_t id, std::string_view arguments, std::string& block);
-
-  // Whether long data is pending, or an error about some. export_state() omits both.
-  bool has_long_data() const;
-  void export_state(wire::ConnectionState& state) const;
-  // Requires: the table is empty.
-  Result<void> import_state(const wire::ConnectionState& state);
 
  private:
   struct Entry {
