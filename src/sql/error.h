@@ -306,10 +306,6 @@ enum class ErrorNumber : std::uint16_t {
   kUnknownSequence = 4091,
   kUnknownView = 4092,
   kValuesRowLengthMismatch = 4099,
-  kJsonTableColumnMissing = 4176,
-  kJsonTableNeedsAlias = 4177,
-  kJsonTableScalarExpected = 4178,
-  kJsonTableMultipleMatches = 4179,
 };
 
 std::string_view get_sql_state(ErrorNumber number);

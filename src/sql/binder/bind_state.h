@@ -58,8 +58,7 @@ struct JoinContext {
   txn::LockWait wait = txn::LockWait::kWait;
   std::uint8_t access = kAccessSelect;
   bool may_be_target = false;  // Listed by INSERT, UPDATE or DELETE itself, or by such a view.
-  bool is_whole_inner_side = false;            // Of an outer join.
-  const Relation* preceding_tables = nullptr;  // Those that a JSON_TABLE may read.
+  bool is_whole_inner_side = false;  // Of an outer join.
 };
 
 // A query takes as much stack as this many levels of an expression.

@@ -78,8 +78,7 @@ bool reads_table(const ast::TableReference& table, std::string_view name) {
   if (const auto* join = table.try_as<ast::Join>()) {
     return reads_table(*join->left, name) || reads_table(*join->right, name);
   }
-  const auto* derived = table.try_as<ast::DerivedTable>();
-  return derived != nullptr && reads_table(*derived->query, name);
+  return reads_table(*table.as<ast::DerivedTable>().query, name);
 }
 
 // Whether a FROM clause of `query` or of its derived tables has the unqualified `name`.

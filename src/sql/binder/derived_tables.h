@@ -18,9 +18,6 @@ class DerivedTableBinder : public ClauseBinder {
   NamedTable& add_derived_source(const QueryPtr& query, std::string_view alias,
                                  const JoinContext& join);
 
-  // Defined in json_table.cpp.
-  NamedTable& bind_json_table(const ast::JsonTable& syntax, const JoinContext& join);
-
  private:
   NamedTable& bind_recursive_reference(Recursion& recursion, std::string_view alias,
                                        const JoinContext& join);

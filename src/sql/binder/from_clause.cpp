@@ -96,9 +96,6 @@ Relation FromBinder::bind_from(const ast::TableReference& reference, const JoinC
     DerivedTableBinder::name_derived_columns(table, derived->column_names);
     return make_relation(table);
   }
-  if (const auto* json_table = reference.try_as<ast::JsonTable>()) {
-    return make_relation(binders_.derived_tables.bind_json_table(*json_table, join));
-  }
   return bind_join(reference.as<ast::Join>(), join);
 }
 
@@ -109,17 +106,11 @@ Relation FromBinder::bind_join(const ast::Join& syntax, const JoinContext& join)
 
   JoinNest inner_nest;
   JoinNest& condition_nest = is_outer ? inner_nest : join.nest;
-  JoinContext inner_side{join.scope, condition_nest, join.is_nullable || is_outer, join.lock,
-                         join.wait,  join.access,    join.may_be_target,           is_outer};
+  const JoinContext inner_side{join.scope, condition_nest, join.is_nullable || is_outer, join.lock,
+                               join.wait,  join.access,    join.may_be_target,           is_outer};
   JoinContext outer_side = join;
   outer_side.is_whole_inner_side = false;
-  inner_side.preceding_tables = join.preceding_tables;
   const Relation left = bind_from(*syntax.left, is_right ? inner_side : outer_side);
-  Relation preceding = join.preceding_tables != nullptr ? *join.preceding_tables : Relation();
-  if (!is_right) {
-    preceding.append(left);
-    inner_side.preceding_tables = &preceding;
-  }
   const Relation right = bind_from(*syntax.right, is_right ? outer_side : inner_side);
   check_unique_aliases(left, right);
 

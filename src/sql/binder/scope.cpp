@@ -57,8 +57,6 @@ std::string_view get_clause_name(Clause clause) {
     case Clause::kOn:
     case Clause::kOuterOn:
       return "ON";
-    case Clause::kJsonTable:
-      return "JSON_TABLE";
     case Clause::kWhere:
       return "WHERE";
     case Clause::kGroupBy:

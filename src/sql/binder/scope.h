@@ -71,8 +71,7 @@ enum class Clause : std::uint8_t {
   kHaving,
   kOrderBy,
   kInsert,
-  kAssignment,
-  kJsonTable,
+  kAssignment
 };
 
 // As error messages name it.

@@ -7,7 +7,6 @@
 
 #include "sql/executor/block_runner.h"
 #include "sql/executor/buffers.h"
-#include "sql/executor/json_table_runner.h"
 #include "sql/executor/query_runner.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/table_reader.h"
@@ -213,7 +212,6 @@ class JoinRunner {
       return replay_rows(get_working_table(source.working_table, execution_), execution_,
                          consume_row);
     }
-    if (source.json_table) return run_json_table(*source.json_table, execution_, consume_row);
     // A derived table that may be read only once needs no copy.
     const bool is_read_once = step == 1 || !steps_[step].hash_keys.empty();
     if (source.query && is_read_once && !std::exchange(state.has_run, true)) {

@@ -8,7 +8,7 @@
 
 namespace tenantdb::sql::ast {
 
-enum class TableKind : std::uint8_t { kNamed, kDerived, kJoin, kJsonTable };
+enum class TableKind : std::uint8_t { kNamed, kDerived, kJoin };
 
 struct TableReference : Node<TableKind> {};
 
@@ -31,33 +31,6 @@ struct DerivedTable : NodeOf<TableReference, TableKind::kDerived> {
   const Query* query = nullptr;
   std::string_view alias;
   List<std::string_view> column_names;
-};
-
-struct JsonColumn {
-  enum class Kind : std::uint8_t { kValue, kExists, kOrdinality, kNested };
-  // ON EMPTY or ON ERROR. Without either member, the value is NULL.
-  struct Fallback {
-    bool is_error = false;
-    std::optional<std::string_view> default_text;
-  };
-
-  Kind kind = Kind::kValue;
-  std::string_view name;
-  DataType type;
-  std::string_view type_text;
-  std::string_view path;
-  Fallback on_empty;
-  Fallback on_error;
-  const JsonColumn* first_nested_column = nullptr;
-  std::size_t nested_column_count = 0;
-
-  List<JsonColumn> get_nested_columns() const { return {first_nested_column, nested_column_count}; }
-};
-
-struct JsonTable : NodeOf<TableReference, TableKind::kJsonTable> {
-  const Expression* document = nullptr;
-  JsonColumn rows;  // Of the kind kNested.
-  std::string_view alias;
 };
 
 // A comma is an inner join without a condition.

@@ -95,10 +95,6 @@ std::optional<std::uint32_t> parse_lock_timeout(TokenStream& tokens);
 const ast::TableReference* parse_table_references(TokenStream& tokens);
 std::string_view parse_table_alias(TokenStream& tokens);
 
-// json_table.cpp
-// After "JSON_TABLE(".
-const ast::TableReference* parse_json_table(TokenStream& tokens);
-
 // data_changes.cpp
 ast::Statement& parse_load_data(TokenStream& tokens);
 ast::Statement& parse_insert(TokenStream& tokens, bool is_replace);

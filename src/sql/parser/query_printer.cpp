@@ -66,8 +66,6 @@ void TreePrinter::write_alias(const ast::TableReference& table) {
     text_ += quote_identifier(entry->second);
   } else if (const auto* named = table.try_as<ast::NamedTable>()) {
     text_ += quote_identifier(named->alias.empty() ? named->name.name : named->alias);
-  } else if (const auto* json_table = table.try_as<ast::JsonTable>()) {
-    text_ += quote_identifier(json_table->alias);
   } else {
     text_ += quote_identifier(table.as<ast::DerivedTable>().alias);
   }
@@ -324,41 +322,7 @@ void TreePrinter::write_join(const ast::Join& join) {
   text_ += ')';
 }
 
-// A nested column starts at its path.
-void TreePrinter::write_json_column(const ast::JsonColumn& column) {
-  using Kind = ast::JsonColumn::Kind;
-  if (column.kind == Kind::kNested) {
-    text_ += quote_string(column.path) + " COLUMNS (";
-    write_list(column.get_nested_columns(), ", ", [this](const ast::JsonColumn& nested) {
-      text_ += nested.kind == Kind::kNested ? "NESTED PATH " : "";
-      write_json_column(nested);
-    });
-    text_ += ')';
-    return;
-  }
-  text_ += quote_identifier(column.name);
-  text_ +=
-      column.kind == Kind::kOrdinality
-          ? " FOR ORDINALITY"
-          : fmt::format(" {} {}PATH {}", column.type_text,
-                        column.kind == Kind::kExists ? "EXISTS " : "", quote_string(column.path));
-  for (const auto& [fallback, event] :
-       {std::pair(column.on_empty, "EMPTY"), {column.on_error, "ERROR"}}) {
-    if (fallback.is_error) text_ += fmt::format(" ERROR ON {}", event);
-    if (fallback.default_text)
-      text_ += fmt::format(" DEFAULT {} ON {}", quote_string(*fallback.default_text), event);
-  }
-}
-
 void TreePrinter::write_table(const ast::TableReference& table) {
-  if (const auto* json_table = table.try_as<ast::JsonTable>()) {
-    text_ += "JSON_TABLE(";
-    write_expression(*json_table->document);
-    text_ += ", ";
-    write_json_column(json_table->rows);
-    text_ += ") ";
-    return write_alias(table);
-  }
   if (const auto* named = table.try_as<ast::NamedTable>()) {
     return write_named_table(*named);
   }

@@ -36,8 +36,8 @@ ast::IndexHint parse_index_hint(TokenStream& tokens) {
 }
 
 const TableReference* parse_named_table(TokenStream& tokens) {
-  if (tokens.accept("JSON_TABLE", "(")) {
-    return parse_json_table(tokens);
+  if (tokens.is_at("JSON_TABLE", "(")) {
+    throw_not_supported("JSON_TABLE");
   }
   auto& table = tokens.create<ast::NamedTable>();
   table.name = read_used_table(tokens);

@@ -66,7 +66,6 @@ class TreePrinter {
   void write_values(const ast::Values& values);
   void write_table(const ast::TableReference& table);
   void write_named_table(const ast::NamedTable& table);
-  void write_json_column(const ast::JsonColumn& column);
   void write_join(const ast::Join& join);
 
   const PrintOptions& options_;

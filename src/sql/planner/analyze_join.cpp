@@ -4,7 +4,6 @@
 #include "sql/planner/analyzer.h"
 #include "sql/planner/contradictions.h"
 #include "sql/planner/implied_conditions.h"
-#include "sql/planner/json_table.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
 
@@ -114,7 +113,6 @@ class JoinAnalyzer {
     SourceSet used_sources = 0;
     for (const JoinCondition& condition : join_.nest.conditions) used_sources |= condition.sources;
     for (const JoinNest& inner : nests) used_sources |= inner.required_sources;
-    for (const Source& source : join_.sources) used_sources |= source.lateral_sources;
     return std::erase_if(nests, [&](const JoinNest& inner) {
              if ((inner.all_sources & used_sources) != 0 || inner.sources.size() != 1 ||
                  !inner.outer_joins.empty() || std::ranges::any_of(inner.conditions, is_volatile)) {
@@ -136,13 +134,6 @@ class JoinAnalyzer {
 
   void analyze_nest(JoinNest& nest) {
     nest.required_sources = 0;
-    for (const std::uint32_t index : nest.sources) {
-      Source& source = join_.sources[index];
-      if (!source.json_table) continue;
-      source.lateral_sources = find_dependencies(*source.json_table->document, join_).sources;
-      nest.required_sources |= source.lateral_sources;
-      used_slots_.insert(used_slots_.end(), source.outer_slots.begin(), source.outer_slots.end());
-    }
     for (JoinCondition& condition : nest.conditions) {
       const Expression& expression = *condition.expression;
       visit_slots(expression, [&](Slot slot) { used_slots_.push_back(slot); });
@@ -179,7 +170,7 @@ class JoinAnalyzer {
     if (search != nullptr && search->row_key_slot == source.get_row_key_slot()) {
       source.required_match = search;
     }
-    if (expression.kind() == ExpressionKind::kEqual && source.lateral_sources == 0 &&
+    if (expression.kind() == ExpressionKind::kEqual &&
         expression.volatility() != Volatility::kPerCall) {
       add_hash_key(source_index, expression.arguments()[0], expression.arguments()[1]);
       add_hash_key(source_index, expression.arguments()[1], expression.arguments()[0]);

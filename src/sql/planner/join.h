@@ -18,7 +18,6 @@ namespace tenantdb::sql {
 struct Query;
 struct Subquery;
 struct FulltextSearch;
-struct JsonTable;
 
 // An index into EvaluationContext::slots. Each column of each source of a statement has its own.
 using Slot = std::uint32_t;
@@ -115,7 +114,6 @@ struct Source {
     kTable,
     kVirtualTable,
     kDerived,
-    kJsonTable,
     kWorkingTable,  // The rows of a recursive query's previous iteration.
   };
 
@@ -128,15 +126,12 @@ struct Source {
   bool is_volatile = false;           // `query` is, or a derived table within it.
   bool is_merged_by_mariadb = false;  // There, the conditions of `query` are those of this join.
   StateId working_table = 0;
-  std::shared_ptr<const JsonTable> json_table;
-  SlotList
-      outer_slots;  // Those that its rows depend on: of enclosing queries or `lateral_sources`.
+  SlotList outer_slots;  // Those of enclosing queries that its rows depend on.
   Slot first_slot = 0;
   std::uint32_t column_count = 0;
 
   // Set by the analyzer.
   SlotList used_slots;
-  SourceSet lateral_sources = 0;  // Those that a JSON_TABLE reads, which must precede it.
   bool uses_row_key = false;
   bool uses_stored_row = false;
   RowDecoder row_decoder;

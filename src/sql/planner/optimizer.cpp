@@ -173,7 +173,6 @@ class JoinOptimizer {
         single_rows = extend_with_source(single_rows, source);
     }
     for (const std::uint32_t source : join_.nest.sources) {
-      if (join_.sources[source].lateral_sources != 0) continue;
       if (tries_each_start) consider(extend_with_source({}, source), false);
       consider_ordered_path({}, source);
       if (!is_subset(make_source_set(source), single_rows.sources)) {
@@ -251,9 +250,7 @@ class JoinOptimizer {
     };
     std::optional<PartialOrder> best;
     for (const std::uint32_t source : nest.sources) {
-      if (is_subset(make_source_set(source), prefix.sources) ||
-          !is_subset(join_.sources[source].lateral_sources, prefix.sources))
-        continue;
+      if (is_subset(make_source_set(source), prefix.sources)) continue;
       if (join_.is_straight && (best || (outer_join != nest.outer_joins.end() &&
                                          outer_join->all_sources < make_source_set(source)))) {
         break;
