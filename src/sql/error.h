@@ -298,7 +298,6 @@ enum class ErrorNumber : std::uint16_t {
   kJsonSyntax = 4038,
   kJsonPathSyntax = 4042,
   kJsonOneOrAll = 4046,
-  kInvalidGeoJson = 4048,
   kJsonPathEmpty = 4051,
   kWrongCursorArgumentCount = 4059,
   kIllegalOperandTypes = 4078,

@@ -3,5 +3,3 @@ SELECT ST_Contains(@area, @hole), ST_Contains(@area, POINT(3, 3)), ST_Contains(@
 SELECT ST_Intersects(@area, @line), ST_Disjoint(@area, @hole), ST_Equals(@area, ST_Envelope(@area)), ST_Touches(@area, POINT(1, 1)), ST_Crosses(@line, @area);
 SELECT ST_Area(@area), ST_Area(@line), ST_Length(@line), ST_Distance(@area, @hole), ST_Dimension(@line), ST_IsClosed(@line), ST_IsSimple(@line), ST_IsEmpty(@area);
 SELECT ROUND(ST_X(ST_Centroid(@area)), 6), ST_Area(ST_ConvexHull(@line)), ST_Contains(ST_Buffer(@hole, 1), POINT(2, 2)), ST_Area(ST_Union(@area, ST_Envelope(@line))), ST_Area(ST_Intersection(@area, ST_Envelope(@line))), ST_Area(ST_Difference(@area, ST_Envelope(@line)));
-SELECT ST_AsGeoJSON(@area), ST_AsGeoJSON(@line), ST_AsGeoJSON(POINT(1.23456, 2), 2);
-SELECT ST_AsText(ST_GeomFromGeoJSON('{"type": "Feature", "geometry": {"type": "Point", "coordinates": [1, 2]}}')) AS feature, ST_AsText(ST_GeomFromGeoJSON(ST_AsGeoJSON(@area))) AS area;
