@@ -56,7 +56,7 @@ FunctionIndex build_function_index() {
                                     get_json_query_functions(),    get_json_update_functions(),
                                     get_json_format_functions(),   get_session_functions(),
                                     get_spatial_functions(),       get_spatial_measure_functions(),
-                                    get_compression_functions(),   get_topology_functions()}) {
+                                    get_compression_functions()}) {
     for (const FunctionDefinition& definition : table) {
       const std::vector<std::string> names = absl::StrSplit(std::string(definition.names), ',');
       for (const std::string& name : names) index.emplace(name, &definition);

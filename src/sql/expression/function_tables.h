@@ -25,7 +25,6 @@ FunctionTable get_json_query_functions();
 FunctionTable get_json_update_functions();
 FunctionTable get_session_functions();
 FunctionTable get_spatial_functions();
-FunctionTable get_topology_functions();
 FunctionTable get_spatial_measure_functions();
 
 }  // namespace tenantdb::sql

@@ -26,24 +26,4 @@ ExpressionPtr build_accessor(const Call& call, const ExpressionType& type,
       });
 }
 
-ExpressionPtr build_for_pair(
-    const Call& call, const ExpressionType& type,
-    std::function<Value(const Geometry&, const Geometry&, const Arguments&)> compute) {
-  require_geometries(call, 2);
-  return call.build(make_nullable(type),
-                    [compute = std::move(compute)](const Arguments& arguments) {
-                      const auto left = parse_spatial_value(arguments.get_bytes(0));
-                      const auto right = parse_spatial_value(arguments.get_bytes(1));
-                      return left && right ? compute(*left, *right, arguments) : Value();
-                    });
-}
-
-void Rectangle::cover_geometry(const Geometry& geometry) {
-  for (const Point& point : geometry.points) {
-    low = {std::min(low.x, point.x), std::min(low.y, point.y)};
-    high = {std::max(high.x, point.x), std::max(high.y, point.y)};
-  }
-  for (const Geometry& part : geometry.parts) cover_geometry(part);
-}
-
 }  // namespace tenantdb::sql

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cmath>
-
 #include "sql/expression/call.h"
 #include "sql/types/geometry.h"
 
@@ -14,21 +12,5 @@ Value make_spatial_value(const Arguments& arguments, const Geometry& geometry, s
 // A function of the first argument, which is NULL if that is malformed.
 ExpressionPtr build_accessor(const Call& call, const ExpressionType& type,
                              std::function<Value(const Geometry&, const Arguments&)> compute);
-
-// Likewise, of the first two arguments.
-ExpressionPtr build_for_pair(
-    const Call& call, const ExpressionType& type,
-    std::function<Value(const Geometry&, const Geometry&, const Arguments&)> compute);
-
-// The smallest rectangle that covers a geometry.
-struct Rectangle {
-  Point low{HUGE_VAL, HUGE_VAL};
-  Point high{-HUGE_VAL, -HUGE_VAL};
-
-  explicit Rectangle(const Geometry& geometry) { cover_geometry(geometry); }
-
-  void cover_geometry(const Geometry& geometry);
-  bool is_empty() const { return low.x > high.x; }
-};
 
 }  // namespace tenantdb::sql

@@ -14,6 +14,23 @@ using Kind = GeometryKind;
 
 constexpr double kEarthRadiusMetres = 6'370'986;
 
+struct Rectangle {
+  Point low{HUGE_VAL, HUGE_VAL};
+  Point high{-HUGE_VAL, -HUGE_VAL};
+
+  explicit Rectangle(const Geometry& geometry) { cover_geometry(geometry); }
+
+  void cover_geometry(const Geometry& geometry) {
+    for (const Point& point : geometry.points) {
+      low = {std::min(low.x, point.x), std::min(low.y, point.y)};
+      high = {std::max(high.x, point.x), std::max(high.y, point.y)};
+    }
+    for (const Geometry& part : geometry.parts) cover_geometry(part);
+  }
+
+  bool is_empty() const { return low.x > high.x; }
+};
+
 bool is_at_most(Point left, Point right) {
   return left.x <= right.x && left.y <= right.y;
 }
@@ -35,14 +52,6 @@ bool have_intersection(const Rectangle& left, const Rectangle& right) {
   return is_at_most(left.low, right.high) && is_at_most(right.low, left.high);
 }
 
-bool are_disjoint(const Rectangle& left, const Rectangle& right) {
-  return !have_intersection(left, right);
-}
-
-bool are_equal(const Rectangle& left, const Rectangle& right) {
-  return left.low == right.low && left.high == right.high;
-}
-
 ExpressionPtr build_envelope(const Call& call) {
   const auto compute = [](const Geometry& geometry, const Arguments& arguments) {
     const Rectangle bounds(geometry);
@@ -54,6 +63,16 @@ ExpressionPtr build_envelope(const Call& call) {
                               load_fixed<std::uint32_t>(arguments.get_bytes(0).data()));
   };
   return build_accessor(call, make_geometry_type(Kind::kPolygon), compute);
+}
+
+ExpressionPtr build_for_pair(const Call& call, const ExpressionType& type,
+                             Value (*compute)(const Geometry&, const Geometry&, const Arguments&)) {
+  require_geometries(call, 2);
+  return call.build(make_nullable(type), [compute](const Arguments& arguments) {
+    const auto left = parse_spatial_value(arguments.get_bytes(0));
+    const auto right = parse_spatial_value(arguments.get_bytes(1));
+    return left && right ? compute(*left, *right, arguments) : Value();
+  });
 }
 
 template <bool (*kRelation)(const Rectangle&, const Rectangle&)>
@@ -70,8 +89,14 @@ ExpressionPtr build_relation(const Call& call) {
 
 Point get_point(const Geometry& geometry) {
   if (geometry.kind != Kind::kPoint)
-    throw_not_supported("ST_Distance_Sphere of other geometries than points");
+    throw_not_supported("distances of other geometries than points");
   return geometry.points[0];
+}
+
+Value compute_distance(const Geometry& left, const Geometry& right, const Arguments&) {
+  const double width = get_point(left).x - get_point(right).x;
+  const double height = get_point(left).y - get_point(right).y;
+  return check_double(std::sqrt(width * width + height * height), "st_distance");
 }
 
 Point convert_to_radians(Point degrees) {
@@ -101,18 +126,18 @@ Value compute_spherical_distance(const Geometry& left, const Geometry& right,
                       "st_distance_sphere");
 }
 
-ExpressionPtr build_spherical_distance(const Call& call) {
-  return build_for_pair(call, get_double_result(), compute_spherical_distance);
+template <auto kCompute>
+ExpressionPtr build_distance(const Call& call) {
+  return build_for_pair(call, get_double_result(), kCompute);
 }
 
 constexpr FunctionDefinition kFunctions[] = {
     {"st_envelope,envelope", 1, 1, build_envelope},
     {"mbrcontains", 2, 2, build_relation<contains_rectangle>},
     {"mbrwithin", 2, 2, build_relation<is_within>},
-    {"mbrintersects,intersects", 2, 2, build_relation<have_intersection>},
-    {"mbrdisjoint,disjoint", 2, 2, build_relation<are_disjoint>},
-    {"mbrequal,mbrequals", 2, 2, build_relation<are_equal>},
-    {"st_distance_sphere", 2, 3, build_spherical_distance},
+    {"mbrintersects", 2, 2, build_relation<have_intersection>},
+    {"st_distance", 2, 2, build_distance<compute_distance>},
+    {"st_distance_sphere", 2, 3, build_distance<compute_spherical_distance>},
 };
 
 }  // namespace
