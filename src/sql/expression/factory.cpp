@@ -30,10 +30,10 @@ class LiteralExpression final : public Expression {
 
 // Built-in functions of MariaDB or MySQL that are error 1235, where an unknown name is 1305.
 constexpr std::string_view kUnsupportedFunctions =
-    " add_months benchmark chr crc32c decode des_decrypt des_encrypt encode"
-    " extractvalue json_normalize lastval load_file name_const natural_sort_key"
-    " nextval old_password setval sformat to_char updatexml uuid_short"
-    " weight_string ";
+    " add_months benchmark chr compress crc32c decode des_decrypt des_encrypt"
+    " encode extractvalue json_normalize lastval load_file name_const"
+    " natural_sort_key nextval old_password setval sformat to_char uncompress"
+    " uncompressed_length updatexml uuid_short weight_string ";
 
 [[noreturn]] void throw_unknown_function(const std::string& name) {
   if (is_unsupported_function(name)) {
@@ -46,17 +46,17 @@ using FunctionIndex = absl::flat_hash_map<std::string, const FunctionDefinition*
 
 FunctionIndex build_function_index() {
   FunctionIndex index;
-  for (const FunctionTable table : {get_arithmetic_operators(),    get_comparison_operators(),
-                                    get_logical_operators(),       get_control_flow_functions(),
-                                    get_numeric_functions(),       get_string_functions(),
-                                    get_string_search_functions(), get_encoding_functions(),
-                                    get_hash_functions(),          get_regexp_functions(),
-                                    get_date_part_functions(),     get_date_arithmetic_functions(),
-                                    get_date_format_functions(),   get_clock_functions(),
-                                    get_json_query_functions(),    get_json_update_functions(),
-                                    get_json_format_functions(),   get_session_functions(),
-                                    get_spatial_functions(),       get_spatial_measure_functions(),
-                                    get_compression_functions()}) {
+  for (const FunctionTable table :
+       {get_arithmetic_operators(),    get_comparison_operators(),
+        get_logical_operators(),       get_control_flow_functions(),
+        get_numeric_functions(),       get_string_functions(),
+        get_string_search_functions(), get_encoding_functions(),
+        get_hash_functions(),          get_regexp_functions(),
+        get_date_part_functions(),     get_date_arithmetic_functions(),
+        get_date_format_functions(),   get_clock_functions(),
+        get_json_query_functions(),    get_json_update_functions(),
+        get_json_format_functions(),   get_session_functions(),
+        get_spatial_functions(),       get_spatial_measure_functions()}) {
     for (const FunctionDefinition& definition : table) {
       const std::vector<std::string> names = absl::StrSplit(std::string(definition.names), ',');
       for (const std::string& name : names) index.emplace(name, &definition);

@@ -14,7 +14,6 @@ FunctionTable get_string_functions();
 FunctionTable get_string_search_functions();
 FunctionTable get_encoding_functions();
 FunctionTable get_hash_functions();
-FunctionTable get_compression_functions();
 FunctionTable get_regexp_functions();
 FunctionTable get_date_part_functions();
 FunctionTable get_date_arithmetic_functions();

@@ -442,7 +442,7 @@ constexpr NamedValue kConstants[] = {
     {"ft_min_word_len", "4"},
     {"ft_stopword_file", "(built-in)"},
     {"general_log", "OFF"},
-    {"have_compress", "YES"},
+    {"have_compress", "NO"},
     {"have_crypt", "YES"},
     {"have_geometry", "YES"},
     {"have_openssl", "YES"},
