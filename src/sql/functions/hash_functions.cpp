@@ -1,6 +1,5 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <crypt.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
 
@@ -11,7 +10,6 @@
 
 #include "base/check.h"
 #include "sql/expression/function_tables.h"
-#include "sql/preemption.h"
 #include "sql/types/ascii.h"
 #include "sql/types/uuid.h"
 
@@ -141,47 +139,6 @@ ExpressionPtr build_random_bytes(const Call& call) {
                     {.volatility = Volatility::kPerCall});
 }
 
-// crypt() cannot be interrupted, so a salt must not ask for more work than passwords usually do.
-void require_bounded_cost(std::string_view salt) {
-  constexpr std::string_view kRoundsPrefix = "rounds=";
-  constexpr std::size_t kMaxRoundsDigitCount = 6;
-  constexpr std::string_view kMaxBlowfishCost = "12";
-  const std::string_view parameters = salt.substr(std::min(salt.find('$', 1), salt.size() - 1) + 1);
-  const std::string_view first_parameter = parameters.substr(0, parameters.find('$'));
-  const bool is_bounded =
-      salt.starts_with("$5$") || salt.starts_with("$6$")
-          ? !first_parameter.starts_with(kRoundsPrefix) ||
-                first_parameter.size() <= kRoundsPrefix.size() + kMaxRoundsDigitCount
-      : salt.starts_with("$2")
-          ? first_parameter <= kMaxBlowfishCost
-          : salt.starts_with("$1$") || (salt.front() != '$' && salt.front() != '_');
-  if (!is_bounded) throw_not_supported("ENCRYPT with this method or cost");
-}
-
-Value encrypt_password(const Arguments& arguments) {
-  constexpr std::string_view kSaltCharacters =
-      "./0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
-  const std::string password(arguments.get_bytes(0));
-  if (password.empty()) return Value::from_string("");
-  std::string salt = arguments.size() > 1 ? std::string(arguments.get_bytes(1))
-                                          : generate_random_bytes(arguments, 2);
-  if (salt.size() < 2) return {};
-  if (arguments.size() == 1) {
-    for (char& byte : salt) byte = kSaltCharacters[byte & 0x3F];
-  }
-  require_bounded_cost(salt);
-  if (salt.front() == '$') admit_input(kLargeInputBytes);  // It continues on a worker thread.
-  const auto state = std::make_unique<crypt_data>();
-  const char* const hash = crypt_r(password.c_str(), salt.c_str(), state.get());
-  return hash != nullptr ? arguments.make_string(hash) : Value();
-}
-
-ExpressionPtr build_encrypt(const Call& call) {
-  return call.build(
-      get_binary_result(CRYPT_OUTPUT_SIZE), encrypt_password,
-      {.volatility = call.size() == 1 ? Volatility::kPerCall : Volatility::kPerStatement});
-}
-
 // MySQL accepts 32 hexadecimal digits, or the canonical form, which may be in braces.
 std::string parse_mysql_uuid(std::string_view text) {
   if (text.size() == kNilUuid.size() + 2 && text.front() == '{' && text.back() == '}') {
@@ -241,7 +198,6 @@ ExpressionPtr build_guid(const Call& call) {
 }
 
 constexpr FunctionDefinition kFunctions[] = {
-    {"encrypt", 1, 2, build_encrypt},
     {"sys_guid", 0, 0, build_guid},
     {"md5", 1, 1, build_digest<EVP_md5>},
     {"sha,sha1", 1, 1, build_digest<EVP_sha1>},

@@ -443,7 +443,6 @@ constexpr NamedValue kConstants[] = {
     {"ft_stopword_file", "(built-in)"},
     {"general_log", "OFF"},
     {"have_compress", "NO"},
-    {"have_crypt", "YES"},
     {"have_geometry", "YES"},
     {"have_openssl", "YES"},
     {"have_profiling", "YES"},
