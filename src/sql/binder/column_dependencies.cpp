@@ -67,7 +67,7 @@ bool may_have_corrected_result(const std::string& text, const Type& target,
 bool is_volatile_call(const ast::Call& call) {
   constexpr std::string_view kNames =
       " get_lock is_free_lock is_used_lock last_insert_id rand random_bytes release_all_locks"
-      " release_lock sleep sys_guid sysdate uuid uuid_short ";
+      " release_lock sleep sysdate uuid uuid_short ";
   return kNames.find(fmt::format(" {} ", call.name)) != std::string_view::npos;
 }
 

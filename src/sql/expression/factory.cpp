@@ -32,8 +32,8 @@ class LiteralExpression final : public Expression {
 constexpr std::string_view kUnsupportedFunctions =
     " add_months benchmark chr compress crc32c decode des_decrypt des_encrypt"
     " encode encrypt extractvalue json_normalize lastval load_file name_const"
-    " natural_sort_key nextval old_password setval sformat to_char uncompress"
-    " uncompressed_length updatexml uuid_short weight_string ";
+    " natural_sort_key nextval old_password setval sformat sys_guid to_char"
+    " uncompress uncompressed_length updatexml uuid_short weight_string ";
 
 [[noreturn]] void throw_unknown_function(const std::string& name) {
   if (is_unsupported_function(name)) {

@@ -188,17 +188,7 @@ ExpressionPtr build_uuid(const Call& call) {
   return call.build(call.get_ascii_result(36), generate_uuid, {.volatility = Volatility::kPerCall});
 }
 
-ExpressionPtr build_guid(const Call& call) {
-  return call.build(
-      call.get_ascii_result(2 * kUuidBytes),
-      [](const Arguments& arguments) {
-        return arguments.make_string(format_hex(generate_random_bytes(arguments, kUuidBytes)));
-      },
-      {.volatility = Volatility::kPerCall});
-}
-
 constexpr FunctionDefinition kFunctions[] = {
-    {"sys_guid", 0, 0, build_guid},
     {"md5", 1, 1, build_digest<EVP_md5>},
     {"sha,sha1", 1, 1, build_digest<EVP_sha1>},
     {"sha2", 2, 2, build_sha2},
