@@ -31,9 +31,10 @@ class LiteralExpression final : public Expression {
 // Built-in functions of MariaDB or MySQL that are error 1235, where an unknown name is 1305.
 constexpr std::string_view kUnsupportedFunctions =
     " add_months benchmark chr compress crc32c decode des_decrypt des_encrypt"
-    " encode encrypt extractvalue json_normalize lastval load_file name_const"
-    " natural_sort_key nextval old_password setval sformat sys_guid to_char"
-    " uncompress uncompressed_length updatexml uuid_short weight_string ";
+    " encode encrypt extractvalue is_ipv4_compat is_ipv4_mapped json_normalize"
+    " lastval load_file name_const natural_sort_key nextval old_password setval"
+    " sformat sys_guid to_char uncompress uncompressed_length updatexml uuid_short"
+    " weight_string ";
 
 [[noreturn]] void throw_unknown_function(const std::string& name) {
   if (is_unsupported_function(name)) {

@@ -258,21 +258,6 @@ ExpressionPtr build_address_test(const Call& call) {
       {.accepts_null = true});
 }
 
-ExpressionPtr build_embedded_ipv4_test(const Call& call) {
-  const std::string prefix =
-      std::string(10, '\0') + std::string(2, call.name == "is_ipv4_mapped" ? '\xFF' : '\0');
-  return make_function(
-      get_boolean_result(),
-      {call.factory.make_conversion(call.arguments[0], make_fixed_binary_type(kInet6Type))},
-      [prefix](const Arguments& arguments) {
-        if (arguments.is_null(0)) return Value::from_boolean(false);
-        const std::string_view text = arguments.get_bytes(0);
-        return Value::from_boolean(parse_ip_address(text).starts_with(prefix) &&
-                                   text.find('.') != std::string_view::npos);
-      },
-      {.accepts_null = true});
-}
-
 constexpr FunctionDefinition kFunctions[] = {
     {"ascii,ord", 1, 1, build_character_code},
     {"char,char using", 1, kVariadic, build_char},
@@ -287,7 +272,6 @@ constexpr FunctionDefinition kFunctions[] = {
     {"inet_aton", 1, 1, build_inet_aton},
     {"binlog_gtid_pos", 2, 2, build_binlog_gtid_position},
     {"inet_ntoa", 1, 1, build_inet_ntoa},
-    {"is_ipv4_compat,is_ipv4_mapped", 1, 1, build_embedded_ipv4_test},
     {"inet6_aton", 1, 1, build_inet6_aton},
     {"inet6_ntoa", 1, 1, build_inet6_ntoa},
     {"is_ipv4", 1, 1, build_address_test<sizeof(in_addr)>},
