@@ -70,8 +70,6 @@ struct Show : NodeOf<Statement, StatementKind::kShow> {
     kPlugins,
     kPrivileges,
     kProcessList,
-    kProfile,
-    kProfiles,
     kRoutines,
     kStatus,
     kTables,
@@ -91,7 +89,6 @@ struct Show : NodeOf<Statement, StatementKind::kShow> {
   std::optional<std::string_view> like_pattern;
   const Expression* where = nullptr;
   Limit limit;
-  std::optional<std::uint64_t> query_id;  // SHOW PROFILE FOR QUERY
 };
 
 struct Begin : NodeOf<Statement, StatementKind::kBegin> {

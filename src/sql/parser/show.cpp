@@ -53,15 +53,6 @@ bool try_parse_unfiltered_form(TokenStream& tokens, ast::Show& show) {
     show.type = Type::kEngines;
   } else if (tokens.accept("MASTER", "STATUS") || tokens.accept("BINLOG", "STATUS")) {
     show.type = Type::kBinlogStatus;
-  } else if (tokens.accept("PROFILES")) {
-    show.type = Type::kProfiles;
-  } else if (tokens.accept("PROFILE")) {
-    show.type = Type::kProfile;
-    tokens.reject_any(
-        {"ALL", "BLOCK", "CONTEXT", "CPU", "IPC", "MEMORY", "PAGE", "SOURCE", "SWAPS"},
-        "SHOW PROFILE ");
-    if (tokens.accept("FOR", "QUERY")) show.query_id = tokens.read_unsigned();
-    show.limit = parse_limit(tokens);
   } else if (tokens.accept("PLUGINS")) {
     show.type = Type::kPlugins;
   } else if (tokens.accept("PRIVILEGES")) {
@@ -114,7 +105,7 @@ Type parse_filtered_type(TokenStream& tokens) {
     return Type::kRoutines;
   }
   tokens.reject_any({"MASTER", "SLAVE", "REPLICA", "ALL", "BINARY", "BINLOG", "RELAYLOG", "ENGINE",
-                     "EXPLAIN", "LOCALES"},
+                     "PROFILE", "PROFILES", "EXPLAIN", "LOCALES"},
                     "SHOW ");
   tokens.throw_syntax_error();
 }

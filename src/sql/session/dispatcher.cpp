@@ -148,27 +148,6 @@ void copy_new_assignments(const SystemVariables& before, const SystemVariables& 
 const ExecutionResult& Dispatcher::run_text(std::string_view text,
                                             std::span<const Value> parameters,
                                             std::string_view* remaining_text, ResultSink& sink) {
-  if (!context_.get_variables().is_profiling) [[likely]] {
-    return parse_and_run(text, parameters, remaining_text, sink);
-  }
-  const TimePoint start_time = context_.get_runtime().now();
-  const ExecutionResult& result = parse_and_run(text, parameters, remaining_text, sink);
-  text.remove_suffix(remaining_text != nullptr ? remaining_text->size() : 0);
-  if (context_.get_variables().is_profiling && !context_.get_frame().reads_profiles) {
-    const Charset charset = context_.get_client_charset();
-    context_.get_profiles().add_profile(
-        convert_charset(get_prefix(text, ProfileHistory::kMaxTextLength, charset), charset,
-                        Charset::kUtf8mb4, context_.get_arena())
-            .text,
-        context_.get_runtime().now() - start_time);
-  }
-  return result;
-}
-
-const ExecutionResult& Dispatcher::parse_and_run(std::string_view text,
-                                                 std::span<const Value> parameters,
-                                                 std::string_view* remaining_text,
-                                                 ResultSink& sink) {
   const Dialect dialect = context_.get_dialect();
   if (normalize_statement(text, dialect, context_.get_arena(), normalized_) &&
       (remaining_text != nullptr || normalized_.remaining_text.empty()) &&

@@ -41,8 +41,6 @@ class Dispatcher {
                    ResultSink& sink);
   void request_anonymous_program(const ast::Statement& statement,
                                  std::span<const Value> parameters);
-  const ExecutionResult& parse_and_run(std::string_view text, std::span<const Value> parameters,
-                                       std::string_view* remaining_text, ResultSink& sink);
   void run_schema_change(const ast::Statement& statement);
   void prepare_named(const ast::Prepare& statement);
   PreparedStatement prepare_source(const ast::Expression& source);

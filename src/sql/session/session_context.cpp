@@ -27,7 +27,6 @@ void SessionContext::apply_handshake_options() {
 }
 
 void SessionContext::clear_state() {
-  profiles_.clear();
   transactions_.reset();
   settings_.clear_settings();
   apply_handshake_options();

@@ -8,7 +8,6 @@
 
 #include "sql/session.h"
 #include "sql/session/memory_limits.h"
-#include "sql/session/profile_history.h"
 #include "sql/session/session_access.h"
 #include "sql/session/session_login.h"
 #include "sql/session/settings_store.h"
@@ -61,7 +60,6 @@ class SessionContext final {
   const StatementTimer& get_timer() const { return timer_; }
   MemoryLimits& get_memory_limits() { return memory_; }
   StatementHost& get_statement_host() { return statement_host_; }
-  ProfileHistory& get_profiles() { return profiles_; }
   StatementFrame& get_frame() { return *frame_; }
   // For the statements of a function or a trigger; see NestedScope.
   void set_frame(StatementFrame& frame) {
@@ -191,7 +189,6 @@ class SessionContext final {
   MemoryLimits memory_{options_, login_, timer_};
   SessionStatementHost statement_host_{*this};
   LocalSessionAccess session_access_{*this};
-  ProfileHistory profiles_;
 
   // The running statement.
   StatementFrame outermost_frame_;

@@ -50,7 +50,7 @@ struct StatementFrame {
     table = {};
     local_file.reset();
     table_observer = nullptr;
-    checks_lock_privileges = reads_profiles = false;
+    checks_lock_privileges = false;
   }
 
   Arena arena;
@@ -66,7 +66,6 @@ struct StatementFrame {
   TableObserver table_observer;
   // Each table in a view needs the privileges for LOCK TABLES.
   bool checks_lock_privileges = false;
-  bool reads_profiles = false;  // SHOW PROFILE and SHOW PROFILES get no profile.
   // The statement's conditions replace the last ones, even if it raises none.
   bool has_used_table = false;
   ProgramEnvironment* program = nullptr;  // Null unless the statement is part of one.

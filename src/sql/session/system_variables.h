@@ -46,7 +46,6 @@ struct SystemVariables {
   bool quotes_all_identifiers = true;
   bool runs_triggers = true;
   bool records_notes = true;
-  bool is_profiling = false;
   bool tracks_database = true;
   std::string tracked_variables =
       "autocommit,character_set_client,character_set_connection,character_set_results,time_zone";

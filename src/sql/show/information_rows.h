@@ -53,9 +53,6 @@ void add_keyword_rows(const RowOutput& output);
 void add_function_rows(const RowOutput& output);
 void add_stop_word_rows(const RowOutput& output);
 void add_enabled_role_rows(const RowOutput& output);
-void add_profiling_rows(const RowOutput& output);
-// A DECIMAL.
-Cell make_seconds_cell(Duration duration);
 
 // information_schema.cpp
 // The names of all databases, or only `filter`.

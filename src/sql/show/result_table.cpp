@@ -14,8 +14,6 @@ Type get_suffix_type(char suffix) {
   switch (suffix) {
     case '#':
       return make_integer_type(TypeId::kBigInt, true, 21);
-    case '%':
-      return make_decimal_type(12, 6);
     case '@':
       return make_temporal_type(TypeId::kDatetime);
     case '*':
@@ -32,7 +30,7 @@ std::vector<ColumnDefinition> parse_columns(std::string_view specification) {
   std::vector<ColumnDefinition> columns;
   while (!specification.empty()) {
     const std::string_view entry = specification.substr(0, specification.find(','));
-    columns.push_back({std::string(entry.substr(0, entry.find_last_not_of("#%@*") + 1)),
+    columns.push_back({std::string(entry.substr(0, entry.find_last_not_of("#@*") + 1)),
                        get_suffix_type(entry.back())});
     specification.remove_prefix(std::min(entry.size() + 1, specification.size()));
   }

@@ -35,8 +35,7 @@ class Cell {
   OwnedValue value_;
 };
 
-// Parses comma-separated column names. A suffix gives the type: '#' BIGINT UNSIGNED, '%' DECIMAL
-// with 6 fractional digits, '@' DATETIME,
+// Parses comma-separated column names. A suffix gives the type: '#' BIGINT UNSIGNED, '@' DATETIME,
 // '*' LONGTEXT in utf8mb4; without one it is VARCHAR in utf8mb3.
 std::vector<ColumnDefinition> parse_columns(std::string_view specification);
 

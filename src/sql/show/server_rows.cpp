@@ -206,15 +206,4 @@ void add_enabled_role_rows(const RowOutput& output) {
   output.add_row({Cell()});
 }
 
-Cell make_seconds_cell(Duration duration) {
-  return Cell(Value::from_small_decimal(duration / 1us, kMaxFractionDigits));
-}
-
-// A statement has one stage.
-void add_profiling_rows(const RowOutput& output) {
-  for (const ProfileHistory::Profile& profile : output.context.get_profiles().list_profiles()) {
-    output.add_row({profile.query_id, 1, "Executing", make_seconds_cell(profile.duration)});
-  }
-}
-
 }  // namespace tenantdb::sql

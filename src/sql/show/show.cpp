@@ -56,9 +56,6 @@ class ShowRunner {
         return show_binlog_status();
       case Form::kOpenTables:
         return show_open_tables();
-      case Form::kProfile:
-      case Form::kProfiles:
-        return show_profiles();
       case Form::kTriggers:
         return show_triggers();
       case Form::kEvents:
@@ -311,22 +308,6 @@ class ShowRunner {
     for (const auto& [table, lock_count] : lock_counts) {
       if ((database.empty() || database == table.database) && is_selected(table.name, true))
         result.add_row({table.database, table.name, lock_count, 0});
-    }
-    return result;
-  }
-
-  ResultTable show_profiles() const {
-    context_.get_frame().reads_profiles = true;
-    const bool lists_all = statement_.type == Form::kProfiles;
-    ResultTable result(
-        parse_columns(lists_all ? "Query_ID#,Duration%,Query*" : "Status,Duration%"));
-    const std::vector<ProfileHistory::Profile>& profiles = context_.get_profiles().list_profiles();
-    for (const ProfileHistory::Profile& profile : profiles) {
-      if (lists_all) {
-        result.add_row({profile.query_id, make_seconds_cell(profile.duration), profile.text});
-      } else if (profile.query_id == statement_.query_id.value_or(profiles.back().query_id)) {
-        result.add_row({"Executing", make_seconds_cell(profile.duration)});
-      }
     }
     return result;
   }
