@@ -66,7 +66,6 @@ struct Show : NodeOf<Statement, StatementKind::kShow> {
     kEvents,
     kGrants,
     kIndexes,
-    kOpenTables,
     kPlugins,
     kPrivileges,
     kProcessList,

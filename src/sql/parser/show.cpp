@@ -91,9 +91,6 @@ Type parse_filtered_type(TokenStream& tokens) {
   if (accept_character_set_keyword(tokens)) {
     return Type::kCharacterSets;
   }
-  if (tokens.accept("OPEN", "TABLES")) {
-    return Type::kOpenTables;
-  }
   if (tokens.accept("TRIGGERS")) {
     return Type::kTriggers;
   }
@@ -105,7 +102,7 @@ Type parse_filtered_type(TokenStream& tokens) {
     return Type::kRoutines;
   }
   tokens.reject_any({"MASTER", "SLAVE", "REPLICA", "ALL", "BINARY", "BINLOG", "RELAYLOG", "ENGINE",
-                     "PROFILE", "PROFILES", "EXPLAIN", "LOCALES"},
+                     "OPEN", "PROFILE", "PROFILES", "EXPLAIN", "LOCALES"},
                     "SHOW ");
   tokens.throw_syntax_error();
 }

@@ -54,8 +54,6 @@ class ShowRunner {
         return show_privileges();
       case Form::kBinlogStatus:
         return show_binlog_status();
-      case Form::kOpenTables:
-        return show_open_tables();
       case Form::kTriggers:
         return show_triggers();
       case Form::kEvents:
@@ -295,19 +293,6 @@ class ShowRunner {
         result.add_row({kLevels[static_cast<std::size_t>(condition.severity)],
                         static_cast<std::uint16_t>(condition.number), condition.message});
       }
-    }
-    return result;
-  }
-
-  // There is no cache of open tables, so this lists those that the session has locked.
-  ResultTable show_open_tables() const {
-    std::map<QualifiedName, std::uint64_t> lock_counts;
-    for (const TableLock& lock : context_.get_settings().table_locks) ++lock_counts[lock.table];
-    ResultTable result(parse_columns("Database,Table,In_use#,Name_locked#"));
-    const std::string_view database = statement_.table.database;
-    for (const auto& [table, lock_count] : lock_counts) {
-      if ((database.empty() || database == table.database) && is_selected(table.name, true))
-        result.add_row({table.database, table.name, lock_count, 0});
     }
     return result;
   }
