@@ -109,13 +109,7 @@ ExpressionPtr build_coercibility(const Call& call) {
       static_cast<int>(is_number ? Coercibility::kNumeric : type.coercibility)));
 }
 
-// No login can have a role.
-ExpressionPtr build_current_role(const Call& call) {
-  return call.build(make_nullable(get_name_result()), [](const Arguments&) { return Value(); });
-}
-
 constexpr FunctionDefinition kFunctions[] = {
-    {"current_role", 0, 0, build_current_role},
     {"database,schema", 0, 0, build_session_name<&SessionAccess::get_current_database>},
     {"user,session_user,system_user", 0, 0, build_session_name<&SessionAccess::get_user>},
     {"current_user", 0, 0, build_session_name<&SessionAccess::get_current_user>},

@@ -22,7 +22,6 @@ struct InformationTable {
 };
 
 constexpr InformationTable kInformationTables[] = {
-    {"APPLICABLE_ROLES", "GRANTEE,ROLE_NAME,IS_GRANTABLE,IS_DEFAULT"},
     {"CHARACTER_SETS", "CHARACTER_SET_NAME,DEFAULT_COLLATE_NAME,DESCRIPTION,MAXLEN#",
      add_charset_rows},
     {"CHECK_CONSTRAINTS",
@@ -42,7 +41,6 @@ constexpr InformationTable kInformationTables[] = {
      nullptr, add_column_rows},
     {"COLUMN_PRIVILEGES",
      "GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,COLUMN_NAME,PRIVILEGE_TYPE,IS_GRANTABLE"},
-    {"ENABLED_ROLES", "ROLE_NAME", add_enabled_role_rows},
     {"ENGINES", "ENGINE,SUPPORT,COMMENT,TRANSACTIONS,XA,SAVEPOINTS", add_engine_rows},
     {"EVENTS",
      "EVENT_CATALOG,EVENT_SCHEMA,EVENT_NAME,DEFINER,TIME_ZONE,EVENT_BODY,EVENT_DEFINITION*,"

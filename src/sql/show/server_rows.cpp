@@ -202,8 +202,4 @@ void add_stop_word_rows(const RowOutput& output) {
   for (const std::string_view word : list_innodb_stop_words()) output.add_row({word});
 }
 
-void add_enabled_role_rows(const RowOutput& output) {
-  output.add_row({Cell()});
-}
-
 }  // namespace tenantdb::sql
