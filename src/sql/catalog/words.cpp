@@ -13,10 +13,9 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr std::size_t kMaxWordCharacters = 84;
-constexpr std::string_view kInnoDbStopWords[] = {
-    "a",    "about", "an",  "are", "as",   "at",   "be",    "by",  "com",  "de",   "en",   "for",
-    "from", "how",   "i",   "in",  "is",   "it",   "la",    "of",  "on",   "or",   "that", "the",
-    "this", "to",    "und", "was", "what", "when", "where", "who", "will", "with", "www"};
+constexpr std::array<std::string_view, 18> kInnoDbStopWords = {
+    "about", "are", "com",  "for",  "from",  "how", "that", "the",  "this",
+    "und",   "was", "what", "when", "where", "who", "will", "with", "www"};
 constexpr std::string_view kMyIsamStopWords[] = {
 #include "sql/catalog/myisam_stop_words.inc"
 };
@@ -50,10 +49,6 @@ void visit_words(std::string_view text, Charset charset,
     if (length > 0) visit(text.substr(0, length));
     text.remove_prefix(length > 0 ? length : decode_character(text, charset).length);
   }
-}
-
-std::span<const std::string_view> list_innodb_stop_words() {
-  return kInnoDbStopWords;
 }
 
 bool is_indexed_word(std::string_view word, Charset charset, TableEngine engine) {

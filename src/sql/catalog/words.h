@@ -21,8 +21,6 @@ std::size_t measure_word(std::string_view text, Charset charset);
 void visit_words(std::string_view text, Charset charset,
                  absl::FunctionRef<void(std::string_view)> visit);
 
-std::span<const std::string_view> list_innodb_stop_words();
-
 // False for the engine's stop words, and for lengths other than 3 to 84 characters in InnoDB and 4
 // to 83 in the other engines.
 bool is_indexed_word(std::string_view word, Charset charset, TableEngine engine);

@@ -58,13 +58,6 @@ constexpr InformationTable kInformationTables[] = {
      "CHECKSUM#,STATUS,EXTRA"},
     {"GLOBAL_STATUS", "VARIABLE_NAME,VARIABLE_VALUE", add_status_rows},
     {"GLOBAL_VARIABLES", "VARIABLE_NAME,VARIABLE_VALUE", add_global_variable_rows},
-    // MariaDB fills the INNODB_FT tables without a function only for @@innodb_ft_aux_table.
-    {"INNODB_FT_BEING_DELETED", "DOC_ID#"},
-    {"INNODB_FT_CONFIG", "KEY,VALUE"},
-    {"INNODB_FT_DEFAULT_STOPWORD", "value", add_stop_word_rows},
-    {"INNODB_FT_DELETED", "DOC_ID#"},
-    {"INNODB_FT_INDEX_CACHE", "WORD,FIRST_DOC_ID#,LAST_DOC_ID#,DOC_COUNT#,DOC_ID#,POSITION#"},
-    {"INNODB_FT_INDEX_TABLE", "WORD,FIRST_DOC_ID#,LAST_DOC_ID#,DOC_COUNT#,DOC_ID#,POSITION#"},
     {"KEYWORDS", "WORD", add_keyword_rows},
     {"KEY_COLUMN_USAGE",
      "CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA,CONSTRAINT_NAME,TABLE_CATALOG,TABLE_SCHEMA,"

@@ -6,7 +6,6 @@
 #include <map>
 #include "sql/access/access_statements.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/catalog/words.h"
 #include "sql/parser/lexer.h"
 #include "sql/session/binlog_status.h"
 #include "sql/session/session_context.h"
@@ -196,10 +195,6 @@ void add_keyword_rows(const RowOutput& output) {
 void add_function_rows(const RowOutput& output) {
   for (const std::string& name : list_builtin_functions())
     output.add_row({absl::AsciiStrToUpper(name)});
-}
-
-void add_stop_word_rows(const RowOutput& output) {
-  for (const std::string_view word : list_innodb_stop_words()) output.add_row({word});
 }
 
 }  // namespace tenantdb::sql
