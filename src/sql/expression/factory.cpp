@@ -73,16 +73,6 @@ const FunctionIndex& get_function_index() {
 
 }  // namespace
 
-std::vector<std::string> list_builtin_functions() {
-  std::vector<std::string> names;
-  for (const auto& [name, definition] : get_function_index()) {
-    if (ascii::is_letter(name.front()) && name.find(' ') == std::string::npos)
-      names.push_back(name);
-  }
-  std::ranges::sort(names);
-  return names;
-}
-
 ExpressionPtr ExpressionFactory::make_literal(Value value) const {
   return make_literal(value, get_literal_type(value, *options_.connection_collation));
 }

@@ -21,8 +21,6 @@ struct TypingOptions {
 
 // Whether the lower-case `name` is an operator or a built-in scalar function, supported or not.
 bool is_builtin_function(std::string_view name);
-// Sorted, and without the operators.
-std::vector<std::string> list_builtin_functions();
 // Also covers whole families of names, which a stored function may use all the same.
 bool is_unsupported_function(const std::string& name);
 

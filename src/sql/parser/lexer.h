@@ -2,9 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <string>
 #include <string_view>
-#include <vector>
 
 #include "sql/parser/ast_expression.h"
 #include "sql/parser/dialect.h"
@@ -107,6 +105,5 @@ std::string_view decode_token(const Token& token, Dialect dialect, Arena& arena)
 
 // Whether `word`, in any letter case, must be quoted to serve as an identifier.
 bool is_reserved_word(std::string_view word);
-std::vector<std::string> list_reserved_words();
 
 }  // namespace tenantdb::sql

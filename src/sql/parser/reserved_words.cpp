@@ -35,10 +35,6 @@ constexpr char kReservedWords[] =
 
 }  // namespace
 
-std::vector<std::string> list_reserved_words() {
-  return absl::StrSplit(kReservedWords, ' ');
-}
-
 bool is_reserved_word(std::string_view word) {
   static const auto reserved_words = [] {
     absl::flat_hash_set<std::string_view> words;

@@ -49,8 +49,6 @@ void add_global_variable_rows(const RowOutput& output);
 void add_status_rows(const RowOutput& output);
 void add_account_privilege_rows(const RowOutput& output);
 void add_database_privilege_rows(const RowOutput& output);
-void add_keyword_rows(const RowOutput& output);
-void add_function_rows(const RowOutput& output);
 
 // information_schema.cpp
 // The names of all databases, or only `filter`.

@@ -6,7 +6,6 @@
 #include <map>
 #include "sql/access/access_statements.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/parser/lexer.h"
 #include "sql/session/binlog_status.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_rows.h"
@@ -186,15 +185,6 @@ void add_database_privilege_rows(const RowOutput& output) {
           });
     }
   }
-}
-
-void add_keyword_rows(const RowOutput& output) {
-  for (const std::string& word : list_reserved_words()) output.add_row({word});
-}
-
-void add_function_rows(const RowOutput& output) {
-  for (const std::string& name : list_builtin_functions())
-    output.add_row({absl::AsciiStrToUpper(name)});
 }
 
 }  // namespace tenantdb::sql
