@@ -478,22 +478,6 @@ bool changes_nothing(const ast::AlterTable& statement, const TableDefinition& de
          !options.auto_increment && !options.comment && options.row_format.empty();
 }
 
-// Rows stay in the order of their keys, as in InnoDB.
-void check_order_columns(SessionContext& context, const ast::AlterTable& statement,
-                         const TableDefinition& definition) {
-  if (statement.order_columns.empty()) return;
-  if (definition.engine == TableEngine::kInnoDb && definition.has_clustered_index()) {
-    return context.get_diagnostics().add(
-        Severity::kWarning, ErrorNumber::kUnknownError,
-        fmt::format("ORDER BY ignored as there is a user-defined clustered index in the table '{}'",
-                    definition.name));
-  }
-  for (const std::string_view name : statement.order_columns) {
-    if (statement.changes.empty() && !definition.find_column(name))
-      throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in 'ORDER BY'", name);
-  }
-}
-
 bool only_drops_or_renames(const ast::AlterTable& statement) {
   using enum ast::TableChange::Type;
   constexpr std::array kTypes{kDropColumn,     kDropIndex,    kDropForeignKey,
@@ -554,7 +538,6 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
     return {};
   }
   require_base_table(*table);
-  check_order_columns(context, statement, *table->definition);
   const std::uint64_t row_count = changes_nothing(statement, *table->definition)
                                       ? 0
                                       : TableAlteration(change, statement, std::move(table)).run();

@@ -117,7 +117,7 @@ bool accept_storage_hint(TokenStream& tokens) {
 
 void parse_alteration(TokenStream& tokens, ast::AlterTable& alter, TableChanges& changes) {
   tokens.reject_any(
-      {"DISCARD", "IMPORT", "REMOVE", "REORGANIZE", "COALESCE", "EXCHANGE", "TRUNCATE"},
+      {"ORDER", "DISCARD", "IMPORT", "REMOVE", "REORGANIZE", "COALESCE", "EXCHANGE", "TRUNCATE"},
       "ALTER TABLE ... ");
   if (tokens.accept("ADD")) {
     parse_addition(tokens, changes);
@@ -136,12 +136,6 @@ void parse_alteration(TokenStream& tokens, ast::AlterTable& alter, TableChanges&
     while (try_parse_character_set_option(tokens, change.character_set)) {
     }
     changes.push_back(change);
-  } else if (tokens.accept("ORDER", "BY")) {
-    alter.order_columns = tokens.read_list([](TokenStream& stream) {
-      const std::string_view name = read_column_name(stream);
-      stream.accept_any({"ASC", "DESC"});
-      return name;
-    });
   } else if (tokens.accept("FORCE")) {
     alter.forces_rebuild = true;
   } else if (!try_parse_execution_option(tokens, alter) && !accept_storage_hint(tokens)) {

@@ -150,7 +150,6 @@ struct AlterTable : NodeOf<Statement, StatementKind::kAlterTable> {
   List<TableChange> changes;
   TableOptions options;
   TableName new_name;
-  List<std::string_view> order_columns;  // ORDER BY
 };
 
 // Also DROP VIEW.
