@@ -447,7 +447,6 @@ ExpressionPtr ExpressionBinder::bind_match(const ast::Match& match, Scope& scope
       .row_key_slot = origins.front().first_slot + static_cast<Slot>(definition.columns.size()),
       .pattern = factory_.make_cast(pattern, make_string_type(TypeId::kVarchar, collation)),
       .is_boolean_mode = match.is_boolean_mode,
-      .expands_query = match.expands_query,
       .unindexed_columns = std::move(unindexed_columns)});
 }
 

@@ -258,7 +258,6 @@ struct Match : NodeOf<Expression, ExpressionKind::kMatch> {
   List<const Column*> columns;
   const Expression* pattern = nullptr;
   bool is_boolean_mode = false;
-  bool expands_query = false;
 };
 
 }  // namespace tenantdb::sql::ast

@@ -136,9 +136,7 @@ void TreePrinter::write_node(const ast::Expression& expression) {
       write_list(match.columns, ",", [this](const ast::Column* column) { write_column(*column); });
       text_ += ") against (";
       write_expression(*match.pattern, Precedence::kBitOr);
-      text_ += match.is_boolean_mode ? " in boolean mode)"
-               : match.expands_query ? " with query expansion)"
-                                     : ")";
+      text_ += match.is_boolean_mode ? " in boolean mode)" : ")";
       return;
     }
     case Kind::kParameter:

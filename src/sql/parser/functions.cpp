@@ -227,7 +227,9 @@ const Expression* parse_against(TokenStream& tokens, const char* start,
   match.pattern = parse_operand(tokens, Precedence::kBitOr);
   match.is_boolean_mode = tokens.accept("IN", "BOOLEAN", "MODE");
   tokens.accept("IN", "NATURAL", "LANGUAGE", "MODE");
-  match.expands_query = !match.is_boolean_mode && tokens.accept("WITH", "QUERY", "EXPANSION");
+  if (tokens.is_at("WITH", "QUERY", "EXPANSION")) {
+    throw_not_supported("WITH QUERY EXPANSION");
+  }
   tokens.expect(")");
   return finish_expression(tokens, match, start);
 }

@@ -196,7 +196,6 @@ struct FulltextSearch {
   Slot row_key_slot = 0;
   ExpressionPtr pattern;  // In the character set of the indexed columns.
   bool is_boolean_mode = false;
-  bool expands_query = false;
   // The searched columns, if no index has them. `table`, `index` and `row_key_slot` are then
   // unused.
   ExpressionList unindexed_columns;

@@ -26,38 +26,10 @@ FulltextResult::FulltextResult(const FulltextSearch& search, Execution& executio
     myisam_pattern_.emplace(pattern_text_, search.pattern->type().get_charset());
   if (!search.unindexed_columns.empty()) return;
   WordIndex index(search, execution);
-  const auto find_rows = [&] {
-    relevances_ = is_innodb ? search_innodb_index(index, pattern_text_, search.is_boolean_mode)
-                  : myisam_pattern_ ? search_myisam_index(index, *myisam_pattern_, execution)
-                                    : search_myisam_index(index, pattern_text_);
-    memory_.update_charge(pattern_text_.size() * kBytesPerPatternByte +
-                          relevances_.size() * kBytesPerMatch);
-  };
-  find_rows();
-  if (!search.expands_query) return;
-  expand_pattern(index, is_innodb);
-  find_rows();
-}
-
-void FulltextResult::expand_pattern(WordIndex& index, bool is_innodb) {
-  constexpr std::size_t kMaxMyIsamRowCount = 20;  // MariaDB's ft_query_expansion_limit.
-  std::vector<std::string_view> row_keys = list_row_keys();
-  if (!is_innodb) row_keys.resize(std::min(row_keys.size(), kMaxMyIsamRowCount));
-  KeySet known_words(execution_);
-  const auto is_new = [&](std::string_view word) {
-    return known_words.insert(make_word_key(word, false, index.get_type())).is_new;
-  };
-  std::ranges::for_each(list_words(pattern_text_, index.get_type().get_charset()), is_new);
-  for (const std::string_view row_key : row_keys) {
-    const RowScope scope(execution_);
-    for (const WordList& words : index.read_words(row_key)) {
-      for (const std::string_view word : words) {
-        // MyISAM weighs a word by its number of occurrences in the pattern.
-        if (is_new(word) || !is_innodb) (pattern_text_ += ' ') += word;
-      }
-    }
-    memory_.update_charge(pattern_text_.size() + relevances_.size() * kBytesPerMatch);
-  }
+  relevances_ = is_innodb ? search_innodb_index(index, pattern_text_, search.is_boolean_mode)
+                : myisam_pattern_ ? search_myisam_index(index, *myisam_pattern_, execution)
+                                  : search_myisam_index(index, pattern_text_);
+  memory_.update_charge(pattern_bytes + relevances_.size() * kBytesPerMatch);
 }
 
 double FulltextResult::compute_relevance() const {

@@ -21,9 +21,6 @@ class FulltextResult {
   std::vector<std::string_view> list_row_keys() const;
 
  private:
-  // Adds the words of the rows that were found to the pattern.
-  void expand_pattern(WordIndex& index, bool is_innodb);
-
   const FulltextSearch& search_;
   Execution& execution_;
   OperatorMemory memory_;

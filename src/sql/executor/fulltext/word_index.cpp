@@ -84,23 +84,19 @@ double WordIndex::count_table_rows() {
 
 bool WordIndex::has_phrase(std::string_view row_key, const WordList& phrase) {
   const RowScope scope(execution_);
-  return contains_phrase(read_words(row_key), phrase, *type_.collation);
-}
-
-std::vector<WordList> WordIndex::read_words(std::string_view row_key) {
   execution_.poll();
   std::string buffer;
   const auto stored =
       read_into_buffer(transaction_, table_.get_row_space(), row_key, buffer, options_);
-  if (!stored) return {};
+  if (!stored) return false;
   const auto row = execution_.arena->create_array<Value>(table_.definition->columns.size());
-  decode_row(execution_.arena->copy(*stored), *table_.definition, row, *execution_.arena);
+  decode_row(*stored, *table_.definition, row, *execution_.arena);
   std::vector<WordList> columns;
   for (const KeyPart& part : index_.parts) {
     const Value text = row[part.column_index];
     if (!text.is_null()) columns.push_back(list_words(text.as_string(), type_.get_charset()));
   }
-  return columns;
+  return contains_phrase(columns, phrase, *type_.collation);
 }
 
 }  // namespace tenantdb::sql

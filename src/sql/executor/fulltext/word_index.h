@@ -34,9 +34,6 @@ class WordIndex {
   double count_table_rows();
   bool has_phrase(std::string_view row_key, const WordList& phrase);
 
-  // The words of each indexed column, in memory from the row arena. Empty if there is no such row.
-  std::vector<WordList> read_words(std::string_view row_key);
-
  private:
   Execution& execution_;
   const Table& table_;
