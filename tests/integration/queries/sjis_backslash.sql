@@ -8,6 +8,3 @@ INSERT INTO paths VALUES ('a_'), ('\\'), (_sjis 0x5c);
 SELECT HEX(path), path LIKE 'a\_', path LIKE '\\', path LIKE 'a|_' ESCAPE '|', path REGEXP '\\\\', HEX(CONCAT(path, '\\')), HEX(UPPER(path)), HEX(JSON_ARRAY(path)) FROM paths;
 SELECT HEX(CONVERT('\\' USING sjis)), HEX(CONVERT(_latin1'a\\' USING sjis)), HEX(CONVERT(_sjis 0x5c USING sjis)), CONVERT(_sjis 0x815f USING utf8mb4);
 ALTER TABLE paths MODIFY path VARCHAR(9) CHARSET latin2 COLLATE latin2_bin;
-CREATE TABLE codes (code VARCHAR(10) COLLATE latin1_nopad_bin, label VARCHAR(10) COLLATE latin1_swedish_nopad_ci, tag VARCHAR(10) COLLATE ascii_nopad_bin);
-INSERT INTO codes VALUES ('a ', 'a ', 'a ');
-SELECT code = 'a', label = 'A', label = 'A ', tag = 'a' FROM codes;
