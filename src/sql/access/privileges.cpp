@@ -57,7 +57,7 @@ Privileges parse_privileges(std::span<const std::string_view> names, Privileges 
       privileges |= kReplicationPrivilege;
     } else if (name == "REPLICATION CLIENT") {
       privileges |= kBinlogMonitorPrivilege;
-    } else if (name != "USAGE" && name != "DELETE HISTORY") {  // No table can have a history.
+    } else if (name != "USAGE") {
       throw_not_supported(fmt::format("the {} privilege", name));
     }
   }
