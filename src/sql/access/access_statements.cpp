@@ -393,28 +393,6 @@ void drop_users(SessionContext& context, const ast::DropUser& statement) {
   release_unused_login_names(context, change.list_names());
 }
 
-void rename_users(SessionContext& context, const ast::RenameUser& statement) {
-  context.get_session_login().require_account_privilege(kCreateUserPrivilege);
-  LoginChange change(context, "RENAME USER");
-  for (const ast::RenameUser::Pair& pair : statement.pairs) {
-    const ast::UserName old_name = resolve_user(context, pair.old_name);
-    const ast::UserName new_name = resolve_user(context, pair.new_name);
-    if (change.find_login(new_name) != nullptr || change.find_login(old_name) == nullptr) {
-      change.throw_failure(old_name);
-    }
-    Login renamed = *change.find_login(old_name);
-    change.drop_login(old_name);
-    Login& login = change.create_login(new_name);
-    renamed.name = login.name;
-    renamed.host = login.host;
-    renamed.id = login.id;
-    login = std::move(renamed);
-  }
-  context.get_commit_description().dropped_login_names = change.list_names();
-  change.commit();
-  release_unused_login_names(context, change.list_names());
-}
-
 void change_grants(SessionContext& context, const ast::Grant& statement) {
   const bool is_for_database = statement.level == ast::Grant::Level::kDatabase;
   const std::string_view pattern =

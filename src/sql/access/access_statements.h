@@ -18,7 +18,6 @@ void release_unused_login_names(SessionContext& context, std::span<const std::st
 void create_users(SessionContext& context, const ast::CreateUser& statement);
 void alter_users(SessionContext& context, const ast::AlterUser& statement);
 void drop_users(SessionContext& context, const ast::DropUser& statement);
-void rename_users(SessionContext& context, const ast::RenameUser& statement);
 void change_grants(SessionContext& context, const ast::Grant& statement);
 
 // All logins if the session may manage them; otherwise its own.

@@ -198,16 +198,6 @@ ast::Statement& parse_drop_user(TokenStream& tokens) {
   return drop;
 }
 
-ast::Statement& parse_rename_user(TokenStream& tokens) {
-  auto& rename = tokens.create<ast::RenameUser>();
-  rename.pairs = tokens.read_list([](TokenStream& stream) {
-    const ast::UserName old_name = parse_user_name(stream);
-    stream.expect("TO");
-    return ast::RenameUser::Pair{old_name, parse_user_name(stream)};
-  });
-  return rename;
-}
-
 ast::Statement& parse_set_password(TokenStream& tokens) {
   ast::UserSpecification specification;
   if (tokens.accept("FOR")) {

@@ -181,14 +181,6 @@ struct DropUser : NodeOf<Statement, StatementKind::kDropUser> {
   bool if_exists = false;
 };
 
-struct RenameUser : NodeOf<Statement, StatementKind::kRenameUser> {
-  struct Pair {
-    UserName old_name;
-    UserName new_name;
-  };
-  List<Pair> pairs;
-};
-
 // Also REVOKE.
 struct Grant : NodeOf<Statement, StatementKind::kGrant> {
   enum class Level : std::uint8_t {

@@ -77,7 +77,6 @@ enum class StatementKind : std::uint8_t {
   kCreateUser,
   kAlterUser,
   kDropUser,
-  kRenameUser,
   kGrant,
   // ast_program.h
   kAnonymousProgram,

@@ -198,9 +198,7 @@ ast::Statement& parse_drop(TokenStream& tokens) {
 }
 
 ast::Statement& parse_rename(TokenStream& tokens) {
-  if (tokens.accept("USER")) {
-    return parse_rename_user(tokens);
-  }
+  tokens.reject_any({"USER"}, "RENAME ");
   tokens.expect_any({"TABLE", "TABLES"});
   auto& rename = tokens.create<ast::RenameTable>();
   rename.if_exists = accept_if_exists(tokens);

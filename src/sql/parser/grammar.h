@@ -139,7 +139,6 @@ ast::UserName parse_user_name(TokenStream& tokens);
 ast::Statement& parse_create_user(TokenStream& tokens, bool or_replace);
 ast::Statement& parse_alter_user(TokenStream& tokens);
 ast::Statement& parse_drop_user(TokenStream& tokens);
-ast::Statement& parse_rename_user(TokenStream& tokens);
 ast::Statement& parse_set_password(TokenStream& tokens);
 ast::Statement& parse_grant(TokenStream& tokens, bool is_revoke);
 

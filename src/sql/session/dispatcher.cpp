@@ -397,8 +397,6 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
       return alter_users(context_, statement.as<ast::AlterUser>());
     case Kind::kDropUser:
       return drop_users(context_, statement.as<ast::DropUser>());
-    case Kind::kRenameUser:
-      return rename_users(context_, statement.as<ast::RenameUser>());
     case Kind::kGrant:
       return change_grants(context_, statement.as<ast::Grant>());
     default:
