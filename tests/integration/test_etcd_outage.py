@@ -49,9 +49,8 @@ def test_a_first_login_waits_for_etcd_and_fails_if_it_stays_down(make_cluster):
         resumption.join()
 
     etcd.kill()
-    other_account.connect(server="g0").close()  # The gateway asks its `directory.servers`.
     with pytest.raises(pymysql.OperationalError, match="1053"):
-        open_connection(cluster.gateways[0].sql_port, "unknown", "secret")
+        other_account.connect(server="g0")
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
