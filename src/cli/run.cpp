@@ -43,7 +43,6 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_account_commands(root);
   add_move_commands(root);
   add_import_command(root);
-  add_export_command(root);
   add_drain_commands(root);
   add_rebalance_command(root);
   add_log_commands(root);

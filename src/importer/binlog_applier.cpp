@@ -1,7 +1,5 @@
 #include "importer/binlog_applier.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
 
 #include "importer/binlog/row_statements.h"
@@ -70,8 +68,6 @@ Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
       if (sent_bytes_ > 0) {
         TDB_TRY(commit_batch({stream_->get_position().file, start_offset}));
       }
-    } else if (std::holds_alternative<FormatEvent>(event) && replays_events_) {
-      replayed_events_.add_format_event(stream_->get_event_bytes());
     } else if (const auto* statement = std::get_if<StatementEvent>(&event)) {
       TDB_TRY(apply_statement(*statement));
     } else if (const auto* map = std::get_if<TableMapEvent>(&event)) {
@@ -117,7 +113,6 @@ Result<void> BinlogApplier::apply_statement(const StatementEvent& statement) {
 
 void BinlogApplier::map_table(const TableMapEvent& map) {
   decoders_.erase(map.table_id);
-  table_map_bytes_ = stream_->get_event_bytes();
   const auto entry = schema_.tables.find({std::string(map.database), std::string(map.table)});
   if (entry != schema_.tables.end()) {
     decoders_.emplace(map.table_id, RowDecoder(entry->second, map));
@@ -144,12 +139,6 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
   const CopiedTable* const copy = context_.state.find_table(table.name);
   if (copy == nullptr || stream_->get_position() <= copy->schema_position) {
     return {};
-  }
-  if (replays_events_) {
-    if (needs_event(table, {})) {
-      replayed_events_.add_rows_event(table, table_map_bytes_, stream_->get_event_bytes(), rows);
-    }
-    return replayed_events_.get_byte_count() >= kBatchBytes ? send_events() : Result<void>();
   }
   if (std::exchange(checks_foreign_keys_, rows.checks_foreign_keys) != rows.checks_foreign_keys) {
     begin_statement({}) += format_foreign_key_setting(checks_foreign_keys_);
@@ -188,24 +177,7 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
     written_tables_.insert(&table);
     TDB_TRY(batch_.size() >= kBatchBytes ? send_batch() : Result<void>());
   }
-  return {};
-}
-
-// MariaDB silently ignores the statements that follow a BINLOG statement with rows.
-Result<void> BinlogApplier::send_events() {
-  const EventBatch events = std::exchange(replayed_events_, {});
-  if (events.get_byte_count() == 0) {
-    return {};
-  }
-  Result<void> result =
-      destination_.execute(fmt::format("{}BINLOG '{}'", sent_bytes_ == 0 ? "BEGIN;" : "",
-                                       absl::Base64Escape(events.concatenate_events())));
-  if (result.has_error(ErrorCode::kFailedPrecondition)) {
-    TDB_TRY(reject_tables(events.list_tables(), result.error().message));
-  }
-  context_.progress.add_work(events.get_byte_count());
-  sent_bytes_ += events.get_byte_count();
-  return result;
+  return batch_.size() >= kBatchBytes ? send_batch() : Result<void>();
 }
 
 void BinlogApplier::add_insert(const Table& table, const RowImage& row) {
@@ -303,7 +275,7 @@ Result<void> BinlogApplier::commit_batch(const BinlogPosition& position) {
   if (std::exchange(checks_foreign_keys_, false)) {
     begin_statement({}) += format_foreign_key_setting(false);
   }
-  TDB_TRY(replays_events_ ? send_events() : send_batch());
+  TDB_TRY(send_batch());
   sent_bytes_ = 0;
   return context_.state.commit_position(destination_, position);
 }
@@ -322,17 +294,10 @@ Result<void> BinlogApplier::reject_tables(std::set<const Table*> tables, std::st
 
 Result<void> BinlogApplier::roll_back() {
   stream_.reset();
-  replayed_events_ = {};
   batch_.clear();
   expected_outcomes_.clear();
   sent_bytes_ = 0;
   checks_foreign_keys_ = false;
-  // MariaDB's other engines keep the changes, which are then applied twice.
-  for (const auto& [name, table] : schema_.tables) {
-    if (CopiedTable* copy = context_.state.find_table(name)) {
-      copy->is_compared &= !replays_events_ || table.is_innodb;
-    }
-  }
   return destination_.execute("ROLLBACK; SET foreign_key_checks = 0");
 }
 

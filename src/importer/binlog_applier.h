@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "importer/binlog/event_batch.h"
 #include "importer/binlog/row_decoder.h"
 #include "importer/binlog/stream.h"
 #include "importer/context.h"
@@ -16,9 +15,6 @@ namespace tenantdb::importer {
 // Applies the source's binlog to the copied tables. Whatever it cannot repeat exactly, such as DDL,
 // a write in statement format or a row that is missing, removes the affected tables from the state,
 // so that they are copied again.
-//
-// tenantdb gets the rows as SQL. MariaDB gets the events themselves, in BINLOG statements, because
-// only those bypass its triggers.
 class BinlogApplier {
  public:
   // `schema_position` precedes the reading of `schema`.
@@ -30,8 +26,6 @@ class BinlogApplier {
 
   // Applies and commits all events up to `target`, which must lie between two transactions.
   Result<void> advance_to(const BinlogPosition& target);
-  // The next call opens a new stream.
-  void close_stream() { stream_.reset(); }
   // Whether an applied event may have changed any definition since `schema_position`.
   bool is_schema_outdated() const { return is_schema_outdated_; }
 
@@ -47,7 +41,6 @@ class BinlogApplier {
   Result<void> apply_statement(const StatementEvent& statement);
   void map_table(const TableMapEvent& map);
   Result<void> apply_rows(const RowsEvent& rows);
-  Result<void> send_events();
   // Whether the range of `row` was read before the current event.
   bool needs_event(const Table& table, const RowImage& row) const;
   void add_insert(const Table& table, const RowImage& row);
@@ -67,7 +60,6 @@ class BinlogApplier {
   Connection& destination_;
   const Schema& schema_;
   const BinlogPosition schema_position_;
-  const bool replays_events_ = !destination_.is_tenantdb();
   bool is_schema_outdated_ = false;
   std::optional<BinlogStream> stream_;
   std::set<const Table*> rejected_tables_;
@@ -77,12 +69,10 @@ class BinlogApplier {
   // These describe the current group of events.
   std::map<std::uint64_t, RowDecoder> decoders_;
   std::set<const Table*> written_tables_;
-  std::string table_map_bytes_;  // tenantdb sends one before each rows event.
 
   // These describe the destination's open transaction.
   std::string batch_;
   std::vector<ExpectedOutcome> expected_outcomes_;
-  EventBatch replayed_events_;  // They replace the batch.
   std::size_t sent_bytes_ = 0;
   bool checks_foreign_keys_ = false;
 };

@@ -5,7 +5,6 @@
 #include <mysql.h>
 #include <mysqld_error.h>
 #include <poll.h>
-#include <sys/socket.h>
 
 #include <atomic>
 #include <regex>
@@ -139,14 +138,6 @@ Result<Connection> Connection::open(const Endpoint& endpoint, std::string_view s
                                                                session_settings)));
   connection.max_statement_bytes_ = std::stoull(limit[0]);
   return connection;
-}
-
-bool Connection::is_tenantdb() const {
-  return std::string_view(mysql_get_server_info(get_handle())).ends_with("-tenantdb");
-}
-
-void Connection::interrupt() {
-  shutdown(mysql_get_socket(get_handle()), SHUT_RDWR);
 }
 
 Error Connection::get_last_error() const {

@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <boost/describe/enum.hpp>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -23,8 +22,6 @@ enum class TlsMode : std::uint8_t {
   kRequired,        // Unverified.
   kVerifyIdentity,  // The certificate must name the host, and come from a trusted authority.
 };
-
-BOOST_DESCRIBE_ENUM(TlsMode, kDisabled, kPreferred, kRequired, kVerifyIdentity)
 
 struct Endpoint {
   std::string_view label;  // Starts each error message: "source" or "destination".
@@ -74,9 +71,6 @@ class Connection {
 
   // One for each statement of the last text that succeeded without a result set.
   const std::vector<WriteOutcome>& get_outcomes() const { return outcomes_; }
-  bool is_tenantdb() const;
-  // Makes the running call and all later ones fail. Another thread may call it.
-  void interrupt();
   st_mysql* get_handle() const { return handle_.get(); }
   Error get_last_error() const;
 

@@ -25,13 +25,13 @@ struct Findings {
     warnings.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
-  Result<void> require_no_blockers(std::string_view participle = "imported") const {
+  Result<void> require_no_blockers() const {
     if (blockers.empty()) {
       return {};
     }
     constexpr std::ptrdiff_t kMaxShownCount = 5;
     const auto end = blockers.begin() + std::min(std::ssize(blockers), kMaxShownCount);
-    return make_error(ErrorCode::kFailedPrecondition, "the account cannot be {}: {}{}", participle,
+    return make_error(ErrorCode::kFailedPrecondition, "the account cannot be imported: {}{}",
                       fmt::join(blockers.begin(), end, " | "),
                       end != blockers.end() ? " | --check lists more" : "");
   }

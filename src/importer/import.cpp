@@ -1,61 +1,88 @@
 #include "importer/import.h"
 
-#include <algorithm>
+#include <cstdlib>
+#include <future>
+#include <thread>
 
-#include "importer/destination/definitions.h"
+#include "base/hash.h"
+#include "importer/check.h"
 #include "importer/source/account.h"
 #include "importer/switchover.h"
 
 namespace tenantdb::importer {
 namespace {
 
-Result<void> replace_logins(ImportTarget& target, Connection& destination,
-                            const std::vector<Login>& logins) {
-  std::vector<std::string>& created = target.get_record().created_logins;
-  for (const std::string& name : std::exchange(created, {})) {
-    if (std::ranges::count(logins, name, &Login::quoted_name) == 0) {
-      TDB_TRY(destination.execute("DROP USER IF EXISTS " + name));
+using Clock = std::chrono::steady_clock;
+
+constexpr int kMaxRoundCount = 8;
+constexpr Duration kRetryInterval = 100ms;
+
+// Whether a lost connection, a failover or concurrent DDL can have caused `error`.
+bool is_transient(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kTimeout:
+    case ErrorCode::kNotOwner:
+    case ErrorCode::kCancelled:
+    case ErrorCode::kOutcomeUnknown:
+    case ErrorCode::kAborted:
+    case ErrorCode::kLockTimeout:
+    case ErrorCode::kNotFound:
+      return true;
+    default:
+      return false;
+  }
+}
+
+// An event may have been dropped since its statement was recorded.
+Result<void> change_events(Connection& source, const std::vector<std::string>& statements) {
+  for (const std::string& statement : statements) {
+    if (Result<void> result = source.execute(statement); !result.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(result);
     }
   }
-  std::ranges::transform(logins, std::back_inserter(created), &Login::quoted_name);
-  TDB_TRY(target.store_record(Phase::kCopying));
-  for (const Login& login : logins) {
-    TDB_TRY(create_login(make_runner(destination), login));
-  }
-  return {};
+  return source.execute(kSourceSettings);
 }
 
 class Import {
  public:
-  Import(SourceChecker& checker, const ImportOptions& options, AccountAdmin& admin,
+  Import(Runtime& runtime, const ImportOptions& options, AccountAdmin& admin,
          ProgressListener& progress)
-      : checker_(checker),
+      : runtime_(runtime),
         options_(options),
         databases_(options.scope.databases),
         admin_(admin),
         progress_(progress),
-        target_(admin, options.scope.name, options.tenantdb_authority_file),
+        target_(admin, options.scope.name, options.destination_authority_file),
         record_(target_.get_record()) {}
 
-  Result<TransferReport> run_with_retries() {
+  Result<ImportReport> run_with_retries() {
     // An address that is wrong from the start is not retried.
     TDB_TRY(load_record());
     if (record_.revision == 0 || record_.phase == Phase::kCompleted) {
       TDB_TRY(Connection::open(options_.source, kSourceSettings));
     }
-    if (const Result<void> result = retry_attempts([this] { return run_attempt(); }, round_count_,
-                                                   options_.retry_timeout, progress_);
-        !result) {
-      return make_error(result.error().code, "{}. {}", result.error().message, describe_service());
+    std::string last_message;
+    int last_round_count = -1;
+    for (TimePoint deadline;; std::this_thread::sleep_for(kRetryInterval)) {
+      const Result<void> result = run_attempt();
+      if (result) {
+        return make_report();
+      }
+      if (std::exchange(last_round_count, round_count_) != round_count_) {
+        deadline = Clock::now() + options_.retry_timeout;
+      }
+      const Error& error = result.error();
+      if (!is_transient(error) || Clock::now() >= deadline) {
+        return make_error(error.code, "{}. {}", error.message, describe_service());
+      }
+      if (std::exchange(last_message, error.message) != error.message) {
+        progress_.report_retry(error.message);
+      }
     }
-    if (options_.allows_rollback && record_.phase == Phase::kCompleted &&
-        record_.rollback.start_position.empty()) {
-      warnings_.emplace_back("the account has switched without --reverse-replication");
-    }
-    return make_report();
   }
 
-  Result<TransferReport> cancel() {
+  Result<ImportReport> cancel() {
     TDB_TRY(connect_to_source());
     const bool has_record = record_.revision != 0;
     const bool may_have_served =
@@ -92,7 +119,7 @@ class Import {
   }
 
  private:
-  TransferReport make_report() const { return {record_, totals_, warnings_}; }
+  ImportReport make_report() const { return {record_, totals_, warnings_}; }
 
   std::string_view describe_service() const {
     switch (record_.phase) {
@@ -110,12 +137,6 @@ class Import {
 
   Result<void> load_record() {
     TDB_TRY(target_.load_record());
-    if (record_.outgoing.phase != ExportPhase::kNone) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "account={} has an export or a rollback; to import it again, complete that "
-                        "and drop the account",
-                        options_.scope.name);
-    }
     if (record_.revision != 0 && record_.databases != databases_) {
       return make_error(ErrorCode::kAlreadyExists,
                         "account={} has an import of other databases: {}", options_.scope.name,
@@ -128,14 +149,25 @@ class Import {
   Result<void> connect_to_source() {
     control_ = {};
     TDB_ASSIGN(control_, Connection::open(options_.source, kSourceSettings));
-    TDB_ASSIGN(const std::string identity, claim_databases(control_, databases_));
+    for (const std::string& database : databases_) {
+      const std::string name = fmt::format("'tenantdb_import_{:016x}'", compute_hash64(database));
+      TDB_ASSIGN(const Row lock, control_.query_row(fmt::format(
+                                     "SELECT GET_LOCK({0}, 2), IS_USED_LOCK({0})", name)));
+      if (lock[0] != "1") {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "another import of database={} is running; if its machine is gone, run "
+                          "KILL {} at the source",
+                          database, lock[1]);
+      }
+    }
+    TDB_ASSIGN(const Row identity, control_.query_row("SELECT CONCAT(@@hostname, ':', @@datadir)"));
     TDB_TRY(load_record());
-    if (record_.revision != 0 && record_.source_identity != identity) {
+    if (record_.revision != 0 && record_.source_identity != identity[0]) {
       return make_error(ErrorCode::kAlreadyExists,
                         "account={} has an import from another server: expected={} actual={}",
-                        options_.scope.name, record_.source_identity, identity);
+                        options_.scope.name, record_.source_identity, identity[0]);
     }
-    record_.source_identity = identity;
+    record_.source_identity = identity[0];
     record_.databases = databases_;
     return {};
   }
@@ -144,7 +176,7 @@ class Import {
   Result<void> run_attempt() {
     TDB_TRY(load_record());
     if (record_.phase == Phase::kSealing) {
-      switch_command_.start_process();
+      start_switch_command();
     }
     if (record_.phase != Phase::kSwitched) {
       TDB_TRY(connect_to_source());
@@ -183,12 +215,9 @@ class Import {
   }
 
   Result<void> check_account() {
-    progress_.begin_phase("checking", 0);
-    TDB_ASSIGN(Findings all, checker_.check_server(control_));
-    TDB_ASSIGN(const GrantTables grants, GrantTables::read(control_));
-    TDB_ASSIGN(const AccountCheck check,
-               checker_.check_account(control_, grants, options_.scope, &admin_));
-    const Findings& own = check.findings;
+    TDB_ASSIGN(ServerCheck check, check_source(runtime_, options_, &admin_, progress_));
+    const Findings& own = check.accounts.front().findings;
+    Findings& all = check.findings;
     all.blockers.insert(all.blockers.end(), own.blockers.begin(), own.blockers.end());
     all.warnings.insert(all.warnings.end(), own.warnings.begin(), own.warnings.end());
     warnings_ = all.warnings;
@@ -198,53 +227,46 @@ class Import {
   Result<void> copy_and_switch() {
     TDB_TRY(check_account());
     if (record_.revision == 0) {
-      TDB_TRY(target_.prepare_account(options_.scope.login_namespace));
+      TDB_TRY(target_.prepare_account());
     }
     ImportContext context{options_.source, databases_, progress_};
     TDB_ASSIGN(context.destination, target_.take_over_account(options_.connection_count));
     TDB_ASSIGN(context.source,
                open_pool(options_.source, kSourceSettings, options_.connection_count));
-    TDB_ASSIGN(context.state, CopyState::load(context.destination.front(), kStateDatabase));
+    TDB_ASSIGN(context.state, CopyState::load(context.destination.front()));
     while (round_count_ < kMaxRoundCount) {
       ++round_count_;
       TableLock lock(databases_);
-      TDB_ASSIGN(const bool is_done, run_round(context, lock));
+      TDB_ASSIGN(const bool is_done,
+                 run_round(options_, context, target_, control_, lock, totals_));
       if (is_done) {
         return options_.stops_before_switch ? Result<void>() : seal_source(&lock);
       }
     }
-    return make_round_limit_error();
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the copy was outdated or interrupted {} times, for the reasons above",
+                      kMaxRoundCount);
   }
 
-  // Returns false if a change at the source calls for another round. After a switch, `lock` is
-  // sealing the source.
-  Result<bool> run_round(ImportContext& context, TableLock& lock) {
-    Connection& destination = context.destination.front();
-    progress_.begin_phase("defining", 0);
-    TDB_ASSIGN(const BinlogPosition schema_position, read_snapshot_position(control_));
-    TDB_ASSIGN(const GrantTables grants, GrantTables::read(control_));
-    TDB_ASSIGN(const SourceAccount account,
-               read_account(control_, grants, options_.scope, options_.max_locked_bytes));
-    TDB_TRY(account.findings.require_no_blockers());
-    TDB_TRY(replace_logins(target_, destination, account.logins.other_logins));
-    Round round(context, account.schema, schema_position);
-    TDB_TRY(round.copy_and_compare(totals_));
-    if (Result<bool> is_complete = round.catch_up(); !is_complete || !*is_complete) {
-      return is_complete;
+  // The command runs beside the sealing, and its output must not mix with the result.
+  void start_switch_command() {
+    if (!options_.switch_command.empty() && !switch_command_status_.valid()) {
+      switch_command_status_ = std::async(std::launch::async, [this] {
+        return std::system(("unset MYSQL_PWD; exec >&2; " + options_.switch_command).c_str());
+      });
     }
-    TDB_TRY(destination.execute(checker_.get_defaults_statement()));  // Events need the time zone.
-    TDB_TRY(round.create_objects(account.objects));
-    return options_.stops_before_switch
-               ? true
-               : Switchover({context, round, target_, control_, options_, account}).run(lock);
   }
 
   Result<void> seal_source(TableLock* lock) {
     progress_.begin_phase("sealing", 0);
-    switch_command_.start_process();
+    start_switch_command();
     TDB_TRY(change_events(control_, record_.event_disabling_statements));
     TDB_TRY(lock != nullptr ? lock->check_sealing() : seal_without_lock());
-    TDB_TRY(switch_command_.wait_for_exit());
+    if (const int status = switch_command_status_.valid() ? switch_command_status_.get() : 0;
+        status != 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the --on-switch command failed: exit_code={}", WEXITSTATUS(status));
+    }
     return target_.store_record(Phase::kCompleted);
   }
 
@@ -283,7 +305,7 @@ class Import {
         record_.switch_position, fmt::join(*writes, ", "));
   }
 
-  SourceChecker& checker_;
+  Runtime& runtime_;
   const ImportOptions& options_;
   const std::vector<std::string>& databases_;
   AccountAdmin& admin_;
@@ -291,7 +313,7 @@ class Import {
   ImportTarget target_;
   ImportRecord& record_;
   Connection control_;
-  SwitchCommand switch_command_{options_.switch_command, options_.scope.name};
+  std::shared_future<int> switch_command_status_;
   int round_count_ = 0;
   CopyTotals totals_;
   std::vector<std::string> warnings_;
@@ -299,14 +321,14 @@ class Import {
 
 }  // namespace
 
-Result<TransferReport> run_import(SourceChecker& checker, const ImportOptions& options,
-                                  AccountAdmin& admin, ProgressListener& progress) {
-  return Import(checker, options, admin, progress).run_with_retries();
+Result<ImportReport> run_import(Runtime& runtime, const ImportOptions& options, AccountAdmin& admin,
+                                ProgressListener& progress) {
+  return Import(runtime, options, admin, progress).run_with_retries();
 }
 
-Result<TransferReport> cancel_import(SourceChecker& checker, const ImportOptions& options,
-                                     AccountAdmin& admin, ProgressListener& progress) {
-  return Import(checker, options, admin, progress).cancel();
+Result<ImportReport> cancel_import(Runtime& runtime, const ImportOptions& options,
+                                   AccountAdmin& admin, ProgressListener& progress) {
+  return Import(runtime, options, admin, progress).cancel();
 }
 
 }  // namespace tenantdb::importer

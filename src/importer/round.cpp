@@ -3,22 +3,37 @@
 #include <algorithm>
 
 #include "importer/destination/definitions.h"
+#include "importer/source/session_defaults.h"
+#include "importer/switchover.h"
 #include "importer/table_comparison.h"
 #include "importer/table_copy.h"
 
 namespace tenantdb::importer {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+auto make_runner(Connection& connection) {
+  return [&connection](std::string_view text) { return connection.execute(text); };
+}
 
-// The switch starts once a pass over the binlog's backlog takes less than this.
-constexpr Duration kMaxFinalPass = 100ms;
-// The import fails if no pass has been the shortest for this long.
-constexpr Duration kConvergenceTimeout = 60s;
+Result<void> replace_logins(ImportTarget& target, Connection& destination,
+                            const std::vector<Login>& logins) {
+  std::vector<std::string>& created = target.get_record().created_logins;
+  for (const std::string& name : std::exchange(created, {})) {
+    if (std::ranges::count(logins, name, &Login::quoted_name) == 0) {
+      TDB_TRY(destination.execute("DROP USER IF EXISTS " + name));
+    }
+  }
+  std::ranges::transform(logins, std::back_inserter(created), &Login::quoted_name);
+  TDB_TRY(target.store_record(Phase::kCopying));
+  for (const Login& login : logins) {
+    TDB_TRY(create_login(make_runner(destination), login));
+  }
+  return {};
+}
 
 // Leaves the destination with only those tables that the binlog can bring up to date.
 Result<void> drop_outdated_objects(ImportContext& context, const Schema& schema,
-                                   const BinlogPosition& schema_position, bool keeps_seal) {
+                                   const BinlogPosition& schema_position) {
   Connection& destination = context.destination.front();
   TDB_ASSIGN(const BinlogPosition end, read_end_position(context.source.front()));
   const bool is_binlog_reset = context.state.get_applied_position() > end;
@@ -29,19 +44,10 @@ Result<void> drop_outdated_objects(ImportContext& context, const Schema& schema,
   if (!context.state.has_tables()) {
     TDB_TRY(context.state.commit_position(destination, schema_position));
   }
-  const auto drop_objects = [&](std::size_t worker_index, std::size_t index) -> Result<void> {
-    Connection& connection = context.destination[worker_index];
-    TDB_ASSIGN(const auto objects,
-               list_stored_objects(connection, context.databases.subspan(index, 1)));
-    for (const StoredObject& object : objects) {
-      if (!keeps_seal || !object.is_fence_trigger()) {
-        TDB_TRY(
-            connection.execute(fmt::format("DROP {} {}", object.kind, object.name.to_quoted())));
-      }
-    }
-    return {};
-  };
-  TDB_TRY(run_on_workers(context.destination.size(), context.databases.size(), drop_objects));
+  TDB_ASSIGN(const auto objects, list_stored_objects(destination, context.databases));
+  for (const StoredObject& object : objects) {
+    TDB_TRY(destination.execute(fmt::format("DROP {} {}", object.kind, object.name.to_quoted())));
+  }
   TDB_ASSIGN(const auto tables, list_tables(destination, context.databases));
   for (const ObjectName& name : tables) {
     if (context.state.find_table(name) == nullptr) {
@@ -76,77 +82,40 @@ Result<std::vector<const Table*>> create_missing_tables(ImportContext& context,
 
 }  // namespace
 
-Result<void> Round::copy_and_compare(CopyTotals& totals, bool keeps_seal) {
-  TDB_TRY(drop_outdated_objects(context_, schema_, schema_position_, keeps_seal));
-  TDB_ASSIGN(const auto tables, create_missing_tables(context_, schema_));
-  TDB_ASSIGN(const std::uint64_t copied_bytes, copy_tables(context_, tables, schema_position_));
+Result<bool> run_round(const ImportOptions& options, ImportContext& context, ImportTarget& target,
+                       Connection& control, TableLock& lock, CopyTotals& totals) {
+  Connection& destination = context.destination.front();
+  context.progress.begin_phase("defining", 0);
+  TDB_ASSIGN(const BinlogPosition schema_position, read_snapshot_position(control));
+  TDB_ASSIGN(const GrantTables grants, GrantTables::read(control));
+  TDB_ASSIGN(const SourceAccount account,
+             read_account(control, grants, options.scope, options.max_locked_bytes));
+  TDB_TRY(account.findings.require_no_blockers());
+  TDB_TRY(replace_logins(target, destination, account.logins.other_logins));
+  TDB_TRY(drop_outdated_objects(context, account.schema, schema_position));
+  TDB_ASSIGN(const auto tables, create_missing_tables(context, account.schema));
+
+  TDB_ASSIGN(const std::uint64_t copied_bytes, copy_tables(context, tables, schema_position));
   totals.copied_bytes += copied_bytes;
   totals.copied_table_count += tables.size();
-  TDB_ASSIGN(const std::uint64_t row_count, compare_tables(context_, schema_, applier_));
+
+  BinlogApplier applier(context, account.schema, schema_position);
+  TDB_ASSIGN(const std::uint64_t row_count, compare_tables(context, account.schema, applier));
   totals.compared_row_count += row_count;
-  return {};
-}
 
-Result<BinlogPosition> Round::apply_whole_binlog() {
-  TDB_ASSIGN(const BinlogPosition end, read_end_position(context_.source.front()));
-  TDB_TRY(applier_.advance_to(end));
-  return end;
-}
-
-Result<void> Round::create_objects(std::span<const StoredObject> objects) {
-  const std::vector<Error> failures =
-      create_stored_objects(make_runner(context_.destination.front()), objects);
-  return failures.empty() ? Result<void>() : failures.front();
-}
-
-bool Round::is_complete() const {
-  return !applier_.is_schema_outdated() &&
-         std::ranges::all_of(schema_.tables, [this](const auto& entry) {
-           const CopiedTable* copy = context_.state.find_table(entry.first);
-           return copy != nullptr && copy->is_compared;
-         });
-}
-
-Result<bool> Round::catch_up() {
-  context_.progress.begin_phase("catching_up", 0);
-  Duration shortest_pass = Duration::max();
-  TimePoint deadline = kNoDeadline;
-  while (shortest_pass > kMaxFinalPass && is_complete()) {
-    const TimePoint start = Clock::now();
-    if (start > deadline) {
-      return make_error(
-          ErrorCode::kResourceExhausted,
-          "the source writes faster than its binlog can be applied: shortest_pass={:.1f}s",
-          to_seconds(shortest_pass));
-    }
-    TDB_ASSIGN(const BinlogPosition position, read_snapshot_position(context_.source.front()));
-    TDB_TRY(applier_.advance_to(position));
-    if (const Duration pass = Clock::now() - start; pass < shortest_pass) {
-      shortest_pass = pass;
-      deadline = Clock::now() + kConvergenceTimeout;
-    }
+  Switchover switchover({context, applier, target, control, options.scope, account});
+  if (Result<bool> is_complete = switchover.catch_up(); !is_complete || !*is_complete) {
+    return is_complete;
   }
-  return is_complete();
-}
-
-// Rollbacks and deleted rows leave the source's counters ahead of its rows.
-Result<void> Round::copy_counters(TableLock* lock) {
-  const auto copy_database = [&](std::size_t worker_index, std::size_t index) -> Result<void> {
-    const std::span<const std::string> database = context_.databases.subspan(index, 1);
-    Connection& destination = context_.destination[worker_index];
-    TDB_ASSIGN(const auto expected, read_counters(context_.source[worker_index], database));
-    TDB_ASSIGN(const auto actual, read_counters(destination, database));
-    for (const auto& [name, value] : actual) {
-      if (const auto entry = expected.find(name);
-          entry != expected.end() && entry->second > value) {
-        TDB_TRY(destination.execute(
-            fmt::format("ALTER TABLE {} AUTO_INCREMENT = {}", name.to_quoted(), entry->second)));
-      }
-      TDB_TRY(lock != nullptr ? lock->renew_if_due() : Result<void>());
-    }
-    return {};
-  };
-  return run_on_workers(context_.destination.size(), context_.databases.size(), copy_database);
+  // Events may need the default time zone.
+  TDB_ASSIGN(const std::string defaults, read_session_defaults(control, options.system_time_zone));
+  TDB_TRY(destination.execute(defaults));
+  if (const std::vector<Error> failures =
+          create_stored_objects(make_runner(destination), account.objects);
+      !failures.empty()) {
+    return failures.front();
+  }
+  return options.stops_before_switch ? true : switchover.run(lock);
 }
 
 }  // namespace tenantdb::importer

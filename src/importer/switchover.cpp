@@ -1,29 +1,91 @@
 #include "importer/switchover.h"
 
+#include <algorithm>
+#include <csignal>
 #include <thread>
 
-#include "importer/signal_shield.h"
+#include "sql/parser/printer.h"
 
 namespace tenantdb::importer {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
+// The switch starts once a pass over the binlog's backlog takes less than this.
+constexpr Duration kMaxFinalPass = 100ms;
+// The import fails if no pass has been the shortest for this long.
+constexpr Duration kConvergenceTimeout = 60s;
 constexpr Duration kLockRetryInterval = 1s;
 // Which of the account's sessions are closed before each attempt to lock its tables.
 constexpr std::optional<SessionSelection> kLockAttempts[] = {
     std::nullopt, std::nullopt, SessionSelection::kLongRunning, SessionSelection::kLongRunning,
     SessionSelection::kAll};
 
+// An interruption between the fence and the opening would leave the account without service.
+class SignalShield {
+ public:
+  SignalShield() {
+    for (auto& [number, handler] : handlers_) {
+      handler = std::signal(number, SIG_IGN);
+    }
+  }
+  SignalShield(const SignalShield&) = delete;
+  ~SignalShield() {
+    for (const auto& [number, handler] : handlers_) {
+      std::signal(number, handler);
+    }
+  }
+
+ private:
+  std::map<int, sighandler_t> handlers_{{SIGINT, {}}, {SIGTERM, {}}, {SIGHUP, {}}};
+};
+
+// ALTER EVENT stores the session's sql_mode in the event.
+std::string format_event_change(const std::string& definer, const StoredObject& event,
+                                std::string_view status) {
+  return fmt::format("SET sql_mode = {}; ALTER DEFINER = {} EVENT {} {}",
+                     sql::quote_string(event.sql_mode), definer, event.name.to_quoted(), status);
+}
+
 }  // namespace
+
+bool Switchover::is_copy_complete() const {
+  return !parts_.applier.is_schema_outdated() &&
+         std::ranges::all_of(parts_.account.schema.tables, [this](const auto& entry) {
+           const CopiedTable* copy = parts_.context.state.find_table(entry.first);
+           return copy != nullptr && copy->is_compared;
+         });
+}
+
+Result<bool> Switchover::catch_up() {
+  parts_.context.progress.begin_phase("catching_up", 0);
+  Duration shortest_pass = Duration::max();
+  TimePoint deadline = kNoDeadline;
+  while (shortest_pass > kMaxFinalPass && is_copy_complete()) {
+    const TimePoint start = Clock::now();
+    if (start > deadline) {
+      return make_error(
+          ErrorCode::kResourceExhausted,
+          "the source writes faster than its binlog can be applied: shortest_pass={:.1f}s",
+          to_seconds(shortest_pass));
+    }
+    TDB_ASSIGN(const BinlogPosition position, read_snapshot_position(parts_.control));
+    TDB_TRY(parts_.applier.advance_to(position));
+    if (const Duration pass = Clock::now() - start; pass < shortest_pass) {
+      shortest_pass = pass;
+      deadline = Clock::now() + kConvergenceTimeout;
+    }
+  }
+  return is_copy_complete();
+}
 
 Result<bool> Switchover::run(TableLock& lock) {
   // This leaves few counters for the pause.
-  TDB_TRY(parts_.round.copy_counters(nullptr));
+  TDB_TRY(copy_counters(nullptr));
   std::string reason;
   for (const std::optional<SessionSelection>& closed_sessions : kLockAttempts) {
     TDB_TRY(lock.connect(parts_.context.source_endpoint));
-    if (Result<bool> is_complete = parts_.round.catch_up(); !is_complete || !*is_complete) {
+    if (Result<bool> is_complete = catch_up(); !is_complete || !*is_complete) {
       return is_complete;
     }
     parts_.context.progress.begin_phase("switching", 0);
@@ -48,21 +110,20 @@ Result<bool> Switchover::run(TableLock& lock) {
 }
 
 Result<bool> Switchover::switch_under_lock(TableLock& lock) {
-  TDB_ASSIGN(const BinlogPosition end, parts_.round.apply_whole_binlog());
+  TDB_ASSIGN(const BinlogPosition end, read_end_position(parts_.control));
+  TDB_TRY(parts_.applier.advance_to(end));
   TDB_ASSIGN(const GrantTables grants, GrantTables::read(parts_.control));
-  if (Findings ignored;
-      grants.select_logins(parts_.options.scope, ignored) != parts_.account.logins ||
-      !ignored.blockers.empty()) {
+  if (Findings ignored; grants.select_logins(parts_.scope, ignored) != parts_.account.logins ||
+                        !ignored.blockers.empty()) {
     parts_.context.progress.report_retry("the account's logins have changed at the source");
     return false;
   }
-  if (!parts_.round.is_complete()) {
+  if (!is_copy_complete()) {
     return false;
   }
-  TDB_TRY(parts_.round.copy_counters(&lock));
+  TDB_TRY(copy_counters(&lock));
   fill_record(end);
-  TDB_TRY(record_rollback_start());
-  const auto shield = parts_.options.handles_signals ? std::make_unique<SignalShield>() : nullptr;
+  const SignalShield shield;
   TDB_TRY(parts_.target.store_record(Phase::kFencing));
   TDB_TRY(lock.renew());
   if (const Result<void> fenced = fence_logins(lock); !fenced) {
@@ -82,11 +143,33 @@ Result<void> Switchover::fence_logins(TableLock& lock) {
   TDB_TRY(set_logins_locked(parts_.control, parts_.account.logins.unlocked_logins, true));
   TDB_TRY(close_sessions(parts_.control, parts_.account.logins.names, SessionSelection::kAll));
   // The table locks do not prevent the creation of a table or a routine.
-  TDB_TRY(parts_.round.apply_whole_binlog());
-  if (!parts_.round.is_complete()) {
+  TDB_ASSIGN(const BinlogPosition end, read_end_position(parts_.control));
+  TDB_TRY(parts_.applier.advance_to(end));
+  if (!is_copy_complete()) {
     return make_error(ErrorCode::kAborted, "DDL has run at the source during the switch");
   }
   return lock.renew();
+}
+
+// Rollbacks and deleted rows leave the source's counters ahead of its rows.
+Result<void> Switchover::copy_counters(TableLock* lock) {
+  ImportContext& context = parts_.context;
+  const auto copy_database = [&](std::size_t worker_index, std::size_t index) -> Result<void> {
+    const std::span<const std::string> database = context.databases.subspan(index, 1);
+    Connection& destination = context.destination[worker_index];
+    TDB_ASSIGN(const auto expected, read_counters(context.source[worker_index], database));
+    TDB_ASSIGN(const auto actual, read_counters(destination, database));
+    for (const auto& [name, value] : actual) {
+      if (const auto entry = expected.find(name);
+          entry != expected.end() && entry->second > value) {
+        TDB_TRY(destination.execute(
+            fmt::format("ALTER TABLE {} AUTO_INCREMENT = {}", name.to_quoted(), entry->second)));
+      }
+      TDB_TRY(lock != nullptr ? lock->renew_if_due() : Result<void>());
+    }
+    return {};
+  };
+  return run_on_workers(context.destination.size(), context.databases.size(), copy_database);
 }
 
 void Switchover::fill_record(const BinlogPosition& position) {
@@ -122,26 +205,6 @@ void Switchover::fill_record(const BinlogPosition& position) {
           format_event_change(event.source_definer, event, "ENABLE"));
     }
   }
-}
-
-Result<void> Switchover::record_rollback_start() {
-  RollbackRecord& rollback = parts_.target.get_record().rollback = {};
-  if (parts_.options.allows_rollback) {
-    TDB_ASSIGN(const BinlogPosition start, read_end_position(parts_.context.destination.front()));
-    const Endpoint& source = parts_.options.source;
-    const AccountLogins& logins = parts_.account.logins;
-    rollback = {
-        .start_position = start.to_string(),
-        .host = source.host,
-        .port = source.port,
-        .user = source.user,
-        .tls_mode = source.tls_mode,
-        .authority_file = source.authority_file,
-        .owned = {{parts_.options.scope.databases.begin(), parts_.options.scope.databases.end()},
-                  logins.names},
-        .grant_patterns = logins.grant_patterns};
-  }
-  return {};
 }
 
 Result<void> open_destination(ImportTarget& target, Connection& destination) {

@@ -1,8 +1,7 @@
 #pragma once
 
+#include "importer/binlog_applier.h"
 #include "importer/destination/import_record.h"
-#include "importer/options.h"
-#include "importer/round.h"
 #include "importer/source/account.h"
 #include "importer/source/fence.h"
 
@@ -14,11 +13,11 @@ class Switchover {
  public:
   struct Dependencies {
     ImportContext& context;
-    Round& round;
+    BinlogApplier& applier;
     ImportTarget& target;
     // It holds the named locks that exclude other imports, so only it may lock and unlock logins.
     Connection& control;
-    const ImportOptions& options;
+    const AccountScope& scope;
     const SourceAccount& account;
   };
 
@@ -27,11 +26,14 @@ class Switchover {
   // Returns false, with the source serving, if the copy has become outdated. After true, the
   // destination serves and `lock` is sealing the source.
   Result<bool> run(TableLock& lock);
+  // Applies the binlog until little remains. Returns whether the copy is still complete.
+  Result<bool> catch_up();
 
  private:
+  bool is_copy_complete() const;
   Result<bool> switch_under_lock(TableLock& lock);
+  Result<void> copy_counters(TableLock* lock);
   void fill_record(const BinlogPosition& position);
-  Result<void> record_rollback_start();
   Result<void> fence_logins(TableLock& lock);
 
   const Dependencies parts_;

@@ -55,33 +55,6 @@ class HostedAccount:
     def run_import(self, cluster: Cluster, *arguments: object, port: Optional[int] = None) -> Any:
         return read_import_result(self.start_import(cluster, *arguments, port=port))
 
-    def start_export(
-        self, cluster: Cluster, *arguments: object, port: Optional[int] = None
-    ) -> "subprocess.Popen[str]":
-        """Moves the account back to `source`, which must no longer have it."""
-        url = f"mysql://{self.source.user}@127.0.0.1:{port or self.source.port}"
-        return start_command(self.source, "--cluster", cluster.directory, "export", self.name,
-                             "--to", url, "--ssl-mode=disabled", *arguments)
-
-    def start_rollback(
-        self, cluster: Cluster, *arguments: object, port: Optional[int] = None
-    ) -> "subprocess.Popen[str]":
-        proxy = ["--from", f"mysql://{self.source.user}@127.0.0.1:{port}"] if port else []
-        return start_command(self.source, "--cluster", cluster.directory, "import", self.name,
-                             "--rollback", *proxy, *arguments)
-
-    def drop_at_source(self) -> None:
-        self.execute_as_administrator(
-            "SET foreign_key_checks = 0", f"DROP USER {self.login}",
-            *(f"DROP DATABASE {name}" for name in self.databases))
-
-
-def start_command(source: MariaDb, *arguments: object) -> "subprocess.Popen[str]":
-    return subprocess.Popen(
-        make_command(*arguments, "--json"), text=True,
-        env=os.environ | {"MYSQL_PWD": source.password}, stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-
 
 def start_import_command(
     source: MariaDb, *arguments: object, port: Optional[int] = None, user: Optional[str] = None
@@ -89,7 +62,10 @@ def start_import_command(
     url = f"mysql://{user or source.user}@127.0.0.1:{port or source.port}"
     has_tls_option = any(str(text).startswith(("--ssl-mode", "--source-ca")) for text in arguments)
     tls_arguments = [] if has_tls_option else ["--ssl-mode=disabled"]
-    return start_command(source, "import", "--from", url, *arguments, *tls_arguments)
+    return subprocess.Popen(
+        make_command("import", "--json", "--from", url, *arguments, *tls_arguments), text=True,
+        env=os.environ | {"MYSQL_PWD": source.password}, stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
 
 def read_import_result(command: "subprocess.Popen[str]", expected_exit_code: int = 0) -> Any:

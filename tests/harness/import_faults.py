@@ -1,10 +1,8 @@
-"""Kills the command, the source or the destination at an exact step of an import or an export."""
+"""Kills the command, the source or the destination at an exact step of an import."""
 
 import signal
-import subprocess
 import threading
-from functools import partial
-from typing import Any, Callable
+from typing import Any
 
 from harness.cluster import Cluster
 from harness.hosted_account import HostedAccount, read_import_result
@@ -25,17 +23,6 @@ STEPS = {
     "sealing": ("source", "CREATE TRIGGER"),
 }
 
-# Each step is a sequence of texts that MariaDB receives. The last one triggers the kill.
-EXPORT_STEPS = {
-    "logins": ["CREATE USER IF NOT EXISTS"],
-    "preparing": ["CREATE DATABASE IF NOT EXISTS `"],
-    "comparing": ["SQL_NO_CACHE"],
-    "applying": ["BINLOG '", "BINLOG '"],
-    "fenced": ["ENGINE LOGS", "ENGINE LOGS"],
-    "opening": ["ACCOUNT UNLOCK"],
-    "finishing": ["DROP DATABASE IF EXISTS tenantdb_export"],
-}
-
 
 class ImportProxies:
     """Proxies for the source and for s0. Create them before the cluster starts."""
@@ -52,39 +39,21 @@ class ImportProxies:
 
     def import_with_kill(self, account: HostedAccount, victim: str, step: str) -> Any:
         """Restarts the victim at once, and returns the result of the import."""
-        side, text = STEPS[step]
-        return self._run_with_kill(
-            partial(account.start_import, self.cluster, "--server=s0", port=self.source.port),
-            {"source": account.source, "destination": self.cluster.servers[0]}.get(victim),
-            getattr(self, side), [text])
-
-    def export_with_kill(
-        self, account: HostedAccount, victim: str, step: str, is_rollback: bool
-    ) -> Any:
-        start = account.start_rollback if is_rollback else account.start_export
-        return self._run_with_kill(
-            partial(start, self.cluster, port=self.source.port),
-            {"destination": account.source, "source": self.cluster.servers[0]}.get(victim),
-            self.source, EXPORT_STEPS[step])
-
-    @staticmethod
-    def _run_with_kill(
-        start_command: Callable[[], "subprocess.Popen[str]"], server: Any, proxy: StatementProxy,
-        texts: list[str],
-    ) -> Any:
-        """Without `server`, it kills the command."""
+        server = self.cluster.servers[0]
         was_killed = threading.Event()
 
         def kill_victim() -> None:
-            (server or command).kill()
+            {"command": command.kill, "source": account.source.kill, "destination": server.kill}[
+                victim]()
             was_killed.set()
 
-        proxy.intercept_sequence(texts, kill_victim)
-        command = start_command()
+        side, text = STEPS[step]
+        getattr(self, side).intercept_statement(text, kill_victim)
+        command = account.start_import(self.cluster, "--server=s0", port=self.source.port)
         while not was_killed.wait(0.1):
             assert command.poll() in (None, -signal.SIGKILL), command.communicate()
-        if server is None:
+        if victim == "command":
             command.communicate()
-            return read_import_result(start_command())
-        server.start()
+            return account.run_import(self.cluster, "--server=s0", port=self.source.port)
+        account.source.start() if victim == "source" else server.start()
         return read_import_result(command)

@@ -20,12 +20,6 @@ class StatementProxy:
         """Runs `callback` once, before the next request that contains `text`."""
         self._callbacks[text.encode()] = callback
 
-    def intercept_sequence(self, texts: list[str], callback: Callable[[], object]) -> None:
-        """Runs `callback` before the last of successive requests that contain `texts`."""
-        self.intercept_statement(
-            texts[0], (lambda: self.intercept_sequence(texts[1:], callback)) if texts[1:]
-            else callback)
-
     def has_pending_callbacks(self) -> bool:
         return bool(self._callbacks)
 

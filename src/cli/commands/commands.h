@@ -18,7 +18,6 @@ void add_drop_commands(Command group);
 void add_limits_command(Command group);
 void add_recover_command(Command group);
 void add_import_command(Command root);
-void add_export_command(Command root);
 void add_move_commands(Command root);
 void add_drain_commands(Command root);
 void add_directory_commands(Command root);

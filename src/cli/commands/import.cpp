@@ -1,52 +1,128 @@
+#include "importer/import.h"
+
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <boost/json/value_from.hpp>
+#include <csignal>
+#include <cstdlib>
 
-#include "cli/cluster_admin.h"
 #include "cli/commands/commands.h"
-#include "cli/transfer_arguments.h"
-#include "importer/server_import.h"
+#include "cli/import_progress.h"
+#include "cluster/directory/name_claims.h"
+#include "importer/check.h"
 #include "server/units.h"
 
 namespace tenantdb::cli {
 namespace {
 
 using importer::Phase;
-using State = importer::AccountOutcome::State;
 
 struct CommandOptions {
-  TransferArguments transfer;
   importer::ImportOptions import;
+  std::string source_url;
+  std::string ssl_mode = "verify_identity";
+  std::string source_authority_file;
   std::string server;
   std::string max_locked_size = server::format_exact_byte_count(import.max_locked_bytes);
-  std::uint64_t job_count = 8;
+  std::string retry_timeout = server::format_duration(import.retry_timeout);
   bool is_check = false;
-  bool is_all = false;
-  bool is_rollback = false;
+  bool is_cancel = false;
+  bool is_verbose = false;
 };
+
+class ClusterAdmin final : public importer::AccountAdmin {
+ public:
+  ClusterAdmin(const ClusterClient& cluster, const CommandOptions& options)
+      : cluster_(cluster), name_(options.import.scope.name), server_(options.server) {}
+
+  Result<void> create_account(const std::string& password) override {
+    TDB_ASSIGN(const std::string server, cluster_.choose_server(server_));
+    TDB_TRY(cluster_.call_server(server,
+                                 {"account/create", {{"account", name_}, {"password", password}}}));
+    return {};
+  }
+
+  Result<json::object> call_owner(std::string_view operation, json::object parameters) override {
+    TDB_ASSIGN(OwnerResponse response,
+               cluster_.call_owner(name_, {operation, std::move(parameters)}));
+    server_ = response.record.owner.server;
+    return std::move(response.body);
+  }
+
+  Result<std::string> get_sql_address() override {
+    TDB_ASSIGN(const cluster::ServerRecord server, cluster_.get_server(server_));
+    return server.identity.sql_address;
+  }
+
+  Result<void> check_login_name(const std::string& account_name,
+                                const std::string& login_name) override {
+    const auto holder = cluster_.get_registry().get_login(login_name, cluster_.make_deadline());
+    const auto account = holder ? cluster_.get_account(holder->account_name) : holder.error();
+    if (account && account->id == holder->account_id && account->name != account_name) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "login {} exists in account {}, and login names are unique in the cluster",
+                        login_name, account->name);
+    }
+    if (!account.has_error(ErrorCode::kNotFound)) {
+      return account ? Result<void>() : account.error();
+    }
+    const auto has_account = [this](const std::string& name) -> Result<bool> {
+      const auto record = cluster_.get_account(name);
+      return record || record.has_error(ErrorCode::kNotFound) ? Result<bool>(record.ok())
+                                                              : record.error();
+    };
+    return login_name == account_name
+               ? Result<void>()
+               : cluster::check_login_prefix(account_name, login_name, has_account);
+  }
+
+  const std::string& get_server_name() const { return server_; }
+
+ private:
+  const ClusterClient& cluster_;
+  const std::string name_;
+  std::string server_;  // The requested server, and later the last known owner.
+};
+
+Result<importer::TlsMode> parse_ssl_mode(const CommandOptions& command) {
+  const std::string name = absl::AsciiStrToLower(command.ssl_mode);
+  if (name == "verify_identity") {
+    return importer::TlsMode::kVerifyIdentity;
+  }
+  if (name != "disabled" && name != "required") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected --ssl-mode disabled, required or verify_identity, found {}",
+                      command.ssl_mode);
+  }
+  if (!command.source_authority_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--source-ca needs --ssl-mode verify_identity, found {}", name);
+  }
+  return name == "required" ? importer::TlsMode::kRequired : importer::TlsMode::kDisabled;
+}
 
 Result<importer::ImportOptions> resolve_options(const CommandOptions& command) {
   importer::ImportOptions options = command.import;
-  TDB_ASSIGN(static_cast<importer::TransferOptions&>(options), command.transfer.resolve_options());
-  options.scope.name = command.transfer.account_name;
   std::vector<std::string>& databases = options.scope.databases;
-  if (!(command.is_check || command.is_all) || !options.scope.name.empty() || !databases.empty()) {
-    if (options.scope.name.empty() || databases.empty() || command.is_all) {
+  if (!command.is_check || !options.scope.name.empty() || !databases.empty()) {
+    if (options.scope.name.empty() || databases.empty()) {
       return make_error(
           ErrorCode::kInvalidArgument,
-          "expected NAME and --databases; only --all and --check of a whole server have neither");
+          "expected NAME and --databases; only --check of a whole server has neither");
     }
     TDB_TRY(cluster::validate_name("account", options.scope.name));
   }
-  if (const std::string& name = options.scope.login_namespace; !name.empty()) {
-    TDB_TRY(cluster::validate_name("namespace", name));
-  }
-  if (command.transfer.url.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "--from is required");
-  }
   std::ranges::sort(databases);
   databases.erase(std::unique(databases.begin(), databases.end()), databases.end());
-  TDB_ASSIGN(options.source, command.transfer.resolve_endpoint("source"));
+  TDB_ASSIGN(options.source, importer::parse_url(command.source_url));
+  const char* const password = std::getenv("MYSQL_PWD");
+  options.source.label = "source";
+  options.source.password = password != nullptr ? password : "";
+  TDB_ASSIGN(options.source.tls_mode, parse_ssl_mode(command));
+  options.source.authority_file = command.source_authority_file;
   TDB_ASSIGN(options.max_locked_bytes, server::parse_byte_count(command.max_locked_size));
+  TDB_ASSIGN(options.retry_timeout, server::parse_duration(command.retry_timeout));
   return options;
 }
 
@@ -100,104 +176,27 @@ Result<void> print_check(const Context& context, const importer::ServerCheck& ch
   return {};
 }
 
-json::object describe_import(const std::string& name, importer::TransferReport report,
-                             const std::string& server) {
-  const Phase phase = report.record.phase;
-  if (phase == Phase::kCompleted && !report.record.is_main_password_known) {
-    report.warnings.push_back(fmt::format(
-        "the source has no login {0}, so the main login needs `account password {0}`", name));
+std::string summarize_import(const json::object& result, const importer::ImportRecord& record) {
+  const std::string name = get_text(result, "name");
+  if (record.phase == Phase::kCancelled) {
+    return fmt::format("The source takes writes again. Remove the copy with `account drop {}`.",
+                       name);
   }
-  json::object result = describe_transfer(report, report.record.write_pause_ms);
-  result["name"] = name;
-  result["state"] = phase == Phase::kCopying     ? "prepared"
-                    : phase == Phase::kCancelled ? "cancelled"
-                                                 : "completed";
-  result["server"] = server;
-  return result;
-}
-
-Result<void> import_account(Context& context, const CommandOptions& command,
-                            const importer::ImportOptions& options, importer::AccountAdmin& admin) {
-  const TimePoint start = context.get_runtime().now();
-  const std::string& name = options.scope.name;
-  importer::SourceChecker checker(context.get_runtime(), options);
-  ImportProgress progress(command.transfer.is_verbose);
-  const auto run = command.transfer.is_cancel ? importer::cancel_import : importer::run_import;
-  TDB_ASSIGN(const importer::TransferReport report, run(checker, options, admin, progress));
-  json::object result = describe_import(name, report, admin.get_server_name());
-  const std::string work = finish_transfer(result, progress, context.get_runtime().now() - start);
-  print_result(
-      context, result,
-      report.record.phase == Phase::kCancelled
-          ? fmt::format("The source takes writes again. Remove the copy with `account drop {}`.",
-                        name)
-      : report.record.phase == Phase::kCopying
-          ? fmt::format("{} is ready to switch: {}.", name, work)
-          : fmt::format("{} is on {}: {}. Point its applications at tenantdb.", name,
-                        admin.get_server_name(), work));
-  return {};
-}
-
-json::object describe_outcome(const importer::AccountOutcome& outcome) {
-  const std::string& name = outcome.scope.name;
-  json::object row = outcome.state == State::kFinished
-                         ? describe_import(name, outcome.report, outcome.server)
-                         : json::object{{"name", name},
-                                        {"state", outcome.state == State::kFailed    ? "failed"
-                                                  : outcome.state == State::kSkipped ? "skipped"
-                                                                                     : "pending"},
-                                        {"message", outcome.message}};
-  row["databases"] = json::value_from(outcome.scope.databases);
-  return row;
-}
-
-Result<void> import_all_accounts(Context& context, const CommandOptions& command,
-                                 const importer::ImportOptions& options,
-                                 const ClusterClient& cluster) {
-  const TimePoint start = context.get_runtime().now();
-  importer::SourceChecker checker(context.get_runtime(), options);
-  ImportProgress progress(command.transfer.is_verbose);
-  const auto make_admin = [&](const std::string& name) {
-    return make_account_admin(cluster, name, command.server, options.scope.login_namespace);
-  };
-  TDB_ASSIGN(const auto outcomes,
-             importer::import_server(checker, options, command.job_count, make_admin, progress));
-  json::object result = progress.finish();
-  result["duration_ms"] = to_milliseconds(context.get_runtime().now() - start);
-  json::array rows;
-  std::ranges::transform(outcomes, std::back_inserter(rows), describe_outcome);
-  if (context.prints_json) {
-    result["accounts"] = std::move(rows);
-    print_json(result);
-  } else {
-    print_table({{"ACCOUNT", "name"},
-                 {"STATE", "state"},
-                 {"SERVER", "server"},
-                 {"COPIED", "bytes_copied", CellFormat::kByteCount},
-                 {"PAUSE", "write_pause_ms", CellFormat::kMilliseconds}},
-                rows);
-    for (const importer::AccountOutcome& outcome : outcomes) {
-      print_findings(outcome.scope.name, {.warnings = outcome.report.warnings});
-      if (outcome.state == State::kFailed) {
-        print_line(fmt::format("{}: failed: {}", outcome.scope.name, outcome.message));
-      }
-    }
+  const std::string work =
+      fmt::format("copied {} and compared {} rows in {}",
+                  format_cell(result.at("bytes_copied"), CellFormat::kByteCount),
+                  get_number(result, "rows_compared"),
+                  format_cell(result.at("duration_ms"), CellFormat::kMilliseconds));
+  if (record.phase == Phase::kCopying) {
+    return fmt::format("{} is ready to switch: {}.", name, work);
   }
-  const auto count = std::ranges::count_if(outcomes, [](const importer::AccountOutcome& outcome) {
-    return outcome.state == State::kNotStarted || outcome.state == State::kFailed;
-  });
-  if (count > 0) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} of {} accounts are not imported; repeating the command continues", count,
-                      outcomes.size());
-  }
-  return {};
+  return fmt::format("{} is on {}: {}, writes paused for {}. Point its applications at tenantdb.",
+                     name, get_text(result, "server"), work,
+                     format_cell(result.at("write_pause_ms"), CellFormat::kMilliseconds));
 }
 
 Result<void> run_import_command(Context& context, const CommandOptions& command) {
-  if (command.is_rollback) {
-    return run_export_command(context, command.transfer, /*is_rollback=*/true);
-  }
+  std::signal(SIGPIPE, SIG_IGN);  // libmariadb's TLS writes would raise it.
   TDB_ASSIGN(const importer::ImportOptions options, resolve_options(command));
   if (options.source.tls_mode == importer::TlsMode::kRequired) {
     // An unreachable source must not keep a decided switch from restoring service.
@@ -206,27 +205,51 @@ Result<void> run_import_command(Context& context, const CommandOptions& command)
       TDB_TRY(supported);
     }
   }
-  std::unique_ptr<importer::AccountAdmin> admin;
+  std::optional<ClusterAdmin> admin;
   if (!command.is_check || !context.cluster_directory.empty()) {
     TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+    admin.emplace(*cluster, command);
     if (!command.server.empty()) {
       TDB_TRY(cluster->get_server(command.server));
     }
-    if (command.is_all && !command.is_check) {
-      return import_all_accounts(context, command, options, *cluster);
-    }
-    admin = make_account_admin(*cluster, options.scope.name, command.server,
-                               options.scope.login_namespace);
   }
-  if (!command.is_check) {
-    return import_account(context, command, options, *admin);
+  Runtime& runtime = context.get_runtime();
+  const TimePoint start = runtime.now();
+  ImportProgress progress(command.is_verbose);
+  if (command.is_check) {
+    TDB_ASSIGN(const auto check,
+               importer::check_source(runtime, options, admin ? &*admin : nullptr, progress));
+    progress.finish();
+    return print_check(context, check);
   }
-  ImportProgress progress(command.transfer.is_verbose);
-  TDB_ASSIGN(
-      const auto check,
-      importer::SourceChecker(context.get_runtime(), options).check_source(admin.get(), progress));
-  progress.finish();
-  return print_check(context, check);
+  const auto run = command.is_cancel ? importer::cancel_import : importer::run_import;
+  TDB_ASSIGN(importer::ImportReport report, run(runtime, options, *admin, progress));
+  const importer::ImportRecord& record = report.record;
+  if (record.phase == Phase::kCompleted && !record.is_main_password_known) {
+    report.warnings.push_back(
+        fmt::format("the source has no login {0}, so the main login needs `account password {0}`",
+                    options.scope.name));
+  }
+  json::object result = {
+      {"name", options.scope.name},
+      {"state", record.phase == Phase::kCopying     ? "prepared"
+                : record.phase == Phase::kCancelled ? "cancelled"
+                                                    : "completed"},
+      {"server", admin->get_server_name()},
+      {"write_pause_ms",
+       record.write_pause_ms > 0 ? json::value(record.write_pause_ms) : json::value()},
+      {"duration_ms", to_milliseconds(runtime.now() - start)},
+      {"bytes_copied", report.totals.copied_bytes},
+      {"tables_copied", report.totals.copied_table_count},
+      {"rows_compared", report.totals.compared_row_count},
+      {"warnings", json::value_from(report.warnings)}};
+  const json::object history = progress.finish();
+  result.insert(history.begin(), history.end());
+  for (const std::string& warning : report.warnings) {
+    print_diagnostic("warning: " + warning);
+  }
+  print_result(context, result, summarize_import(result, record));
+  return {};
 }
 
 }  // namespace
@@ -234,11 +257,12 @@ Result<void> run_import_command(Context& context, const CommandOptions& command)
 void add_import_command(Command root) {
   Command command = root.add_subcommand("import", "Move a live account in from MariaDB, and wait");
   CommandOptions& options = command.set_action(run_import_command);
-  TransferArguments& transfer = options.transfer;
   importer::AccountScope& scope = options.import.scope;
-  command.add_parameter("NAME", transfer.account_name, "The new account");
-  command.add_parameter("--from", transfer.url,
-                        "The source as mysql://USER@HOST:PORT; MYSQL_PWD has the password");
+  command.add_parameter("NAME", scope.name, "The new account");
+  command
+      .add_parameter("--from", options.source_url,
+                     "The source as mysql://USER@HOST:PORT; MYSQL_PWD has the password")
+      .set_required();
   command.add_parameter("--databases", scope.databases, "The account's databases")
       .accept_several_values();
   command
@@ -247,35 +271,36 @@ void add_import_command(Command root) {
       .accept_several_values();
   command.add_parameter("--server", options.server,
                         "The owner; by default one with free disk space and low load");
-  command.add_parameter("--namespace", scope.login_namespace,
-                        "The namespace in which the login names are unique");
-  transfer.add_options(command);
+  command.add_parameter("--on-switch", options.import.switch_command,
+                        "A shell command that runs as soon as tenantdb serves the account");
+  command.add_flag("--check", options.is_check,
+                   "Only list what would block the import; without NAME, for the whole server");
   command
-      .add_flag("--check", options.is_check,
-                "Only list what would block the import; without NAME, for the whole server")
-      .exclude_option("--no-switch")
-      .exclude_option("--cancel");
-  command.add_flag("--all", options.is_all, "Import every account of the source")
-      .exclude_option("--cancel");
-  command.add_parameter("--jobs", options.job_count, "With --all, the accounts that move at once")
-      .set_range(1, 64);
-  command.add_flag("--reverse-replication", options.import.allows_rollback,
-                   "Keep the source's tables as the start of a later --rollback");
-  command
-      .add_flag("--rollback", options.is_rollback,
-                "Let the old server serve again, with every write made since the import")
+      .add_flag("--no-switch", options.import.stops_before_switch,
+                "Copy and compare, and leave the switch to a later run")
+      .exclude_option("--check");
+  command.add_flag("--cancel", options.is_cancel, "Give the account back to the source")
       .exclude_option("--check")
-      .exclude_option("--all");
+      .exclude_option("--no-switch");
+  command.add_flag("--verbose", options.is_verbose, "Print a line at the start of each phase");
   command.add_flag("--accept-data-loss", options.import.accepts_data_loss,
                    "Confirm a cancellation after the switch, or the source's late writes");
+  command
+      .add_parameter("--parallel", options.import.connection_count,
+                     "The connections that copy and compare")
+      .set_range(1, 64);
   command.add_parameter("--max-locked-size", options.max_locked_size,
                         "The largest table that may be read under one lock");
+  command.add_parameter("--retry-timeout", options.retry_timeout,
+                        "How long either side may be unreachable");
   command.add_parameter("--system-time-zone", options.import.system_time_zone,
                         "The zone of the source's machine; by default its offsets identify it");
-  command.add_parameter("--source-ca", transfer.mariadb_authority_file,
+  command.add_parameter("--ssl-mode", options.ssl_mode,
+                        "TLS to the source: disabled, required or verify_identity");
+  command.add_parameter("--source-ca", options.source_authority_file,
                         "The authority of the source's certificate; by default the system's");
   command.add_parameter(
-      "--destination-ca", transfer.options.tenantdb_authority_file,
+      "--destination-ca", options.import.destination_authority_file,
       "Require TLS to tenantdb's MySQL port, with a certificate of this authority");
 }
 

@@ -24,7 +24,7 @@ Result<BinlogPosition> read_snapshot_position(Connection& source) {
   // overwrite. So two reads must agree.
   for (std::vector<Row> previous;;) {
     TDB_ASSIGN(std::vector<Row> rows, source.query_rows("SHOW STATUS LIKE 'binlog_snapshot_%'"));
-    if (rows == previous || source.is_tenantdb()) {
+    if (rows == previous) {
       return BinlogPosition::parse(rows.size() == 2 ? rows[0].at(1) + ':' + rows[1].at(1) : "");
     }
     previous = std::move(rows);

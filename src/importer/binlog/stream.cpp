@@ -72,8 +72,6 @@ BinlogEvent convert_event(const MARIADB_RPL_EVENT& event) {
     return convert_rows_event(body.rows);
   }
   switch (event.event_type) {
-    case FORMAT_DESCRIPTION_EVENT:
-      return FormatEvent();
     case GTID_EVENT:
       return GroupStartEvent();
     case QUERY_EVENT:
@@ -111,9 +109,6 @@ Result<BinlogStream> BinlogStream::open(const Endpoint& source, const BinlogPosi
   BinlogStream stream;
   stream.position_ = start;
   TDB_ASSIGN(stream.connection_, Connection::open(source, kReplicaSettings));
-  if (stream.connection_.is_tenantdb()) {
-    stream.commit_ = sql::BinlogPosition::parse_file_name(start.file);
-  }
   stream.replication_.reset(mariadb_rpl_init(stream.connection_.get_handle()));
   MARIADB_RPL* const replication = stream.replication_.get();
   if (replication == nullptr) {
@@ -147,32 +142,6 @@ Error BinlogStream::describe_failure() const {
                     position_.to_string(), error.message);
 }
 
-std::string_view BinlogStream::get_event_bytes() const {
-  return make_view(event_->raw_data, event_->raw_data_size).substr(event_->raw_data_ofs);
-}
-
-void BinlogStream::advance_file_position() {
-  if (event_->event_type == ROTATE_EVENT) {
-    position_ = read_rotation(*event_);
-  } else if (event_->event_type != HEARTBEAT_LOG_EVENT && event_->next_event_pos != 0) {
-    // The header has only the low 32 bits of the offset.
-    position_.offset += event_->next_event_pos - static_cast<std::uint32_t>(position_.offset);
-  }
-}
-
-// tenantdb reports each position as the start of a file, whichever file the stream is in. Within a
-// group, any later offset of the previous position's file orders correctly.
-void BinlogStream::advance_commit_position() {
-  const mariadb_rpl_event type = event_->event_type;
-  if (type == GTID_EVENT) {
-    commit_->sequence = Sequence{event_->event.gtid.sequence_nr};
-    is_standalone_ = (event_->event.gtid.flags & FL_STANDALONE) != 0;
-    ++position_.offset;
-  } else if (type == XID_EVENT || (type == QUERY_EVENT && is_standalone_)) {
-    position_ = {commit_->format_file_name(), sql::kBinlogStartOffset};
-  }
-}
-
 Result<BinlogEvent> BinlogStream::read_event(const BinlogPosition& target) {
   event_.reset(mariadb_rpl_fetch(replication_.get(), nullptr));
   if (event_ == nullptr) {
@@ -182,7 +151,12 @@ Result<BinlogEvent> BinlogStream::read_event(const BinlogPosition& target) {
     return make_error(ErrorCode::kCorruption, "the binlog reports lost events at position={}",
                       position_.to_string());
   }
-  commit_ ? advance_commit_position() : advance_file_position();
+  if (event_->event_type == ROTATE_EVENT) {
+    position_ = read_rotation(*event_);
+  } else if (event_->event_type != HEARTBEAT_LOG_EVENT && event_->next_event_pos != 0) {
+    // The header has only the low 32 bits of the offset.
+    position_.offset += event_->next_event_pos - static_cast<std::uint32_t>(position_.offset);
+  }
   // A target is a position that the source has reported, so an event must end exactly there.
   if (position_ > target) {
     return make_error(ErrorCode::kCorruption, "no event of the binlog ends at position={}: next={}",

@@ -7,7 +7,6 @@
 
 #include "importer/binlog/position.h"
 #include "importer/connection.h"
-#include "sql/binlog_position.h"
 #include "sql/parser/dialect.h"
 
 struct st_mariadb_rpl;
@@ -17,8 +16,6 @@ namespace tenantdb::importer {
 
 // Starts a transaction or a DDL statement, and so ends the previous one.
 struct GroupStartEvent {};
-
-struct FormatEvent {};
 
 struct StatementEvent {
   std::string_view default_database;
@@ -48,10 +45,10 @@ struct RowsEvent {
 };
 
 // std::monostate stands for an event that changes no data.
-using BinlogEvent = std::variant<std::monostate, FormatEvent, GroupStartEvent, StatementEvent,
-                                 TableMapEvent, RowsEvent>;
+using BinlogEvent =
+    std::variant<std::monostate, GroupStartEvent, StatementEvent, TableMapEvent, RowsEvent>;
 
-// Reads a server's binlog as a replica does, across files, and decompresses its events.
+// Reads a MariaDB server's binlog as a replica does, across files, and decompresses its events.
 // Fails with kCorruption if the binlog cannot be read from the position, for example after a purge.
 class BinlogStream {
  public:
@@ -61,7 +58,6 @@ class BinlogStream {
   Result<BinlogEvent> read_event(const BinlogPosition& target);
   // The end of the last event.
   const BinlogPosition& get_position() const { return position_; }
-  std::string_view get_event_bytes() const;
 
  private:
   struct Deleter {
@@ -70,16 +66,11 @@ class BinlogStream {
   };
 
   Error describe_failure() const;
-  void advance_file_position();
-  void advance_commit_position();
 
   Connection connection_;
   std::unique_ptr<st_mariadb_rpl, Deleter> replication_;
   std::unique_ptr<st_mariadb_rpl_event, Deleter> event_;
   BinlogPosition position_;
-  // These two are for tenantdb, and describe the current group.
-  std::optional<sql::BinlogPosition> commit_;
-  bool is_standalone_ = false;
 };
 
 }  // namespace tenantdb::importer

@@ -17,8 +17,6 @@ class AccountAdmin {
   // Calls the admin API of the account's owner. Fails with kNotFound if there is no such account.
   virtual Result<boost::json::object> call_owner(std::string_view operation,
                                                  boost::json::object parameters) = 0;
-  // The last known owner.
-  virtual const std::string& get_server_name() const = 0;
   // The owner's HOST:PORT.
   virtual Result<std::string> get_sql_address() = 0;
   // Fails with kAlreadyExists if any account of `account_name` cannot have that login. Thread-safe.

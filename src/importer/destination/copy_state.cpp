@@ -3,6 +3,7 @@
 #include <set>
 
 #include "importer/row_text.h"
+#include "importer/source/account.h"
 
 namespace tenantdb::importer {
 namespace {
@@ -10,28 +11,26 @@ namespace {
 // The layout belongs to the format version of ImportRecord.
 constexpr std::string_view kCreateStatements = R"(
     CREATE DATABASE IF NOT EXISTS {0} COLLATE utf8mb4_bin;
-    CREATE TABLE IF NOT EXISTS {0}.binlog (id INT PRIMARY KEY, applied_position TEXT)
-      ENGINE=InnoDB;
+    CREATE TABLE IF NOT EXISTS {0}.binlog (id INT PRIMARY KEY, applied_position TEXT);
     CREATE TABLE IF NOT EXISTS {0}.ranges (
       database_name VARCHAR(64), table_name VARCHAR(64), first_key DECIMAL(20), read_position TEXT,
       schema_position TEXT, definition_hash BIGINT UNSIGNED,
-      PRIMARY KEY (database_name, table_name, first_key)) ENGINE=InnoDB)";
+      PRIMARY KEY (database_name, table_name, first_key)))";
 
 }  // namespace
 
-Result<CopyState> CopyState::load(Connection& destination, std::string_view database) {
-  TDB_TRY(destination.execute(fmt::format(kCreateStatements, database)));
+Result<CopyState> CopyState::load(Connection& destination) {
+  TDB_TRY(destination.execute(fmt::format(kCreateStatements, kStateDatabase)));
   CopyState state;
-  state.database_ = database;
   // The locks wait for a commit that an interrupted run has left in flight.
   TDB_ASSIGN(const auto positions,
              destination.query_rows(
-                 fmt::format("SELECT applied_position FROM {}.binlog FOR UPDATE", database)));
+                 fmt::format("SELECT applied_position FROM {}.binlog FOR UPDATE", kStateDatabase)));
   for (const Row& row : positions) {
     TDB_ASSIGN(state.applied_position_, BinlogPosition::parse(row[0]));
   }
-  TDB_ASSIGN(const auto ranges,
-             destination.query_rows(fmt::format("SELECT * FROM {}.ranges FOR UPDATE", database)));
+  TDB_ASSIGN(const auto ranges, destination.query_rows(fmt::format(
+                                    "SELECT * FROM {}.ranges FOR UPDATE", kStateDatabase)));
   for (const Row& row : ranges) {
     CopiedTable& table = state.tables_[{row[0], row[1]}];
     TDB_ASSIGN(table.range_positions[parse_range_key(row[2])], BinlogPosition::parse(row[3]));
@@ -57,7 +56,7 @@ Result<void> CopyState::add_tables(Connection& destination, CopiedTables tables)
     }
   }
   TDB_TRY(destination.execute(
-      fmt::format("INSERT INTO {}.ranges VALUES {}", database_, fmt::join(rows, ","))));
+      fmt::format("INSERT INTO {}.ranges VALUES {}", kStateDatabase, fmt::join(rows, ","))));
   tables_.merge(tables);
   return {};
 }
@@ -78,7 +77,7 @@ Result<void> CopyState::remove_tables(Connection& destination, const Schema& sch
       return false;
     }
     statements += fmt::format("DELETE FROM {}.ranges WHERE database_name = {} AND table_name = {};",
-                              database_, quote_text(name.database), quote_text(name.name));
+                              kStateDatabase, quote_text(name.database), quote_text(name.name));
     return true;
   });
   return destination.execute(statements + "COMMIT");
@@ -86,7 +85,7 @@ Result<void> CopyState::remove_tables(Connection& destination, const Schema& sch
 
 Result<void> CopyState::commit_position(Connection& destination, const BinlogPosition& position) {
   TDB_TRY(destination.execute(fmt::format("REPLACE INTO {}.binlog VALUES (1, {}); COMMIT",
-                                          database_, quote_text(position.to_string()))));
+                                          kStateDatabase, quote_text(position.to_string()))));
   applied_position_ = position;
   return {};
 }

@@ -23,10 +23,10 @@ struct CopiedTable {
 using CopiedTables = std::map<ObjectName, CopiedTable>;
 
 // Records which tables are copied, and how far the binlog is applied to them. It is stored in the
-// destination, so that it commits with the rows. One thread at a time may use it.
+// destination account, so that it commits with the rows. One thread at a time may use it.
 class CopyState {
  public:
-  static Result<CopyState> load(Connection& destination, std::string_view database);
+  static Result<CopyState> load(Connection& destination);
 
   CopiedTable* find_table(const ObjectName& name);
   bool has_tables() const { return !tables_.empty(); }
@@ -41,7 +41,6 @@ class CopyState {
   Result<void> commit_position(Connection& destination, const BinlogPosition& position);
 
  private:
-  std::string database_;
   CopiedTables tables_;
   BinlogPosition applied_position_;
 };

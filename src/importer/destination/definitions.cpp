@@ -30,8 +30,7 @@ std::string format_preparation(const ObjectName& name, std::string_view settings
 
 Result<void> create_object(StatementRunner run, const StoredObject& object) {
   return run_definition(run, absl::AsciiStrToLower(object.kind) + ' ' + object.name.to_quoted(),
-                        format_preparation(object.name, object.format_settings()),
-                        object.definition);
+                        format_preparation(object.name, object.settings), object.definition);
 }
 
 }  // namespace

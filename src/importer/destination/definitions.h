@@ -13,10 +13,6 @@ namespace tenantdb::importer {
 
 using StatementRunner = absl::FunctionRef<Result<void>(std::string_view text)>;
 
-inline auto make_runner(Connection& connection) {
-  return [&connection](std::string_view text) { return connection.execute(text); };
-}
-
 // Also corrects the collation of a database that exists.
 Result<void> create_database(StatementRunner run, const Database& database);
 Result<void> create_table(StatementRunner run, const Table& table);

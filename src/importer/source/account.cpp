@@ -27,8 +27,8 @@ Result<SourceAccount> read_account(Connection& source, const GrantTables& grants
   }
   account.logins = grants.select_logins(scope, account.findings);
   TDB_ASSIGN(account.schema, read_schema(source, scope.databases, account.findings));
-  TDB_ASSIGN(account.objects, read_stored_objects(source, scope.databases, {account.logins.names},
-                                                  account.findings));
+  TDB_ASSIGN(account.objects,
+             read_stored_objects(source, scope.databases, account.logins.names, account.findings));
   for (const auto& [name, table] : account.schema.tables) {
     if (!table.has_snapshots && !table.range_column && table.estimated_bytes > max_locked_bytes) {
       account.findings.add_blocker(

@@ -18,6 +18,17 @@ std::string format_lock_name(std::span<const std::string> databases) {
   return fmt::format("'tenantdb_tables_{:016x}'", compute_hash64(databases.front()));
 }
 
+Result<void> wait_for_sealing(Connection& source, std::span<const std::string> databases) {
+  while (true) {
+    TDB_ASSIGN(const Row row,
+               source.query_row(fmt::format("SELECT GET_LOCK({0}, 10), RELEASE_LOCK({0})",
+                                            format_lock_name(databases))));
+    if (row[0] == "1") {
+      return {};
+    }
+  }
+}
+
 // One statement, so that the source completes it without its client. Applications know error 1290
 // from read-only servers.
 std::string format_sealing(std::span<const std::string> databases) {
@@ -57,22 +68,6 @@ Result<std::vector<Row>> list_sessions(Connection& source, SessionSelection sele
 }
 
 }  // namespace
-
-Result<std::string> claim_databases(Connection& server, std::span<const std::string> databases) {
-  for (const std::string& database : databases) {
-    const std::string name = fmt::format("'tenantdb_import_{:016x}'", compute_hash64(database));
-    TDB_ASSIGN(const Row lock,
-               server.query_row(fmt::format("SELECT GET_LOCK({0}, 2), IS_USED_LOCK({0})", name)));
-    if (lock[0] != "1") {
-      return make_error(ErrorCode::kAlreadyExists,
-                        "another import or export of database={} is running; if its machine is "
-                        "gone, run KILL {} at the MariaDB server",
-                        database, lock[1]);
-    }
-  }
-  TDB_ASSIGN(const Row identity, server.query_row("SELECT CONCAT(@@hostname, ':', @@datadir)"));
-  return identity[0];
-}
 
 Result<void> TableLock::connect(const Endpoint& source) {
   TDB_ASSIGN(connection_, Connection::open(source, kSourceSettings));
@@ -145,17 +140,6 @@ Result<std::string> describe_long_running_sessions(Connection& source) {
         fmt::format("id={} login={} age={}s", session[0], session[1], session[2]));
   }
   return fmt::format("[{}]", fmt::join(descriptions, ", "));
-}
-
-Result<void> wait_for_sealing(Connection& source, std::span<const std::string> databases) {
-  while (true) {
-    TDB_ASSIGN(const Row row,
-               source.query_row(fmt::format("SELECT GET_LOCK({0}, 10), RELEASE_LOCK({0})",
-                                            format_lock_name(databases))));
-    if (row[0] == "1") {
-      return {};
-    }
-  }
 }
 
 Result<void> seal_databases(Connection& source, std::span<const std::string> databases) {

@@ -17,10 +17,6 @@
 //   A seal           every session          three for a table    across restarts
 namespace tenantdb::importer {
 
-// Excludes other commands from `databases` while the connection lasts. Returns what identifies the
-// server.
-Result<std::string> claim_databases(Connection& server, std::span<const std::string> databases);
-
 // Exclusive locks on all tables of an account. The source releases them by itself one second after
 // the last renewal, so a command or destination that hangs cannot stall the account for longer.
 class TableLock {
@@ -58,7 +54,6 @@ Result<void> close_sessions(Connection& source, const std::set<std::string>& log
 // Names the oldest sessions of the whole server that may keep a table from being locked.
 Result<std::string> describe_long_running_sessions(Connection& source);
 
-Result<void> wait_for_sealing(Connection& source, std::span<const std::string> databases);
 // A sealed table has triggers that refuse writes. These functions may be repeated, and the last two
 // first wait for a sealing that runs in the background.
 Result<void> seal_databases(Connection& source, std::span<const std::string> databases);

@@ -134,7 +134,7 @@ void set_main_login(const std::string& login, const LoginAttributes& attributes,
 
 bool is_system_database(std::string_view name) {
   return name == "mysql" || name == "sys" || name == "information_schema" ||
-         name == "performance_schema" || name.starts_with(kExportStatePrefix);
+         name == "performance_schema";
 }
 
 }  // namespace
@@ -197,9 +197,6 @@ void GrantTables::add_user(const std::string& name, const User& user, bool is_ma
         quote_identifier(name));
   }
   for (const Grant& grant : user.grants) {
-    if (!user.is_administrator && !grant.flags.empty()) {
-      logins.grant_patterns.insert(grant.pattern);
-    }
     if (!is_main && !user.attributes_by_host.contains(grant.host)) {
       findings.add_blocker(
           "the grant on {} names {}@{}, which is no login; grant it to that user's logins, and "
@@ -261,16 +258,12 @@ AccountLogins GrantTables::select_logins(const AccountScope& scope, Findings& fi
   return logins;
 }
 
-std::vector<AccountScope> GrantTables::list_accounts(const AccountScope& common) const {
-  const auto make_scope = [&common](const std::string& name) {
-    AccountScope scope = common;
-    scope.name = common.login_namespace.empty() ? name : common.login_namespace + '_' + name;
-    return scope;
-  };
+std::vector<AccountScope> GrantTables::list_accounts(
+    const std::vector<std::string>& skipped_logins) const {
   boost::disjoint_sets_with_storage<> groups(databases_.size());
   std::map<std::string, std::size_t> first_database_by_user;
   for (const auto& [name, user] : users_) {
-    if (user.is_administrator || std::ranges::count(common.skipped_logins, name) > 0) {
+    if (user.is_administrator || std::ranges::count(skipped_logins, name) > 0) {
       continue;
     }
     for (std::size_t index = 0; index < databases_.size(); ++index) {
@@ -281,10 +274,11 @@ std::vector<AccountScope> GrantTables::list_accounts(const AccountScope& common)
   }
   std::map<std::size_t, AccountScope> accounts_by_group;
   for (const auto& [name, index] : first_database_by_user) {
-    accounts_by_group.emplace(groups.find_set(index), make_scope(name));
+    accounts_by_group.emplace(groups.find_set(index), AccountScope{name, {}, skipped_logins});
   }
   for (std::size_t index = 0; index < databases_.size(); ++index) {
-    accounts_by_group.emplace(groups.find_set(index), make_scope(databases_[index]))
+    const AccountScope unused_database{databases_[index], {}, skipped_logins};
+    accounts_by_group.emplace(groups.find_set(index), unused_database)
         .first->second.databases.push_back(databases_[index]);
   }
   std::vector<AccountScope> accounts;

@@ -11,15 +11,11 @@
 
 namespace tenantdb::importer {
 
-// Starts the name of the database in which an export keeps its state at MariaDB.
-inline constexpr std::string_view kExportStatePrefix = "tenantdb_export_";
-
 // The part of a shared server that becomes one account.
 struct AccountScope {
   std::string name;
   std::vector<std::string> databases;
   std::vector<std::string> skipped_logins;
-  std::string login_namespace;
 };
 
 struct Login {
@@ -39,7 +35,6 @@ struct AccountLogins {
   std::optional<std::string> main_password_hash;
   bool main_requires_tls = false;
   std::vector<Login> other_logins;
-  std::set<std::string> grant_patterns;  // Of the logins in `names`.
 
   bool operator==(const AccountLogins&) const = default;
 };
@@ -51,12 +46,10 @@ class GrantTables {
 
   // The system databases are left out.
   const std::vector<std::string>& get_databases() const { return databases_; }
-  bool has_login(const std::string& name) const { return users_.contains(name); }
   AccountLogins select_logins(const AccountScope& scope, Findings& findings) const;
   // Divides the server's databases into the smallest groups that share no login. A group is named
-  // after its first login, or else after its first database, behind any namespace and an
-  // underscore. It otherwise equals `common`.
-  std::vector<AccountScope> list_accounts(const AccountScope& common) const;
+  // after its first login, or else after its first database.
+  std::vector<AccountScope> list_accounts(const std::vector<std::string>& skipped_logins) const;
 
  private:
   struct Grant {

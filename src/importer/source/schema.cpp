@@ -30,8 +30,7 @@ ValueFormat select_format(const std::string& type, const std::string& charset) {
       {"set", ValueFormat::kOrdinal},       {"bit", ValueFormat::kOrdinal},
       {"date", ValueFormat::kTemporal},     {"time", ValueFormat::kTemporal},
       {"datetime", ValueFormat::kTemporal}, {"timestamp", ValueFormat::kTemporal},
-      {"uuid", ValueFormat::kUuid},         {"inet4", ValueFormat::kAddress},
-      {"inet6", ValueFormat::kAddress}};
+      {"uuid", ValueFormat::kUuid}};
   const auto entry = kFormats.find(type);
   return entry != kFormats.end() ? entry->second
          : charset.empty()       ? ValueFormat::kBinary
@@ -100,16 +99,14 @@ class SchemaReader {
         findings_.add_blocker("table {} has the unsupported engine {}", name.to_quoted(), engine);
       } else {
         TDB_ASSIGN(const Row shown, source_.query_row("SHOW CREATE TABLE " + name.to_quoted()));
-        schema_.tables.emplace(name,
-                               Table{.name = name,
-                                     .quoted_name = name.to_quoted(),
-                                     .definition = shown[1],
-                                     .definition_hash = hash_definition(shown[1]),
-                                     .is_innodb = engine == "InnoDB",
-                                     .has_snapshots = engine == "InnoDB" || source_.is_tenantdb(),
-                                     .estimated_bytes = parse_count(row[4]),
-                                     .estimated_row_count = parse_count(row[5]),
-                                     .group = schema_.tables.size()});
+        schema_.tables.emplace(name, Table{.name = name,
+                                           .quoted_name = name.to_quoted(),
+                                           .definition = shown[1],
+                                           .definition_hash = hash_definition(shown[1]),
+                                           .has_snapshots = engine == "InnoDB",
+                                           .estimated_bytes = parse_count(row[4]),
+                                           .estimated_row_count = parse_count(row[5]),
+                                           .group = schema_.tables.size()});
       }
     }
     return {};
@@ -148,7 +145,7 @@ class SchemaReader {
       if (table.columns.empty()) {
         return make_error(ErrorCode::kNotFound, "table {} was dropped", table.quoted_name);
       }
-      TDB_TRY(source_.is_tenantdb() ? Result<void>() : restore_literals(source_, table));
+      TDB_TRY(restore_literals(source_, table));
     }
     return {};
   }
@@ -173,9 +170,8 @@ class SchemaReader {
       } else if (const Table* parent = find_table(row[4], row[5])) {
         groups.union_set(table->group, parent->group);
       } else if (!row[4].empty() && std::ranges::count(databases_, row[4]) == 0) {
-        findings_.add_blocker(
-            "table {} has a foreign key to database {}, which is outside the account",
-            table->quoted_name, quote_identifier(row[4]));
+        findings_.add_blocker("table {} has a foreign key to database {}; add that to --databases",
+                              table->quoted_name, quote_identifier(row[4]));
       }
     }
     for (auto& [name, table] : schema_.tables) {

@@ -28,7 +28,6 @@ enum class ValueFormat : std::uint8_t {
   kOrdinal,
   kTemporal,
   kUuid,
-  kAddress,
   kText,
   kBinary
 };
@@ -51,8 +50,7 @@ struct Table {
   std::string quoted_name;
   std::string definition;
   std::uint64_t definition_hash = 0;  // It does not cover the AUTO_INCREMENT counter.
-  bool is_innodb = false;
-  bool has_snapshots = false;  // In tenantdb, every engine has them.
+  bool has_snapshots = false;         // Its engine is InnoDB.
   std::uint64_t estimated_bytes = 0;
   std::uint64_t estimated_row_count = 0;
   std::vector<Column> columns;

@@ -15,9 +15,6 @@ constexpr std::string_view kRequiredPrivileges[] = {
     "LOCK TABLES",    "PROCESS",          "CREATE USER", "REPLICATION SLAVE",
     "BINLOG MONITOR", "CONNECTION ADMIN", "SET USER",    "SUPER"};
 
-// An export passes every database privilege on.
-constexpr std::string_view kExportPrivileges[] = {"ALL PRIVILEGES", "GRANT OPTION"};
-
 struct RequiredSetting {
   const char* name;
   std::string_view value;
@@ -33,50 +30,37 @@ constexpr RequiredSetting kRequiredSettings[] = {
     {"Slaves_running", "0", "import from the primary, because a replica cannot be fenced"},
 };
 
-Result<void> check_version(Connection& server) {
-  if (mariadb_connection(server.get_handle()) == 0 || server.is_tenantdb() ||
-      mysql_get_server_version(server.get_handle()) < kMinimumVersion) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the other server must be MariaDB 10.6 or later: version={}",
-                      mysql_get_server_info(server.get_handle()));
-  }
-  return {};
-}
-
-Result<void> check_privileges(Connection& server, std::span<const std::string_view> required) {
+Result<void> check_privileges(Connection& source) {
   // Unlike information_schema, this statement includes the privileges of the default role.
-  TDB_ASSIGN(const auto grants, server.query_rows("SHOW GRANTS"));
+  TDB_ASSIGN(const auto grants, source.query_rows("SHOW GRANTS"));
   std::string held;
   for (const Row& row : grants) {
     if (const std::size_t end = row[0].find(" ON *.* TO "); end != std::string::npos) {
       held += ',' + row[0].substr(0, end).substr(std::string_view("GRANT").size()) + ',';
-      held += row[0].find(" WITH GRANT OPTION", end) != std::string::npos ? " GRANT OPTION," : "";
     }
   }
-  const auto is_listed = [&held](std::string_view name) {
+  const auto is_held = [&held](std::string_view name) {
     return held.find(fmt::format(", {},", name)) != std::string::npos;
   };
   std::vector<std::string_view> missing;
-  std::ranges::remove_copy_if(required, std::back_inserter(missing), [&](std::string_view name) {
-    return is_listed(name) || (name != "GRANT OPTION" && is_listed("ALL PRIVILEGES"));
-  });
-  if (missing.empty()) {
+  std::ranges::remove_copy_if(kRequiredPrivileges, std::back_inserter(missing), is_held);
+  if (missing.empty() || is_held("ALL PRIVILEGES")) {
     return {};
   }
-  return make_error(ErrorCode::kPermissionDenied, "the MariaDB login needs GRANT {} ON *.*",
+  return make_error(ErrorCode::kPermissionDenied, "the source login needs GRANT {} ON *.*",
                     fmt::join(missing, ", "));
 }
 
 }  // namespace
 
-Result<void> check_export_destination(Connection& destination) {
-  TDB_TRY(check_version(destination));
-  return check_privileges(destination, kExportPrivileges);
-}
-
 Result<Findings> check_server(Connection& source) {
-  TDB_TRY(check_version(source));
-  TDB_TRY(check_privileges(source, kRequiredPrivileges));
+  if (mariadb_connection(source.get_handle()) == 0 ||
+      mysql_get_server_version(source.get_handle()) < kMinimumVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the source must be MariaDB 10.6 or later: version={}",
+                      mysql_get_server_info(source.get_handle()));
+  }
+  TDB_TRY(check_privileges(source));
   TDB_ASSIGN(const auto rows,
              source.query_rows("SHOW GLOBAL VARIABLES; SHOW GLOBAL STATUS LIKE 'Slaves_running'"));
   std::map<std::string, std::string> settings;

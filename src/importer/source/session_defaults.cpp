@@ -53,8 +53,6 @@ std::set<std::int64_t> list_transition_times(const std::vector<absl::TimeZone>& 
   return times;
 }
 
-}  // namespace
-
 // system_time_zone is only an abbreviation such as CET, which zones with other rules share.
 Result<std::string> identify_system_time_zone(Connection& source) {
   const std::vector<absl::TimeZone> zones = load_time_zones();
@@ -78,8 +76,9 @@ Result<std::string> identify_system_time_zone(Connection& source) {
                     "zone; name it with --system-time-zone");
 }
 
-Result<std::vector<std::string>> read_default_variables(Connection& source,
-                                                        const std::string& system_time_zone) {
+}  // namespace
+
+Result<std::string> read_session_defaults(Connection& source, const std::string& system_time_zone) {
   TDB_ASSIGN(Row values,
              source.query_row(fmt::format("SELECT @@global.time_zone, @@global.{}, @@global.{}",
                                           fmt::join(kTextVariables, ", @@global."),
@@ -89,19 +88,14 @@ Result<std::vector<std::string>> read_default_variables(Connection& source,
     TDB_ASSIGN(*value, system_time_zone.empty() ? identify_system_time_zone(source)
                                                 : Result<std::string>(system_time_zone));
   }
-  std::vector<std::string> assignments{"time_zone = " + sql::quote_string(*value++)};
+  std::string statement = "SET GLOBAL time_zone = " + sql::quote_string(*value++);
   for (const std::string_view name : kTextVariables) {
-    assignments.push_back(fmt::format("{} = {}", name, sql::quote_string(*value++)));
+    statement += fmt::format(", GLOBAL {} = {}", name, sql::quote_string(*value++));
   }
   for (const std::string_view name : kNumberVariables) {
-    assignments.push_back(fmt::format("{} = {}", name, *value++));
+    statement += fmt::format(", GLOBAL {} = {}", name, *value++);
   }
-  return assignments;
-}
-
-Result<std::string> read_session_defaults(Connection& source, const std::string& system_time_zone) {
-  TDB_ASSIGN(const auto assignments, read_default_variables(source, system_time_zone));
-  return fmt::format("SET GLOBAL {}", fmt::join(assignments, ", GLOBAL "));
+  return statement;
 }
 
 }  // namespace tenantdb::importer

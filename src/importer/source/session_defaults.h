@@ -10,10 +10,5 @@ namespace tenantdb::importer {
 // If the source uses its machine's time zone, that zone is `system_time_zone`, or if that is empty
 // one with the same offsets; kInvalidArgument if there is none.
 Result<std::string> read_session_defaults(Connection& source, const std::string& system_time_zone);
-// The same variables, each as `name = literal`.
-Result<std::vector<std::string>> read_default_variables(Connection& source,
-                                                        const std::string& system_time_zone);
-// Returns SYSTEM for UTC.
-Result<std::string> identify_system_time_zone(Connection& source);
 
 }  // namespace tenantdb::importer

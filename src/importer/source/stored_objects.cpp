@@ -38,7 +38,8 @@ void replace_part(std::string& text, std::string_view part, std::string_view rep
   text.replace(part.data() - text.data(), part.size(), replacement);
 }
 
-void assign_definer(StoredObject& object, const DefinerMapping& definers, Findings& findings) {
+void assign_definer(StoredObject& object, const std::set<std::string>& imported_logins,
+                    Findings& findings) {
   sql::Lexer lexer = skip_past(object.definition, "DEFINER");
   if (!lexer.read_token().matches("=")) {
     return;
@@ -54,15 +55,14 @@ void assign_definer(StoredObject& object, const DefinerMapping& definers, Findin
     object.source_definer +=
         '@' + sql::quote_identifier(sql::decode_token(next, kHeaderDialect, arena));
   }
-  if (definers.kept_names.contains(name)) {
+  if (imported_logins.contains(name)) {
     object.destination_definer = object.source_definer;
     return;
   }
-  object.destination_definer = definers.replacement;
+  object.destination_definer = "CURRENT_USER";
   replace_part(object.definition, definer, object.destination_definer);
-  const std::string warning =
-      fmt::format("the main login replaces the definer {}, which is not among the account's logins",
-                  object.source_definer);
+  const std::string warning = fmt::format(
+      "the main login replaces the definer {}, which is not imported", object.source_definer);
   if (std::ranges::count(findings.warnings, warning) == 0) {
     findings.warnings.push_back(warning);
   }
@@ -88,8 +88,8 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
   object.definition = row.at(index);
   object.sql_mode = is_view ? "" : row[1];
   // The account's default zone stands for the source's system zone; see read_session_defaults().
-  const bool has_system_zone = is_event && row[2] == "SYSTEM" && !source.is_tenantdb();
-  object.time_zone = is_event && !has_system_zone ? row[2] : "";
+  const bool has_system_zone = is_event && row[2] == "SYSTEM";
+  const std::string zone = is_event && !has_system_zone ? quote_string(row[2]) : "DEFAULT";
   if (has_system_zone) {
     TDB_ASSIGN(const Row global_zone, source.query_row("SELECT @@global.time_zone"));
     if (global_zone.at(0) != "SYSTEM") {
@@ -99,8 +99,10 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
           object.name.to_quoted());
     }
   }
-  object.client_charset = row.at(index + 1);
-  object.connection_collation = row.at(index + 2);
+  object.settings = fmt::format(
+      "SET sql_mode = {}, time_zone = {}, character_set_client = {}, collation_connection = {}",
+      quote_string(object.sql_mode), zone, quote_string(row.at(index + 1)),
+      quote_string(row.at(index + 2)));
   if (is_event) {
     const sql::Token status = skip_past(object.definition, "PRESERVE").read_token();
     object.is_enabled_event = status.matches("ENABLE");
@@ -112,19 +114,6 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
 }
 
 }  // namespace
-
-std::string StoredObject::format_settings() const {
-  return fmt::format(
-      "SET sql_mode = {}, time_zone = {}, character_set_client = {}, collation_connection = {}",
-      quote_string(sql_mode), time_zone.empty() ? "DEFAULT" : quote_string(time_zone),
-      quote_string(client_charset), quote_string(connection_collation));
-}
-
-std::string format_event_change(const std::string& definer, const StoredObject& event,
-                                std::string_view status) {
-  return fmt::format("SET sql_mode = {}; ALTER DEFINER = {} EVENT {} {}",
-                     sql::quote_string(event.sql_mode), definer, event.name.to_quoted(), status);
-}
 
 Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
                                                       std::span<const std::string> databases) {
@@ -138,7 +127,7 @@ Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
 
 Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                                                       std::span<const std::string> databases,
-                                                      const DefinerMapping& definers,
+                                                      const std::set<std::string>& imported_logins,
                                                       Findings& findings) {
   TDB_ASSIGN(std::vector<StoredObject> listed, list_stored_objects(source, databases));
   std::vector<StoredObject> objects;
@@ -151,13 +140,13 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
     if (object.kind == "VIEW") {
       TDB_ASSIGN(const bool is_valid, is_valid_view(source, object.name));
       if (!is_valid) {
-        findings.add_warning("view {} is invalid at the source, and is left out",
+        findings.add_warning("view {} is invalid at the source, and is not imported",
                              object.name.to_quoted());
         continue;
       }
     }
     TDB_TRY(read_definition(source, object, findings));
-    assign_definer(object, definers, findings);
+    assign_definer(object, imported_logins, findings);
     objects.push_back(std::move(object));
   }
   for (const std::string& database : fenced_databases) {

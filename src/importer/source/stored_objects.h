@@ -18,31 +18,17 @@ struct StoredObject {
   std::string kind;  // As in DROP statements.
   ObjectName name;
   std::string sql_mode;
-  std::string time_zone;  // Of an event, unless that is the default.
-  std::string client_charset;
-  std::string connection_collation;
+  std::string settings;    // The SET statement for the session that creates it.
   std::string definition;  // It creates an event disabled.
   // Quoted. They differ if the definer is not imported, and so becomes the main login.
   std::string source_definer;
   std::string destination_definer;
   bool is_enabled_event = false;
 
-  // The SET statement for the session that creates it.
-  std::string format_settings() const;
   bool is_fence_trigger() const {
     return kind == "TRIGGER" && name.name.starts_with(kFenceTriggerPrefix);
   }
 };
-
-// The logins that move with the objects, and the quoted definer that replaces any other.
-struct DefinerMapping {
-  const std::set<std::string>& kept_names;
-  std::string replacement = "CURRENT_USER";
-};
-
-// Sets the session's sql_mode, which ALTER EVENT stores in the event.
-std::string format_event_change(const std::string& definer, const StoredObject& event,
-                                std::string_view status);
 
 // Returns only kinds and names, with triggers in firing order. It works on either side.
 Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
@@ -51,7 +37,7 @@ Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
 // Fails with kNotFound if concurrent DDL removes an object.
 Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                                                       std::span<const std::string> databases,
-                                                      const DefinerMapping& definers,
+                                                      const std::set<std::string>& imported_logins,
                                                       Findings& findings);
 
 }  // namespace tenantdb::importer

@@ -82,7 +82,7 @@ Result<Admission> admit_session(KillTable& kills, AccountId account,
   if (order == KillOrder::kConnection) {
     return Admission::kSessionKilled;
   }
-  TDB_ASSIGN(const bool is_suspended, sql::is_account_suspended(transactions, subject.login_name));
+  TDB_ASSIGN(const bool is_suspended, sql::is_account_suspended(transactions));
   if (is_suspended) {
     return Admission::kAccountSuspended;
   }

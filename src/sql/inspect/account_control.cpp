@@ -8,34 +8,23 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr txn::Space kSystemSpace{kSystemDatabase, txn::kCatalogSpace};
-// Present while the account is suspended. Its value is the name of the exempt login, or empty.
+// Present, with an empty value, while the account is suspended.
 constexpr std::string_view kSuspensionKey = "s";
 
-std::optional<std::string> read_suspension(txn::Transaction& transaction, txn::LockMode lock) {
+bool has_suspension_key(txn::Transaction& transaction, txn::LockMode lock) {
   std::string buffer;
-  return std::optional<std::string>(
-      get_or_throw(transaction.get(kSystemSpace, kSuspensionKey, buffer, {.lock = lock})));
-}
-
-void replace_suspension(txn::Transaction& transaction, const std::optional<std::string>& before,
-                        txn::Transaction::OptionalValue after) {
-  if (before != after) {
-    get_or_throw(transaction.write(kSystemSpace, kSuspensionKey, before, after));
-  }
+  return get_or_throw(transaction.get(kSystemSpace, kSuspensionKey, buffer, {.lock = lock}))
+      .has_value();
 }
 
 }  // namespace
 
-Result<bool> is_account_suspended(txn::TransactionManager& transactions,
-                                  std::string_view login_name) {
-  using Suspension = std::optional<std::string>;
+Result<bool> is_account_suspended(txn::TransactionManager& transactions) {
   const auto load_state = [](txn::Transaction& transaction) {
-    return std::make_shared<const Suspension>(read_suspension(transaction, txn::LockMode::kNone));
+    return std::make_shared<const bool>(has_suspension_key(transaction, txn::LockMode::kNone));
   };
   return catch_errors([&] {
-    const auto catalog = CatalogCache::get_current(transactions);
-    const Suspension& suspension = *catalog->find_entry<Suspension>(kSuspensionKey, load_state);
-    return suspension && (login_name.empty() || *suspension != login_name);
+    return *CatalogCache::get_current(transactions)->find_entry<bool>(kSuspensionKey, load_state);
   });
 }
 
@@ -51,28 +40,12 @@ Result<void> set_account_suspended(txn::TransactionManager& transactions, bool i
   return run_system_transaction(
       transactions, is_suspended ? "SUSPEND ACCOUNT" : "RESUME ACCOUNT",
       [is_suspended](txn::Transaction& transaction) {
-        const auto before = read_suspension(transaction, txn::LockMode::kExclusive);
-        if (!is_suspended && !before.value_or("").empty()) {
-          get_or_throw(Result<void>(Error{ErrorCode::kFailedPrecondition,
-                                          "an export has suspended the account, and another server "
-                                          "may take its writes; repeat that command"}));
-        }
-        if (!before || !is_suspended) {
-          replace_suspension(transaction, before,
-                             is_suspended ? txn::Transaction::OptionalValue("") : std::nullopt);
+        if (has_suspension_key(transaction, txn::LockMode::kExclusive) != is_suspended) {
+          get_or_throw(is_suspended
+                           ? transaction.put(kSystemSpace, kSuspensionKey, std::nullopt, "")
+                           : transaction.erase(kSystemSpace, kSuspensionKey, ""));
         }
       });
-}
-
-void set_export_fence(txn::Transaction& transaction, std::string_view exempt_login,
-                      bool is_fenced) {
-  const auto before = read_suspension(transaction, txn::LockMode::kExclusive);
-  if (before != "") {
-    replace_suspension(transaction, before, is_fenced ? std::optional(exempt_login) : std::nullopt);
-  } else if (is_fenced) {
-    get_or_throw(Result<void>(
-        Error{ErrorCode::kFailedPrecondition, "the account is suspended; run `account resume`"}));
-  }
 }
 
 Result<void> set_login_password(txn::TransactionManager& transactions, std::string_view login_name,

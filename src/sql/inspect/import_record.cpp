@@ -1,7 +1,6 @@
 #include "sql/inspect/import_record.h"
 
 #include "sql/access/logins.h"
-#include "sql/inspect/account_control.h"
 #include "sql/inspect/system_transaction.h"
 
 namespace tenantdb::sql {
@@ -19,21 +18,6 @@ void set_access(txn::Transaction& transaction, std::string_view login_name,
     login.credentials.requires_tls = access.requires_tls;
   }
   store.put_logins(login_name, logins);
-}
-
-void set_export_access(txn::Transaction& transaction, const ExportAccess& access) {
-  if (access.password_hash) {
-    std::vector<Login> logins;
-    if (!access.password_hash->empty()) {
-      logins.push_back({.name = access.login_name,
-                        .credentials = {parse_password_hash(*access.password_hash)},
-                        .account_privileges = kAccountPrivileges});
-    }
-    LoginStore(transaction, txn::LockMode::kExclusive).put_logins(access.login_name, logins);
-  }
-  if (access.is_fenced) {
-    set_export_fence(transaction, access.login_name, *access.is_fenced);
-  }
 }
 
 }  // namespace
@@ -61,8 +45,7 @@ Result<std::string> read_import_record(const engine::Snapshot& snapshot) {
 Result<void> replace_import_record(txn::TransactionManager& transactions,
                                    std::string_view main_login_name, std::string_view expected,
                                    std::string_view record,
-                                   const std::optional<MainLoginAccess>& access,
-                                   const ExportAccess& export_access) {
+                                   const std::optional<MainLoginAccess>& access) {
   return run_system_transaction(transactions, "IMPORT ACCOUNT", [&](txn::Transaction& transaction) {
     std::string buffer;
     const auto stored = get_or_throw(
@@ -74,7 +57,6 @@ Result<void> replace_import_record(txn::TransactionManager& transactions,
     if (access) {
       set_access(transaction, main_login_name, *access);
     }
-    set_export_access(transaction, export_access);
   });
 }
 

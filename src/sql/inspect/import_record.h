@@ -15,13 +15,6 @@ struct MainLoginAccess {
   bool requires_tls = false;
 };
 
-// The login with which an export reads the account.
-struct ExportAccess {
-  std::string login_name;
-  std::optional<std::string> password_hash;  // If set, it creates the login, or if empty drops it.
-  std::optional<bool> is_fenced;             // See set_export_fence().
-};
-
 Result<MainLoginAccess> read_main_login_access(txn::TransactionManager& transactions);
 
 // Empty if the account has none.
@@ -30,7 +23,6 @@ Result<std::string> read_import_record(const engine::Snapshot& snapshot);
 Result<void> replace_import_record(txn::TransactionManager& transactions,
                                    std::string_view main_login_name, std::string_view expected,
                                    std::string_view record,
-                                   const std::optional<MainLoginAccess>& access,
-                                   const ExportAccess& export_access);
+                                   const std::optional<MainLoginAccess>& access);
 
 }  // namespace tenantdb::sql
