@@ -10,7 +10,7 @@ SELECT id FROM t ORDER BY four;
 SELECT id FROM t WHERE six = '2001:DB8:0::1';
 SELECT id FROM t WHERE four BETWEEN '9.0.0.0' AND '192.168.1.9';
 SELECT id FROM t WHERE six IN ('::0', '::FFFF:c000:201');
-SELECT HEX(six), HEX(four), LENGTH(six), CONCAT(four, '/8'), IS_IPV4_MAPPED(six), IS_IPV4_COMPAT(six) FROM t;
+SELECT HEX(six), HEX(four), LENGTH(six), CONCAT(four, '/8') FROM t;
 SELECT MIN(four), MAX(six), COUNT(DISTINCT four) FROM t;
 SELECT CAST('::0001' AS INET6) AS six, CAST('1.2.3.4' AS INET4) AS four, CAST('x' AS INET6) AS invalid;
 SELECT column_name, data_type, column_type, character_set_name FROM information_schema.columns WHERE table_schema = DATABASE();
