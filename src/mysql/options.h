@@ -33,8 +33,6 @@ struct ServerOptions {
   std::shared_ptr<net::TlsContext> tls_context;
   // Refuses logins without TLS, except on Unix sockets.
   bool require_tls = false;
-  // The senders whose PROXY headers are accepted; see net::check_network().
-  std::vector<std::string> proxy_protocol_networks;
   // That in which clients' login names are looked up; see sql/access/login_namespace.h.
   std::string login_namespace;
 

@@ -54,8 +54,6 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                     "The PEM certificate chain that enables TLS for MySQL clients.");
   settings.add_path("sql.private_key", configuration.sql_tls.private_key,
                     "The PEM private key of `certificate`.");
-  settings.add_networks("sql.proxy_protocol_networks", options.proxy_protocol_networks,
-                        "The networks of load balancers whose PROXY headers name the client.");
   settings.add_flag("sql.require_tls", options.require_tls,
                     "Whether to refuse logins without TLS, except on the Unix socket.");
   settings.add_text(

@@ -11,7 +11,6 @@
 
 #include "base/file_system.h"
 #include "net/network.h"
-#include "net/proxy_protocol.h"
 #include "server/units.h"
 
 namespace tenantdb::server {
@@ -197,19 +196,6 @@ void Settings::add_address(std::string name, std::string& target, std::string de
         return text.empty() ? Result<void>() : check_address(text);
       },
       std::move(description));
-}
-
-void Settings::add_networks(std::string name, std::vector<std::string>& target,
-                            std::string description) {
-  settings_.push_back({std::move(name), std::move(description), [&target] { return target; },
-                       [&target](const SettingValue& value) -> Result<void> {
-                         TDB_ASSIGN(target, get_as<std::vector<std::string>>(
-                                                value, "a list such as [\"10.0.0.0/24\"]"));
-                         for (const std::string& network : target) {
-                           TDB_TRY(net::check_network(network));
-                         }
-                         return {};
-                       }});
 }
 
 void Settings::add_addresses(std::string name, std::vector<std::string>& target,

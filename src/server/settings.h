@@ -34,7 +34,6 @@ class Settings {
   // `target` gets "file:PATH" as an absolute URL, and `text_target` gets it as it is written.
   void add_url(std::string name, std::string& target, std::string& text_target,
                std::string description);
-  void add_networks(std::string name, std::vector<std::string>& target, std::string description);
   // An address, or "" for none.
   void add_address(std::string name, std::string& target, std::string description);
   void add_addresses(std::string name, std::vector<std::string>& target, std::string description);

@@ -59,8 +59,6 @@ Result<std::string_view> Authenticator::exchange_greeting(TimePoint deadline) {
   const bool offers_tls = context_.options.tls_context != nullptr;
   write_greeting(channel_.get_writer(),
                  {sql::kServerVersion, get_connection_id(), get_challenge(), offers_tls});
-  TDB_TRY(channel_.flush());
-  TDB_TRY(channel_.read_proxy_header(deadline));
   TDB_ASSIGN(const std::string_view payload, read_next_packet(deadline));
   if (!offers_tls || !is_tls_request(payload)) {
     return payload;

@@ -4,7 +4,6 @@
 #include "base/task.h"
 #include "mysql/protocol/compressed_stream.h"
 #include "mysql/protocol/constants.h"
-#include "net/proxy_protocol.h"
 #include "net/tls.h"
 
 namespace tenantdb::mysql {
@@ -18,48 +17,12 @@ ClientChannel::ClientChannel(const Context& context, net::Stream& socket)
   if (is_unix_socket_) {
     client_host_ = "localhost";
   } else if (auto parts = net::split_address(address)) {
-    set_client_host(std::move(parts->host));
-  }
-}
-
-void ClientChannel::set_client_host(std::string host) {
-  client_host_ = std::move(host);
-  // A dual-stack listener shows an IPv4 client with an IPv6 address.
-  constexpr std::string_view kMappedPrefix = "::ffff:";
-  if (client_host_.starts_with(kMappedPrefix) && client_host_.find('.') != std::string::npos) {
-    client_host_.erase(0, kMappedPrefix.size());
-  }
-}
-
-Result<void> ClientChannel::read_proxy_header(TimePoint deadline) {
-  TDB_TRY(reader_.fill_buffer(kFrameHeaderBytes, deadline));
-  if (!net::starts_with_proxy_header(reader_.get_buffered_bytes())) [[likely]]
-    return {};
-  const auto refuse_header = [this](ErrorNumber number,
-                                    const std::string& message) -> Result<void> {
-    get_writer().set_sequence_id(get_writer().get_sequence_id() + 1);  // The login packet follows.
-    write_error(get_writer(), number, message);
-    TDB_TRY(flush());
-    return Error{ErrorCode::kPermissionDenied, message};
-  };
-  if (!net::is_in_networks(client_host_, context_.options.proxy_protocol_networks)) {
-    return refuse_header(kHostNotAllowed,
-                         fmt::format("Proxy header is not accepted from {}", client_host_));
-  }
-  while (true) {
-    const std::string_view bytes = reader_.get_buffered_bytes();
-    auto header = net::parse_proxy_header(bytes);
-    if (!header) return refuse_header(kBadHandshake, "Bad handshake: " + header.error().message);
-    if (header->byte_count > bytes.size()) {
-      TDB_TRY(reader_.fill_buffer(header->byte_count, deadline));
-      continue;
+    client_host_ = std::move(parts->host);
+    // A dual-stack listener shows an IPv4 client with an IPv6 address.
+    constexpr std::string_view kMappedPrefix = "::ffff:";
+    if (client_host_.starts_with(kMappedPrefix) && client_host_.find('.') != std::string::npos) {
+      client_host_.erase(0, kMappedPrefix.size());
     }
-    reader_.consume_bytes(header->byte_count);
-    if (!header->client_host.empty()) {
-      set_client_host(std::move(header->client_host));
-      is_unix_socket_ = false;
-    }
-    return {};
   }
 }
 

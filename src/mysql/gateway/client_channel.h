@@ -37,10 +37,6 @@ class ClientChannel final : public ReplyChannel {
                                                SpooledFile& large_file);
   Result<void> flush() override;
 
-  // Consumes a header of the PROXY protocol, if one is next, and adopts its client's address. For
-  // an invalid one, or one from another network than those configured, it also sends the error
-  // packet.
-  Result<void> read_proxy_header(TimePoint deadline);
   // Requires: nothing is left to flush.
   void start_compression();
   bool uses_compression() const { return compressed_stream_ != nullptr; }
@@ -55,7 +51,6 @@ class ClientChannel final : public ReplyChannel {
   const std::string& get_client_host() const { return client_host_; }
 
  private:
-  void set_client_host(std::string host);
   net::Stream& get_outermost_stream() const {
     return uses_compression() ? *compressed_stream_ : uses_tls() ? *tls_stream_ : socket_;
   }

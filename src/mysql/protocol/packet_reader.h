@@ -48,16 +48,14 @@ class PacketReader {
   std::string_view get_buffered_bytes() const { return {buffer_.data() + begin_, end_ - begin_}; }
   // Continues on `stream`, discarding the buffered bytes.
   void switch_stream(net::Stream& stream);
-
   // A compressed connection numbers its compressed frames instead.
   void ignore_sequence_ids() { checks_sequence_ids_ = false; }
-  // Waits until get_buffered_bytes() has `byte_count` bytes, which must be at most 16 KiB.
-  Result<void> fill_buffer(std::size_t byte_count, TimePoint deadline);
-  std::string_view consume_bytes(std::size_t byte_count);
 
  private:
   Result<std::size_t> read_some(std::span<char> buffer, TimePoint deadline);
-
+  // Requires: `byte_count` <= buffer_.size().
+  Result<void> fill_buffer(std::size_t byte_count, TimePoint deadline);
+  std::string_view consume_bytes(std::size_t byte_count);
   Result<void> read_frame_header(TimePoint deadline);
   Result<void> append_frame_payload(TimePoint deadline);
 

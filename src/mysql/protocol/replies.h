@@ -30,7 +30,6 @@ inline constexpr ErrorNumber kBadHandshake{1043, "08S01"};
 inline constexpr ErrorNumber kAccessDenied{1045, "28000"};
 inline constexpr ErrorNumber kUnknownCommand{1047, "08S01"};
 inline constexpr ErrorNumber kAccountUnavailable{1053, "08S01"};
-inline constexpr ErrorNumber kHostNotAllowed{1130, "HY000"};
 inline constexpr ErrorNumber kPacketTooLarge{1153, "08S01"};
 inline constexpr ErrorNumber kPacketsOutOfOrder{1156, "08S01"};
 inline constexpr ErrorNumber kTooManyAccountConnections{1203, "42000"};
