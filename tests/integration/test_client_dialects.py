@@ -1,27 +1,20 @@
 """Clients with unusual addresses, capabilities, character sets and modes."""
 
-import random
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import query_rows, query_value, wait_until
+from harness.raw_client import RawClient, get_error_code
 from harness.sql import get_error_number, open_connection
-from harness.tenant import Tenant
+
+COMPRESS = 1 << 5
 
 
-def test_compressed_connection_survives_a_move(account):
-    tenant = Tenant.create_in_account(account)
-    long_text = random.Random(1).randbytes(9 << 20).hex()
-    command = [*tenant.make_command("mariadb"), "--compress", "--max-allowed-packet=64M", "-nN"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                          text=True) as client:
-        for text in ["short", long_text, "a" * 100_000]:
-            print(f"SELECT '{text}';", file=client.stdin, flush=True)
-            is_echoed = client.stdout.readline() == text + "\n"
-            assert is_echoed
-            tenant.move()
+def test_login_that_requests_compression_gets_an_error_that_names_it(account):
+    with RawClient(account.cluster.servers[0].sql_port, COMPRESS) as client:
+        reply = client.log_in(account.name, account.password)
+    assert get_error_code(reply) == 1235 and b"compression" in reply
 
 
 def test_dual_stack_listener_matches_ipv4_hosts(make_cluster):

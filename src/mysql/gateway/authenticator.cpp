@@ -29,13 +29,7 @@ std::unique_ptr<RoutedSession> Authenticator::perform_handshake() {
   if (context_.options.require_tls && !channel_.is_private()) {
     return refuse_login(kTlsRequired, "Connections using insecure transport are prohibited");
   }
-  std::unique_ptr<RoutedSession> session =
-      authenticate(parse_handshake_response(*payload), deadline);
-  if (session != nullptr && login_.requests_compression) {
-    if (!channel_.flush()) return nullptr;
-    channel_.start_compression();
-  }
-  return session;
+  return authenticate(parse_handshake_response(*payload), deadline);
 }
 
 std::unique_ptr<RoutedSession> Authenticator::change_user(std::string_view arguments) {
@@ -72,7 +66,12 @@ std::unique_ptr<RoutedSession> Authenticator::authenticate(Result<LoginPacket> l
   if (!login) {
     return refuse_login(kBadHandshake, "Bad handshake: " + login.error().message);
   }
-
+  // PHP's mysqlnd would compress its commands although the greeting does not offer that.
+  if (login->requests_compression) {
+    return refuse_login(
+        kNotSupported,
+        "Protocol compression is not supported; connect without the client's compression option");
+  }
   login_ = std::move(*login);
   // The owner enforces REQUIRE SSL by this flag, so it must not be the client's claim.
   login_.capabilities &= ~kClientSsl;

@@ -2,7 +2,6 @@
 
 #include "base/resources/session_meter.h"
 #include "base/task.h"
-#include "mysql/protocol/compressed_stream.h"
 #include "mysql/protocol/constants.h"
 #include "net/tls.h"
 
@@ -24,12 +23,6 @@ ClientChannel::ClientChannel(const Context& context, net::Stream& socket)
       client_host_.erase(0, kMappedPrefix.size());
     }
   }
-}
-
-void ClientChannel::start_compression() {
-  compressed_stream_ = make_compressed_stream(get_outermost_stream(), reader_.get_buffered_bytes());
-  reader_.switch_stream(*compressed_stream_);
-  reader_.ignore_sequence_ids();
 }
 
 Result<std::string_view> ClientChannel::read_packet(std::uint8_t sequence_id, std::size_t max_bytes,
@@ -123,7 +116,7 @@ Result<void> ClientChannel::flush() {
   if (writer.get_bytes().empty()) {
     return {};
   }
-  net::Stream& stream = get_outermost_stream();
+  net::Stream& stream = tls_stream_ != nullptr ? *tls_stream_ : socket_;
   // The timeout applies to each piece, so that it does not limit the time for a large row.
   constexpr std::size_t kPieceBytes = 2 * kFlushThresholdBytes;
   const std::string_view bytes = writer.get_bytes();

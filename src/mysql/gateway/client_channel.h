@@ -37,9 +37,6 @@ class ClientChannel final : public ReplyChannel {
                                                SpooledFile& large_file);
   Result<void> flush() override;
 
-  // Requires: nothing is left to flush.
-  void start_compression();
-  bool uses_compression() const { return compressed_stream_ != nullptr; }
   // Requires: the server has a TLS context.
   void start_tls();
   // Whether nobody else can read the traffic.
@@ -51,9 +48,6 @@ class ClientChannel final : public ReplyChannel {
   const std::string& get_client_host() const { return client_host_; }
 
  private:
-  net::Stream& get_outermost_stream() const {
-    return uses_compression() ? *compressed_stream_ : uses_tls() ? *tls_stream_ : socket_;
-  }
   Result<void> reserve_command(std::size_t byte_count, BufferReservation& reservation);
   // Discards the packet that the reader has refused, and answers it.
   Error refuse_packet(ErrorNumber number, std::string message, TimePoint deadline);
@@ -63,7 +57,6 @@ class ClientChannel final : public ReplyChannel {
   std::string client_host_;
   bool is_unix_socket_ = false;
   std::unique_ptr<net::Stream> tls_stream_;
-  std::unique_ptr<net::Stream> compressed_stream_;
   PacketReader reader_;
 };
 

@@ -49,8 +49,7 @@ void decode_user_name(LoginPacket& login) {
 }  // namespace
 
 void write_greeting(PacketWriter& writer, const Greeting& greeting) {
-  const std::uint32_t capabilities =
-      kServerCapabilities | kClientCompress | (greeting.offers_tls ? kClientSsl : 0U);
+  const std::uint32_t capabilities = kServerCapabilities | (greeting.offers_tls ? kClientSsl : 0U);
   std::string& output = writer.begin_packet();
   output.push_back(kProtocolVersion);
   // MariaDB's prefix, which its clients remove. It keeps old clients from reading "10." as "1.".

@@ -124,12 +124,12 @@ std::string_view PacketReader::consume_bytes(std::size_t byte_count) {
 Result<void> PacketReader::read_frame_header(TimePoint deadline) {
   TDB_TRY(fill_buffer(kFrameHeaderBytes, deadline));
   const auto header = load_fixed<std::uint32_t>(consume_bytes(kFrameHeaderBytes).data());
-  if (header >> 24 != sequence_id_ && checks_sequence_ids_) {
+  if (header >> 24 != sequence_id_) {
     return make_error(ErrorCode::kInvalidArgument,
                       "packets out of order: expected_sequence_id={} actual_sequence_id={}",
                       sequence_id_, header >> 24);
   }
-  sequence_id_ = (header >> 24) + 1;
+  ++sequence_id_;
   frame_bytes_ = header & kMaxFramePayloadBytes;
   return {};
 }

@@ -48,8 +48,6 @@ class PacketReader {
   std::string_view get_buffered_bytes() const { return {buffer_.data() + begin_, end_ - begin_}; }
   // Continues on `stream`, discarding the buffered bytes.
   void switch_stream(net::Stream& stream);
-  // A compressed connection numbers its compressed frames instead.
-  void ignore_sequence_ids() { checks_sequence_ids_ = false; }
 
  private:
   Result<std::size_t> read_some(std::span<char> buffer, TimePoint deadline);
@@ -63,7 +61,6 @@ class PacketReader {
   net::Stream* stream_;
   const Duration read_timeout_;
   std::uint8_t sequence_id_ = 0;
-  bool checks_sequence_ids_ = true;
   std::size_t frame_bytes_ = 0;  // Of the last frame whose header was read.
   std::string large_payload_;
   std::size_t begin_ = 0;
