@@ -88,6 +88,8 @@ struct Request {
   sql::PreparedStatement* statement = nullptr;
   // See sql::ProcessInfo. For kResume, that of the statement which waits for it.
   std::uint64_t statement_number = 0;
+  // For kQuery: the statement of the same command whose text precedes `text`, or 0.
+  std::uint64_t previous_statement_number = 0;
 
   // The gateway confirms this ticket's feeds in parallel, if it is not 0; see ConfirmedReply.
   txn::TicketId ticket_id{};

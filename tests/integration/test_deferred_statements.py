@@ -3,6 +3,7 @@
 from typing import Any, Callable
 
 import pytest
+from pymysql.constants import CLIENT
 
 from harness import Account, Cluster, query_rows, query_value
 from harness.shop import create_shop, kill_owner, open_session, wait_for_standby
@@ -94,3 +95,25 @@ def test_result_of_set_depends_on_the_session(shop: Account) -> None:
     kill_owner(shop)
     assert query_rows(connection, "SELECT @@time_zone, @@character_set_client") == [
         ("+01:00", "ascii")]
+
+
+@pytest.mark.parametrize("last_statement", ["BEGIN", "SET NAMES utf8mb4"])
+def test_query_after_a_deferred_last_statement_runs(shop: Account, last_statement: str) -> None:
+    """The query has the same offset in the gateway's buffer as the deferred statement had."""
+    shop.execute("CREATE TABLE shop.queries (byte_offset INT)")
+    open_session(shop, last_statement).close()
+    offsets = range(9, 37, 9)  # Multiples of the size of COM_STMT_CLOSE.
+    for offset in offsets:
+        connection: Any = shop.connect("shop", server="g0", client_flag=CLIENT.MULTI_STATEMENTS)
+        with connection, connection.cursor() as cursor:
+            count = count_deferred(shop)
+            cursor.execute("DO 1".ljust(offset - 1) + ";" + last_statement)
+            assert cursor.nextset() and count_deferred(shop) == count + 1
+            commands = [b"\x19\x63\0\0\0"] * (offset // 9)
+            commands.append(b"\x03INSERT INTO queries VALUES (%d)" % offset)
+            connection._write_bytes(
+                b"".join(len(command).to_bytes(4, "little") + command for command in commands))
+            connection._next_seq_id = 1
+            connection._read_ok_packet()
+            connection.commit()
+    assert shop.execute("SELECT * FROM shop.queries ORDER BY 1") == list(zip(offsets))

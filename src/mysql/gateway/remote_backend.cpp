@@ -155,9 +155,9 @@ Result<void> RemoteBackend::send_file_parts(sql::FileParts& file, TimePoint dead
 
 Result<void> RemoteBackend::send_request(Request request, ReplyChannel& channel,
                                          TimePoint deadline) {
-  const bool continues_query = request.kind == RequestKind::kQuery && !remaining_text_.empty() &&
-                               request.text.data() == remaining_text_.data();
-  remaining_text_ = {};
+  const bool continues_query = request.previous_statement_number != 0 &&
+                               request.previous_statement_number == continuable_statement_number_;
+  continuable_statement_number_ = 0;
   if (request.file_parts != nullptr) [[unlikely]] {
     TDB_TRY(send_file_parts(*request.file_parts, deadline));
   }
@@ -274,8 +274,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
       response.has_sent_rows = has_sent_rows;
       response.trace = reply_.trace;
       if (response.completion == Completion::kHasMoreStatements) {
-        remaining_text_ =
-            request.text.substr(std::min(request.text.size(), response.executed_text_bytes));
+        continuable_statement_number_ = request.statement_number;
       }
       if (reply_.statement && request.statement != nullptr) {
         *request.statement = std::move(*reply_.statement);

@@ -76,7 +76,8 @@ class RemoteBackend final : public Backend {
   std::string deferred_statements_;
   std::shared_ptr<const cluster::ConfirmationTicket> ticket_;
   std::optional<cluster::ParallelConfirmer::Confirmation> confirmation_;  // Of the request.
-  std::string_view remaining_text_;             // Of the last request, which the owner has kept.
+  // Of the last request, if the owner has kept the text after its statement; otherwise 0.
+  std::uint64_t continuable_statement_number_ = 0;
   const Request* pipelined_request_ = nullptr;  // Not sent yet.
   bool is_next_request_sent_ = false;
   std::atomic<std::uint64_t> cancelled_statement_number_ = 0;  // Until the owner has been told.

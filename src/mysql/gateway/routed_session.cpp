@@ -75,6 +75,7 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
       return response;
     }
     request.text.remove_prefix(std::min(request.text.size(), response.executed_text_bytes));
+    request.previous_statement_number = request.statement_number;
     request.data = {};
     request.has_file = false;
     request.file_parts = nullptr;
