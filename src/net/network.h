@@ -30,6 +30,9 @@ class Stream {
   virtual void interrupt_read() = 0;
   // Whether the stream is known to be closed or broken. Never blocks; callable from any task.
   virtual bool is_closed() const = 0;
+  // While this is set, only shut_down() makes is_closed() true, and writes to a peer that has
+  // closed the stream are discarded, up to 1 MiB.
+  virtual void set_tolerates_peer_close(bool /*value*/) {}
   // Whether sent data awaits a retransmission after repeated timeouts. Later data then waits too,
   // for up to as long as the outage has lasted.
   virtual bool is_in_backoff() const { return false; }

@@ -144,7 +144,10 @@ class SocketStream final : public Stream {
 
   void shut_down() override { socket_.shut_down(); }
   void interrupt_read() override { socket_.interrupt_read(); }
-  bool is_closed() const override { return socket_.is_closed(); }
+  bool is_closed() const override {
+    return tolerates_peer_close_ ? socket_.is_shut_down() : socket_.is_closed();
+  }
+  void set_tolerates_peer_close(bool value) override { tolerates_peer_close_ = value; }
   bool is_in_backoff() const override {
     tcp_info state{};
     socklen_t length = sizeof state;
@@ -157,6 +160,8 @@ class SocketStream final : public Stream {
   void set_has_reserved_descriptor(bool value) { has_reserved_descriptor_ = value; }
 
  private:
+  static constexpr std::size_t kMaxDiscardedBytes = std::size_t{1} << 20;
+
   Result<void> send_bytes(std::string_view data, TimePoint deadline) {
     while (!data.empty()) {
       const std::uint64_t edge_count = socket_.get_edge_count(PolledSocket::kWrite);
@@ -167,6 +172,8 @@ class SocketStream final : public Stream {
         return make_closed_error();
       } else if (errno == EAGAIN) {
         TDB_TRY(wait_for_edge(PolledSocket::kWrite, edge_count, deadline));
+      } else if (tolerates_peer_close_ && (discarded_bytes_ += data.size()) <= kMaxDiscardedBytes) {
+        return {};
       } else {
         return make_socket_error("send", get_peer_address());
       }
@@ -192,6 +199,8 @@ class SocketStream final : public Stream {
   const SocketAddress peer_;
   bool is_connecting_ = false;
   bool has_reserved_descriptor_ = false;
+  std::atomic<bool> tolerates_peer_close_ = false;
+  std::size_t discarded_bytes_ = 0;
   std::optional<std::uint64_t> drained_edge_count_;
 };
 

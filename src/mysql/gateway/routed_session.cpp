@@ -1,5 +1,7 @@
 #include "mysql/gateway/routed_session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "base/task.h"
 #include "mysql/gateway/remote_backend.h"
@@ -94,6 +96,9 @@ Response RoutedSession::finish_call(const Request& request, const Response& susp
                              .allows_multiple_statements = suspension.executed_text_bytes != 0,
                              .has_binary_rows = request.kind == RequestKind::kExecute,
                              .statement_number = request.statement_number};
+  // Drivers return with the first result set, and the application may then disconnect.
+  client_.set_tolerates_peer_close(true);
+  const absl::Cleanup end_tolerance = [this] { client_.set_tolerates_peer_close(false); };
   Response response = suspension;
   while (response.completion == Completion::kSuspended) {
     if (client_.is_closed() || (!channel.get_writer().get_bytes().empty() && !channel.flush())) {

@@ -1,0 +1,53 @@
+"""A call runs to its end although its client disconnects after the first result set."""
+
+import pytest
+
+from harness import Account, query_rows, query_value, wait_until
+from harness.shop import create_shop, open_session
+
+
+@pytest.fixture
+def shop(make_cluster):
+    return create_shop(make_cluster(gateway_count=1))
+
+
+def start_and_disconnect(shop: Account, member: str, body: str) -> int:
+    """Returns the connection's id. The body runs once the lock `gate` is free."""
+    shop.execute(f"""CREATE PROCEDURE shop.work() BEGIN
+        START TRANSACTION; SELECT CONNECTION_ID(); DO GET_LOCK('gate', 600); {body} END""")
+    with open_session(shop, member=member) as connection:
+        cursor = connection.cursor()
+        cursor.execute("CALL work()")
+        return cursor.fetchone()[0]
+
+
+def is_listed(shop: Account, connection_id: int) -> bool:
+    return connection_id in [row[0] for row in shop.execute("SHOW PROCESSLIST")]
+
+
+@pytest.mark.parametrize("member", ["s0", "g0"])
+@pytest.mark.parametrize("moves", [False, True])
+def test_call_commits_after_its_client_has_closed(shop, member, moves):
+    shop.execute("CREATE TABLE shop.steps (n INT)")
+    with open_session(shop, "DO GET_LOCK('gate', 0)") as holder:
+        connection_id = start_and_disconnect(
+            shop, member, "SELECT 1; DO SLEEP(0.1); SELECT 2; INSERT steps VALUES (1); COMMIT;")
+        query_rows(holder, "DO SLEEP(2.5)")  # A waiting statement's client is checked each second.
+        if moves:
+            shop.move_to("s2")
+    wait_until(lambda: not is_listed(shop, connection_id))
+    assert shop.execute("SELECT n FROM shop.steps") == [(1,)]
+
+
+@pytest.mark.parametrize("member", ["s0", "g0"])
+def test_call_without_a_client_can_be_killed(shop, member):
+    connection_id = start_and_disconnect(shop, member, "LOOP DO SLEEP(0.01); END LOOP;")
+    with open_session(shop) as connection:
+        wait_until(lambda: query_value(connection, "SELECT IS_USED_LOCK('gate')"))
+        query_rows(connection, f"KILL {connection_id}")
+        assert query_value(connection, "SELECT GET_LOCK('gate', 60)") == 1
+
+
+def test_endless_results_without_a_client_end_the_call(shop):
+    connection_id = start_and_disconnect(shop, "g0", "LOOP SELECT REPEAT('x', 9999); END LOOP;")
+    wait_until(lambda: not is_listed(shop, connection_id))
