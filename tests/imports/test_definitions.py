@@ -92,6 +92,14 @@ def test_blocked_import_creates_no_account(customer, cluster, source, setting):
     assert cluster.run("account", "show", customer.name, check=False).returncode == 1
 
 
+@pytest.mark.parametrize("setting", [{"autocommit": 0}, {"sql_mode": "NO_BACKSLASH_ESCAPES"}])
+def test_default_that_the_greeting_cannot_announce_is_a_blocker(customer, cluster, source, setting):
+    with override_globals(source, **setting):
+        message = read_import_result(customer.start_import(cluster), 1)
+    assert "cannot be an account's default" in message and next(iter(setting)) in message
+    assert cluster.run("account", "show", customer.name, check=False).returncode == 1
+
+
 def test_missing_and_system_databases_are_refused(customer, cluster):
     customer.databases += ["absent", "mysql"]
     assert read_import_result(customer.start_import(cluster), 1).count("no customer database") == 2

@@ -70,6 +70,8 @@ def test_refused_statement_changes_nothing(account: Account) -> None:
         for assignment, error_number in [
             ("time_zone = 'Nowhere'", 1298), ("max_connections = 1", 1227), ("timestamp = 1", 1228),
             ("sql_safe_updates = 1", 1235),
+            # The greeting could not announce these.
+            ("autocommit = 0", 1235), ("sql_mode = 'ANSI,NO_BACKSLASH_ESCAPES'", 1235),
         ]:
             statement = f"SET GLOBAL time_zone = '+01:00', {assignment}"
             assert get_error_number(connection, statement) == error_number

@@ -96,6 +96,17 @@ bool is_set_by_handshake_collation(std::string_view name) {
          name == "character_set_results" || name == "collation_connection";
 }
 
+// The greeting announces these two before the login names the account, and some drivers never
+// read the flags of the login's reply.
+void check_announced_variables(const SystemVariables& defaults) {
+  if (!defaults.is_autocommit || defaults.sql_mode.has(SqlMode::kNoBackslashEscapes)) {
+    throw_error(ErrorNumber::kNotSupported,
+                "{} cannot be an account's default, because drivers would not notice it; set it in "
+                "each session",
+                defaults.is_autocommit ? "sql_mode=NO_BACKSLASH_ESCAPES" : "autocommit=0");
+  }
+}
+
 }  // namespace
 
 const SystemVariables& get_cached_defaults(CatalogCache& catalog, StatementId reader) {
@@ -111,6 +122,7 @@ const SystemVariables& get_cached_defaults(CatalogCache& catalog, StatementId re
 
 void store_defaults(txn::Transaction& transaction, const SystemVariables& changes,
                     StatementId writer) {
+  check_announced_variables(changes);
   std::string buffer;
   const auto before = get_or_throw(
       transaction.get(kSystemSpace, kDefaultsKey, buffer, {.lock = txn::LockMode::kExclusive}));
@@ -143,6 +155,7 @@ SystemVariables make_initial_defaults(const NewAccountDefaults& settings) {
   if (&collation != defaults.server_collation) {
     assign_by_name(defaults, "collation_server", collation.name);
   }
+  check_announced_variables(defaults);
   return defaults;
 }
 
