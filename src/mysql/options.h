@@ -33,8 +33,6 @@ struct ServerOptions {
   std::shared_ptr<net::TlsContext> tls_context;
   // Refuses logins without TLS, except on Unix sockets.
   bool require_tls = false;
-  // That in which clients' login names are looked up; see sql/access/login_namespace.h.
-  std::string login_namespace;
 
   // For the whole process; see ResourceGovernor.
   std::uint64_t max_process_bytes = UINT64_MAX;

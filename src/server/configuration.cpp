@@ -56,9 +56,6 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                     "The PEM private key of `certificate`.");
   settings.add_flag("sql.require_tls", options.require_tls,
                     "Whether to refuse logins without TLS, except on the Unix socket.");
-  settings.add_text(
-      "sql.login_namespace", options.login_namespace,
-      "For a gateway, the namespace of its clients' logins; empty selects the default one.");
   settings.add_integer(
       "sql.max_connections", options.max_connections, 1, kMaxCount,
       "The most client connections to this process and sessions forwarded to it, together.");
@@ -404,9 +401,6 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
   TDB_TRY(check_listeners(configuration, kind));
   if (configuration.sql_socket.empty()) {
     TDB_TRY(require_setting("sql.listen", configuration.sql_endpoint.listen));
-  }
-  if (const std::string& name = configuration.mysql.login_namespace; !name.empty()) {
-    TDB_TRY(cluster::validate_name("namespace", name));
   }
   const net::TlsFiles& tls = configuration.sql_tls;
   if (configuration.mysql.require_tls || !tls.certificate.empty() || !tls.private_key.empty()) {

@@ -2,7 +2,7 @@
 
 #include "base/task_group.h"
 #include "cluster/directory/copy_label.h"
-#include "sql/access/login_namespace.h"
+#include "sql/inspect.h"
 
 namespace tenantdb::server {
 namespace {
@@ -14,7 +14,7 @@ constexpr std::size_t kMaxParallelReads = 16;
 
 Result<std::vector<std::string>> list_logins(txn::Account& copy) {
   TDB_ASSIGN(const engine::Snapshot snapshot, copy.get_snapshot());
-  return sql::list_directory_names(snapshot);
+  return sql::list_login_names(snapshot);
 }
 
 std::optional<AccountId> LocalLogins::find_account(const std::string& login) {

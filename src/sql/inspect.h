@@ -41,8 +41,7 @@ Result<void> check_account_defaults(const NewAccountDefaults& defaults);
 // Commits the default variables and the main login, which has every privilege.
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
                                 const PasswordHash& password_hash,
-                                const NewAccountDefaults& defaults = {},
-                                std::string_view login_namespace = {});
+                                const NewAccountDefaults& defaults = {});
 
 // The conditions under which a login may connect.
 struct Credentials {

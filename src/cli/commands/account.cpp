@@ -16,7 +16,6 @@ constexpr std::size_t kPageSize = 25'000;
 struct AccountOptions {
   std::string name;
   std::string server;
-  std::string login_namespace;
   std::optional<std::string> password;
   bool only_placement = false;
   bool accepts_data_loss = false;
@@ -56,10 +55,8 @@ Result<void> run_create(Context& context, const AccountOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const ChosenPassword password, choose_password(options.password));
   TDB_ASSIGN(const std::string server, cluster->choose_server(options.server));
-  TDB_TRY(cluster->call_server(server, {"account/create",
-                                        {{"account", options.name},
-                                         {"password", password.text},
-                                         {"namespace", options.login_namespace}}}));
+  TDB_TRY(cluster->call_server(
+      server, {"account/create", {{"account", options.name}, {"password", password.text}}}));
   json::object result = {{"name", options.name}, {"server", server}};
   std::string text = fmt::format("Created account {} on {}.", options.name, server);
   if (password.is_generated) {
@@ -92,7 +89,6 @@ Result<void> run_show(Context& context, const AccountOptions& options) {
   }
   print_fields({{"Account", "name"},
                 {"State", "state"},
-                {"Namespace", "namespace"},
                 {"Server", "server"},
                 {"Standby", "standby"},
                 {"Moving to", "moving_to"},
@@ -219,8 +215,6 @@ void add_account_commands(Command root) {
   AccountOptions& create_options = set_account_action(create, run_create);
   create.add_parameter("--server", create_options.server,
                        "The owner; by default one with free disk space and low load");
-  create.add_parameter("--namespace", create_options.login_namespace,
-                       "The namespace in which its login names are unique");
   create.add_parameter("--password", create_options.password,
                        "By default a line of standard input, or if that is empty a generated one");
 

@@ -72,16 +72,6 @@ Result<AccountRecord> Registry::get_account(const std::string& name, TimePoint d
   return decode_account(entry);
 }
 
-Result<std::optional<std::string>> Registry::find_login_holder(const std::string& login,
-                                                               TimePoint deadline) const {
-  const Result<LoginRecord> holder = get_login(login, deadline);
-  const auto account = holder ? get_account(holder->account_name, deadline) : holder.error();
-  if (!account && !account.has_error(ErrorCode::kNotFound)) {
-    return account.error();
-  }
-  return account && account->id == holder->account_id ? std::optional(account->name) : std::nullopt;
-}
-
 Result<LoginRecord> Registry::get_login(const std::string& login, TimePoint deadline) const {
   TDB_ASSIGN(const auto entry,
              read_existing_entry(directory_, make_login_key(login), "login", login, deadline));

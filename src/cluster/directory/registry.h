@@ -29,9 +29,6 @@ class Registry {
   // These fail with kNotFound if there is no such record.
   Result<AccountRecord> get_account(const std::string& name, TimePoint deadline) const;
   Result<LoginRecord> get_login(const std::string& login, TimePoint deadline) const;
-  // The name of the existing account that has `login`.
-  Result<std::optional<std::string>> find_login_holder(const std::string& login,
-                                                       TimePoint deadline) const;
   Result<ServerRecord> get_server(const std::string& name, TimePoint deadline) const;
 
   // The record of an account that is missing under a name it once had, if it has been renamed.

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "mysql/protocol/constants.h"
-#include "sql/access/login_namespace.h"
 #include "sql/parser/dialect.h"
 
 namespace tenantdb::mysql {
@@ -86,8 +85,7 @@ std::unique_ptr<RoutedSession> Authenticator::authenticate(Result<LoginPacket> l
                         fmt::format("Bad handshake: auth_response_bytes={} expected_bytes={}",
                                     login_.auth_response.size(), kChallengeBytes));
   }
-  if (login_.user.empty() || login_.user.size() > kMaxLoginNameBytes ||
-      login_.user.find(sql::kNamespaceSeparator) != std::string::npos) {
+  if (login_.user.empty() || login_.user.size() > kMaxLoginNameBytes) {
     return deny_access();
   }
   return open_session();
@@ -102,13 +100,11 @@ Result<void> Authenticator::switch_auth_plugin(TimePoint deadline) {
 std::unique_ptr<RoutedSession> Authenticator::open_session() {
   const std::string credentials = std::string(get_challenge()) + login_.auth_response;
   const PacketWriter::Mark reply_start = channel_.get_writer().get_mark();
-  const std::string directory_name =
-      sql::make_directory_name(context_.options.login_namespace, login_.user);
   std::optional<AccountId> refusing_account;
   // A cached login may since have passed to another account, so a refusal is checked once.
   for (const auto lookup : {cluster::LoginLookup::kCached, cluster::LoginLookup::kRefreshed}) {
     auto account = context_.router.resolve_login(
-        directory_name, lookup, context_.runtime.now() + context_.options.routing_timeout);
+        login_.user, lookup, context_.runtime.now() + context_.options.routing_timeout);
     if (account.has_error(ErrorCode::kNotFound) ||
         (account && (*account)->get_account_id() == refusing_account)) {
       break;

@@ -3,8 +3,6 @@
 #include "cluster/epoch.h"
 #include "cluster/node.h"
 #include "mysql/owner/session_killer.h"
-#include "mysql/owner/silent_sessions.h"
-#include "sql/access/login_namespace.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -15,16 +13,12 @@ constexpr Duration kDirectoryTimeout = 10s;
 
 Result<void> OwnerServices::claim_login_name(std::string_view name) {
   TDB_TRY(transactions_->confirm_serving());  // Withdrawing the reply would not undo the claim.
-  TDB_ASSIGN(const std::string login_namespace, sql::get_login_namespace(*transactions_));
-  return context_.node->claim_login(header_.account_id,
-                                    sql::make_directory_name(login_namespace, name),
+  return context_.node->claim_login(header_.account_id, std::string(name),
                                     context_.runtime.now() + kDirectoryTimeout);
 }
 
 Result<void> OwnerServices::release_login_name(std::string_view name) {
-  TDB_ASSIGN(const std::string login_namespace, sql::get_login_namespace(*transactions_));
-  return context_.node->release_login(header_.account_id,
-                                      sql::make_directory_name(login_namespace, name),
+  return context_.node->release_login(header_.account_id, std::string(name),
                                       context_.runtime.now() + kDirectoryTimeout,
                                       [this] { return transactions_->confirm_serving(); });
 }

@@ -1,10 +1,8 @@
 #include <algorithm>
 
-#include "cluster/directory/registry.h"
 #include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
 #include "server/units.h"
-#include "sql/access/login_namespace.h"
 #include "sql/access/reserved_names.h"
 #include "sql/inspect.h"
 #include "sql/inspect/account_control.h"
@@ -48,28 +46,6 @@ json::object update_limits(const json::object& parameters, sql::AccountLimits& l
   return result;
 }
 
-Result<void> check_namespace(const ServerParts& server, const std::string& login_namespace,
-                             const std::string& account_name) {
-  TDB_TRY(cluster::validate_name("namespace", login_namespace));
-  // As the owner, an earlier release would claim the logins in the default namespace.
-  const Result<void> upgraded =
-      server.node.require_upgraded_servers(server.runtime.now() + kOperationTimeout);
-  if (upgraded.has_error(ErrorCode::kFailedPrecondition)) {
-    return Error{ErrorCode::kFailedPrecondition, "a namespace needs release 0.4 on every server"};
-  }
-  TDB_TRY(upgraded);
-  TDB_ASSIGN(const auto holder,
-             cluster::Registry(*server.directory)
-                 .find_login_holder(sql::make_directory_name(login_namespace, account_name),
-                                    server.runtime.now() + kOperationTimeout));
-  if (holder && holder != account_name) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "the name is taken by a login: namespace={} login={} holder_account={}",
-                      login_namespace, account_name, *holder);
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<json::array> describe_databases(const txn::AccountContents& contents,
@@ -100,19 +76,12 @@ OperationResult create_account(const ServerParts& server, Request& request) {
                       name);
   }
   const auto password_hash = sql::hash_password(get_text(request.get_parameters(), "password"));
-  const std::string login_namespace = find_text(request.get_parameters(), "namespace").value_or("");
-  TDB_TRY(login_namespace.empty() ? Result<void>()
-                                  : check_namespace(server, login_namespace, name));
   const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
     TDB_ASSIGN(const auto transactions, account->get_transactions());
-    return sql::initialize_account(*transactions, name, password_hash, server.account_defaults,
-                                   login_namespace);
+    return sql::initialize_account(*transactions, name, password_hash, server.account_defaults);
   };
   TDB_TRY(check_directory_initialized(server));
   TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + kOperationTimeout));
-  if (!login_namespace.empty()) {
-    TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
-  }
   return json::object();
 }
 
@@ -125,9 +94,7 @@ OperationResult show_account(const ServerParts& server, Request& request) {
   const txn::AccountStatistics statistics = copy.account->get_statistics();
   TDB_ASSIGN(const bool is_suspended, sql::is_account_suspended(snapshot));
   TDB_ASSIGN(const bool is_importing, is_being_imported(snapshot));
-  TDB_ASSIGN(const std::string login_namespace, sql::read_login_namespace(snapshot));
-  return json::object{{"namespace", login_namespace},
-                      {"state", is_suspended   ? "suspended"
+  return json::object{{"state", is_suspended   ? "suspended"
                                 : is_importing ? "importing"
                                                : "active"},
                       {"sequence", to_number(contents.head.sequence)},

@@ -4,7 +4,6 @@
 #include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
 #include "server/local_logins.h"
-#include "sql/access/login_namespace.h"
 #include "sql/inspect/undropped_logins.h"
 
 namespace tenantdb::server {
@@ -38,16 +37,13 @@ OperationResult undrop_account(const ServerParts& server, Request& request) {
   if (has_replaced_login) {
     states.push_back({{"name", name}, {"state", "name_in_use"}});
   }
-  TDB_ASSIGN(auto directory_names, list_logins(*copy.account));
-  std::erase(directory_names, name);
-  for (const std::string& directory_name : directory_names) {
-    const std::string login(sql::get_login_name(directory_name));
-    const Result<void> claim =
-        server.node.claim_login(id, directory_name, server.runtime.now() + kOperationTimeout,
-                                cluster::LoginOrigin::kRestored);
-    TDB_TRY(!claim.has_error(ErrorCode::kAlreadyExists) ? claim
-            : login == name                             ? Result<void>()
-                            : sql::deactivate_login(*transactions, login));
+  TDB_ASSIGN(auto logins, list_logins(*copy.account));
+  std::erase(logins, name);
+  for (const std::string& login : logins) {
+    const Result<void> claim = server.node.claim_login(
+        id, login, server.runtime.now() + kOperationTimeout, cluster::LoginOrigin::kRestored);
+    TDB_TRY(claim.has_error(ErrorCode::kAlreadyExists) ? sql::deactivate_login(*transactions, login)
+                                                       : claim);
     states.push_back({{"name", login}, {"state", claim ? "restored" : "name_in_use"}});
   }
   return json::object{{"logins", std::move(states)}};

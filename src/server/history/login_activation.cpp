@@ -1,31 +1,26 @@
 #include "server/history/operations.h"
 #include "server/units.h"
-#include "sql/access/login_namespace.h"
 #include "sql/inspect/restored_logins.h"
 
 namespace tenantdb::server {
 namespace {
 
-// Both return false if the name is not free.
-Result<bool> try_claim_login(const ServerParts& server, const cluster::AccountRecord& record,
-                             txn::TransactionManager& transactions, const std::string& name) {
-  TDB_ASSIGN(const std::string login_namespace, sql::get_login_namespace(transactions));
-  const Result<void> claim = server.node.claim_login(
-      record.id, sql::make_directory_name(login_namespace, name),
-      server.runtime.now() + kOperationTimeout, cluster::LoginOrigin::kRestored);
-  return claim || claim.has_error(ErrorCode::kAlreadyExists) ? Result<bool>(claim.ok())
-                                                             : claim.error();
-}
-
+// Returns false if the name is not free.
 Result<bool> try_activate_login(const ServerParts& server, const cluster::AccountRecord& record,
                                 txn::TransactionManager& transactions,
                                 const sql::RestoredLogin& login) {
   if (login.name == record.name || login.is_active) {
     return login.name != record.name;
   }
-  TDB_ASSIGN(const bool is_free, try_claim_login(server, record, transactions, login.name));
-  TDB_TRY(is_free ? sql::activate_restored_login(transactions, login.name) : Result<void>());
-  return is_free;
+  const Result<void> claim =
+      server.node.claim_login(record.id, login.name, server.runtime.now() + kOperationTimeout,
+                              cluster::LoginOrigin::kRestored);
+  if (claim.has_error(ErrorCode::kAlreadyExists)) {
+    return false;
+  }
+  TDB_TRY(claim);
+  TDB_TRY(sql::activate_restored_login(transactions, login.name));
+  return true;
 }
 
 }  // namespace
@@ -36,10 +31,6 @@ OperationResult activate_restored_logins(const ServerParts& server, Request& req
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
   TDB_ASSIGN(const sql::BegunRestore restore,
              sql::find_begun_restore(*transactions, get_number(parameters, "request_id")));
-  TDB_ASSIGN(const std::string login_namespace, sql::get_login_namespace(*transactions));
-  const cluster::AccountRecord& record = copy.status.record;
-  TDB_TRY(login_namespace.empty() ? false
-                                  : try_claim_login(server, record, *transactions, record.name));
   json::array states;
   for (const sql::RestoredLogin& login : restore.logins) {
     TDB_ASSIGN(const bool is_active,
@@ -66,9 +57,7 @@ OperationResult release_transferable_login(const ServerParts& server, Request& r
              sql::deactivate_transferable_login(*transactions, login_name,
                                                 get_text(parameters, "original")));
   if (is_transferable) {
-    TDB_ASSIGN(const std::string login_namespace, sql::get_login_namespace(*transactions));
-    TDB_TRY(server.node.release_login(copy.status.record.id,
-                                      sql::make_directory_name(login_namespace, login_name),
+    TDB_TRY(server.node.release_login(copy.status.record.id, login_name,
                                       server.runtime.now() + kOperationTimeout));
   }
   return json::object();

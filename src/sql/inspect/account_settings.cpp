@@ -1,6 +1,5 @@
 // The functions of sql/inspect.h that run a transaction.
 
-#include "sql/access/login_namespace.h"
 #include "sql/access/logins.h"
 #include "sql/ddl/space_builder.h"
 #include "sql/inspect.h"
@@ -20,8 +19,7 @@ Result<void> check_account_defaults(const NewAccountDefaults& defaults) {
 
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
                                 const PasswordHash& password_hash,
-                                const NewAccountDefaults& defaults,
-                                std::string_view login_namespace) {
+                                const NewAccountDefaults& defaults) {
   const Login main_login{.name = std::string(login_name),
                          .credentials = {password_hash},
                          .is_main = true,
@@ -31,7 +29,6 @@ Result<void> initialize_account(txn::TransactionManager& transactions, std::stri
                                   LoginStore store(transaction, txn::LockMode::kExclusive);
                                   store.put_logins(main_login.name, {main_login});
                                   store.replace_session_key();
-                                  store_login_namespace(transaction, login_namespace);
                                   store_defaults(transaction, make_initial_defaults(defaults));
                                 });
 }
