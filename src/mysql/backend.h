@@ -54,8 +54,6 @@ enum class RequestKind : std::uint8_t {
   kCancel,  // Its arrival cancels the running request. It has no reply.
   // Follows Completion::kSuspended. text: the start of the CALL, for the process list.
   kContinueCall,
-  // text: the arguments of COM_BINLOG_DUMP. data: the last reply's cursor; see BinlogSender.
-  kReadBinlog,
   kFilePart,  // data: the next bytes of the next request's Request::file_parts. It has no reply.
 };
 
@@ -70,9 +68,6 @@ inline bool runs_statement(RequestKind kind) {
 
 struct Request {
   std::string_view get_statement_text() const {
-    if (kind == RequestKind::kReadBinlog) {
-      return "Binlog Dump";
-    }
     return kind == RequestKind::kExecute ? statement->text : text;
   }
 

@@ -49,9 +49,6 @@ class Counters {
 
 // What the connections and sessions of one Server share.
 struct Context : Server::Dependencies {
-  static constexpr std::size_t kBinlogReaderBytes = 4 << 20;
-  static constexpr std::size_t kMaxBinlogReaderCount = 16;  // Of one account.
-
   const ServerOptions options;
   const sql::SqlOptions sql_options;
   const TimePoint start_time = runtime.now();
@@ -69,7 +66,6 @@ struct Context : Server::Dependencies {
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<std::size_t> forwarded_session_count = 0;
   BufferBudget journal_budget{64 << 20};  // See ReplayJournal.
-  BufferBudget binlog_budget{kMaxBinlogReaderCount * kBinlogReaderBytes};
   BufferBudget cursor_memory_budget{64 << 20};
   BufferBudget cursor_disk_budget{std::size_t{4} << 30};
   std::atomic<std::uint64_t> last_backend_number = 0;  // See SessionHeader.

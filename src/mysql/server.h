@@ -16,10 +16,6 @@ namespace tenantdb {
 class ResourceGovernor;
 }
 
-namespace tenantdb::archive {
-class Repository;
-}
-
 namespace tenantdb::cluster {
 class Node;
 class Router;
@@ -44,10 +40,8 @@ class Server {
     net::Network& client_network;  // Plain sockets.
     net::RpcNode& rpc;
     cluster::Router& router;
-    cluster::Node* node = nullptr;           // Null in a process without storage.
-    txn::Store* store = nullptr;             // Likewise.
-    archive::Repository* archive = nullptr;  // Null without an archive.
-    std::string server_name;
+    cluster::Node* node = nullptr;  // Null in a process without storage.
+    txn::Store* store = nullptr;    // Likewise.
   };
 
   // Registers the RPC handlers. Of `sql_options`, max_connections limits each account's sessions,

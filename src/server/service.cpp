@@ -273,10 +273,9 @@ Result<void> Service::create_mysql_server() {
   }
   options.slow_query_hook = make_slow_query_logger(runtime_);
   const mysql::Server::Dependencies dependencies{
-      runtime_,       access_->get_plain_network(),
-      *rpc_,          node_ ? node_->get_router() : *gateway_router_,
-      node_.get(),    store_.get(),
-      archive_.get(), configuration_.name};
+      runtime_,    access_->get_plain_network(),
+      *rpc_,       node_ ? node_->get_router() : *gateway_router_,
+      node_.get(), store_.get()};
   sql::SqlOptions sql_options = configuration_.sql;
   if (sql_options.max_storage_bytes == 0) {
     sql_options.max_storage_bytes = txn::CommitLimits::kUnlimited;

@@ -64,13 +64,6 @@ struct Credentials {
 };
 
 Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapshot);
-// Each login name, with the value that decode_logins() takes.
-Result<std::vector<std::pair<std::string, std::string>>> list_stored_logins(
-    const engine::Snapshot& snapshot);
-Result<std::vector<std::string>> list_login_hosts(const engine::Snapshot& snapshot,
-                                                  const std::string& name);
-// The main login, as name@host.
-Result<std::string> find_main_definer(const engine::Snapshot& snapshot);
 
 // A random secret that initialize_account() stores, and that no login can read. Cached.
 Result<std::string> get_session_key(txn::TransactionManager& transactions);

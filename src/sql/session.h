@@ -179,8 +179,6 @@ class Session {
                                         std::span<const Value> parameters, ResultSink& sink) = 0;
 
   virtual const Reply& use_database(std::string_view name) = 0;
-  // Fills `settings` if the session may read the account's binlog.
-  virtual const Reply& authorize_binlog_dump(BinlogDumpSettings& settings) = 0;
   // COM_RESET_CONNECTION: everything but the database returns to its initial state.
   virtual void reset() = 0;
   // Gives the variables the account's defaults. Call it after a login and after reset(), but not

@@ -11,7 +11,6 @@
 
 #include "base/result.h"
 #include "base/sync.h"
-#include "sql/binlog_position.h"
 #include "txn/transaction.h"
 
 namespace tenantdb::sql {
@@ -77,7 +76,6 @@ class SessionHost {
   // See txn::LockWaitState::report_conflicts.
   virtual void handle_lock_conflicts(const std::vector<txn::LockConflict>& /*conflicts*/) {}
   virtual StatementId get_statement_id() const { return {}; }
-  virtual BinlogSource get_binlog_source() const { return {}; }
   // Returns the table's running or latest attempt, or null if none can be made.
   virtual std::shared_ptr<TableMigration> start_migration(std::string_view /*database*/,
                                                           std::string_view /*table*/) {

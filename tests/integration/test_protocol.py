@@ -75,8 +75,7 @@ def test_malformed_commands_leave_the_connection_usable(client: RawClient) -> No
     execute = EXECUTE + statement + EXECUTE_OPTIONS
     for command, expected_error in [
         (b"", 1047),
-        (b"\x12", 1236),  # COM_BINLOG_DUMP without arguments.
-        (b"\x13", 1047),
+        (b"\x12", 1047),
         (QUERY, 1065),
         (EXECUTE + b"\xff\0\0\0" + EXECUTE_OPTIONS, 1243),
         (FETCH + statement + b"\1\0\0\0", 1421),

@@ -105,9 +105,9 @@ Result<std::optional<WallTime>> AccountEvents::start_due_runs() {
 
 void AccountEvents::start_run(EventKey key, sql::PendingEvent event) {
   Run& run = runs_[std::move(key)];
-  run.session = std::make_unique<EventSession>(
-      context_, account_.get_key().account, cluster::get_account_name(account_),
-      account_.get_first_owner_epoch(), transactions_, std::move(event));
+  run.session = std::make_unique<EventSession>(context_, account_.get_key().account,
+                                               cluster::get_account_name(account_), transactions_,
+                                               std::move(event));
   tasks_.spawn("event", [this, &run] {
     run.result = run.session->run_event();
     run.has_ended = true;

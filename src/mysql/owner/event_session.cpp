@@ -18,10 +18,9 @@ constexpr std::uint64_t kStatementNumber = 1;
 }  // namespace
 
 EventSession::EventSession(Context& context, AccountId account_id, std::string account_name,
-                           Epoch owner_epoch, std::shared_ptr<txn::TransactionManager> transactions,
+                           std::shared_ptr<txn::TransactionManager> transactions,
                            sql::PendingEvent event)
     : context_(context),
-      owner_epoch_(owner_epoch),
       transactions_(std::move(transactions)),
       event_(std::move(event)),
       runner_(context.runtime, *transactions_, event_),
@@ -54,7 +53,7 @@ Result<void> EventSession::run_session() {
                       .session_id = run.session_id};
   handle_.get_activity().set_database(event_.database.name);
   handle_.get_activity().set_statement(run.event->body, context_.runtime.now(), kStatementNumber);
-  OwnerServices services(context_, header_, handle_, transactions_, owner_epoch_);
+  OwnerServices services(context_, header_, handle_, transactions_);
   const auto session = sql::Session::create(
       {context_.runtime, context_.sql_options, services, transactions_}, header_.identity);
   handle_.attach_session(session.get());

@@ -16,7 +16,7 @@ namespace tenantdb::mysql {
 // resources, is in the process list, and obeys KILL.
 class EventSession {
  public:
-  EventSession(Context& context, AccountId account_id, std::string account_name, Epoch owner_epoch,
+  EventSession(Context& context, AccountId account_id, std::string account_name,
                std::shared_ptr<txn::TransactionManager> transactions, sql::PendingEvent event);
 
   // After an error, the run is unfinished. An error of the event itself is logged, and finishes it.
@@ -31,7 +31,6 @@ class EventSession {
   Result<void> check_admission();
 
   Context& context_;
-  const Epoch owner_epoch_;
   const std::shared_ptr<txn::TransactionManager> transactions_;
   const sql::PendingEvent event_;
   sql::EventRunner runner_;

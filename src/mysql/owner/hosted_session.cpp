@@ -184,10 +184,9 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
   TracedReply reply(request, *session_, confirmed_reply, traces_);
   Response response{.completion = Completion::kNotOwner};
   if (confirmed_reply.begin_request(request, session_.get(), make_summary())) [[likely]] {
-    response = confirmed_reply.finish_request(
-        runs_statement(request.kind)               ? run_statement(request, reply)
-        : request.kind == RequestKind::kReadBinlog ? read_binlog(request, reply)
-                                                   : runner_->run_request(request, reply));
+    response = confirmed_reply.finish_request(runs_statement(request.kind)
+                                                  ? run_statement(request, reply)
+                                                  : runner_->run_request(request, reply));
   }
   channel.raise_requested_timeout(session_->get_write_timeout());
   if (response.error_code != 0 && !handle_.wait_for_kill_commit(request.statement_number))
@@ -377,17 +376,6 @@ Response HostedSession::run_statement(const Request& request, ReplyChannel& chan
     report_slow_query(statement, end_time - start_time);
   }
   return response;
-}
-
-Response HostedSession::read_binlog(const Request& request, ReplyChannel& channel) {
-  if (binlog_sender_ == nullptr) {
-    binlog_sender_ = std::make_unique<BinlogSender>(context_, header_);
-  }
-  handle_.get_activity().set_statement(request.get_statement_text(), context_.runtime.now(),
-                                       request.statement_number);
-  return binlog_sender_->send_batch(
-      request, *session_, {services_.get_binlog_source(), transactions_->get_visible_sequence()},
-      channel);
 }
 
 Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transactions(

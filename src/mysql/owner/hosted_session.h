@@ -8,7 +8,6 @@
 
 #include "mysql/backend.h"
 #include "mysql/context.h"
-#include "mysql/owner/binlog_sender.h"
 #include "mysql/owner/owner_services.h"
 #include "mysql/owner/request_runner.h"
 #include "mysql/owner/session_admission.h"
@@ -74,7 +73,6 @@ class HostedSession final : public Backend {
   // Calls admit_session(), and cancels a killed statement.
   Result<Admission> apply_admission(std::uint64_t revocation_count);
   Response run_statement(const Request& request, ReplyChannel& channel);
-  Response read_binlog(const Request& request, ReplyChannel& channel);
   // See Request::pipelining_epoch.
   Result<std::shared_ptr<txn::TransactionManager>> find_transactions(Epoch pipelining_epoch = {});
   // Empty if none is required.
@@ -101,13 +99,12 @@ class HostedSession final : public Backend {
   Epoch takeover_epoch_{};
   std::vector<std::string> traces_;
   std::optional<std::uint64_t> exported_settings_version_;
-  OwnerServices services_{context_, header_, handle_, transactions_, owner_epoch_};
+  OwnerServices services_{context_, header_, handle_, transactions_};
   std::unique_ptr<sql::Session> session_;
   // After release_account(), these replace `session_`, `runner_` and `transactions_`.
   std::optional<SessionState> released_state_;
   TimePoint released_ownership_start_;
   std::optional<RequestRunner> runner_;  // Set once the session is established.
-  std::unique_ptr<BinlogSender> binlog_sender_;
 };
 
 }  // namespace tenantdb::mysql

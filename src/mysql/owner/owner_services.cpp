@@ -1,8 +1,8 @@
 #include "mysql/owner/owner_services.h"
 
-#include "cluster/epoch.h"
 #include "cluster/node.h"
 #include "mysql/owner/session_killer.h"
+#include "mysql/owner/silent_sessions.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -21,11 +21,6 @@ Result<void> OwnerServices::release_login_name(std::string_view name) {
   return context_.node->release_login(header_.account_id, std::string(name),
                                       context_.runtime.now() + kDirectoryTimeout,
                                       [this] { return transactions_->confirm_serving(); });
-}
-
-sql::BinlogSource OwnerServices::get_binlog_source() const {
-  return sql::BinlogSource::for_account(header_.account_id,
-                                        cluster::split_epoch(owner_epoch_).recovery_count);
 }
 
 void OwnerServices::handle_lock_conflicts(const std::vector<txn::LockConflict>& conflicts) {

@@ -10,15 +10,10 @@ namespace tenantdb::mysql {
 // What a hosted session's statements need from the server: the directory and the other sessions.
 class OwnerServices final : public sql::SessionHost {
  public:
-  // All arguments must outlive it. The last two may change between statements.
+  // All arguments must outlive it. `transactions` may change between statements.
   OwnerServices(Context& context, const SessionHeader& header, SessionHandle& handle,
-                const std::shared_ptr<txn::TransactionManager>& transactions,
-                const Epoch& owner_epoch)
-      : context_(context),
-        header_(header),
-        handle_(handle),
-        transactions_(transactions),
-        owner_epoch_(owner_epoch) {}
+                const std::shared_ptr<txn::TransactionManager>& transactions)
+      : context_(context), header_(header), handle_(handle), transactions_(transactions) {}
 
   Result<void> claim_login_name(std::string_view name) override;
   Result<void> release_login_name(std::string_view name) override;
@@ -30,7 +25,6 @@ class OwnerServices final : public sql::SessionHost {
   sql::StatementId get_statement_id() const override {
     return {header_.identity.session_id, handle_.get_activity().get_statement_number()};
   }
-  sql::BinlogSource get_binlog_source() const override;
 
   std::shared_ptr<sql::TableMigration> start_migration(std::string_view database,
                                                        std::string_view table) override {
@@ -43,7 +37,6 @@ class OwnerServices final : public sql::SessionHost {
   const SessionHeader& header_;
   SessionHandle& handle_;
   const std::shared_ptr<txn::TransactionManager>& transactions_;
-  const Epoch& owner_epoch_;
 };
 
 }  // namespace tenantdb::mysql

@@ -11,19 +11,7 @@
 namespace tenantdb::mysql {
 namespace {
 
-Response request_file(std::string_view name, std::uint32_t capabilities, ReplyChannel& channel) {
-  if ((capabilities & kClientLocalFiles) == 0) {
-    return reply_with_error(channel, kLocalFilesDisabled,
-                            "The used command is not allowed because the client has disabled the "
-                            "local infile capability");
-  }
-  channel.get_writer().begin_packet().append(1, kFileRequestMarker).append(name);
-  channel.get_writer().end_packet();
-  return {.completion = Completion::kNeedsFile};
-}
-
-}  // namespace
-
+// Requires: the outcome is not kSucceeded.
 Response report_failure(const sql::Reply& reply, ReplyChannel& channel) {
   switch (reply.outcome) {
     case sql::Outcome::kNotOwner:
@@ -41,6 +29,19 @@ Response report_failure(const sql::Reply& reply, ReplyChannel& channel) {
       return reply_with_error(channel, {reply.error_code, reply.sql_state}, reply.message);
   }
 }
+
+Response request_file(std::string_view name, std::uint32_t capabilities, ReplyChannel& channel) {
+  if ((capabilities & kClientLocalFiles) == 0) {
+    return reply_with_error(channel, kLocalFilesDisabled,
+                            "The used command is not allowed because the client has disabled the "
+                            "local infile capability");
+  }
+  channel.get_writer().begin_packet().append(1, kFileRequestMarker).append(name);
+  channel.get_writer().end_packet();
+  return {.completion = Completion::kNeedsFile};
+}
+
+}  // namespace
 
 Response reply_with_error(ReplyChannel& channel, ErrorNumber number, std::string_view message) {
   write_error(channel.get_writer(), number, message);

@@ -12,8 +12,6 @@
 namespace tenantdb::mysql {
 
 // Writes an error packet and returns the response that goes with it.
-// Requires: the outcome is not kSucceeded.
-Response report_failure(const sql::Reply& reply, ReplyChannel& channel);
 Response reply_with_error(ReplyChannel& channel, ErrorNumber number, std::string_view message);
 
 // Runs the requests of an established session and writes their replies. The responses lack

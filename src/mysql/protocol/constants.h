@@ -59,8 +59,6 @@ enum class Command : std::uint8_t {
   kProcessKill = 0x0c,
   kPing = 0x0e,
   kChangeUser = 0x11,
-  kBinlogDump = 0x12,
-  kRegisterReplica = 0x15,
   kPrepare = 0x16,
   kExecute = 0x17,
   kSendLongData = 0x18,

@@ -4,7 +4,6 @@
 
 #include "base/sync.h"
 #include "base/task_group.h"
-#include "binlog/database_history.h"
 #include "server/history/commit_feed.h"
 #include "server/history/damaged_copy.h"
 #include "server/history/operations.h"
@@ -56,13 +55,46 @@ json::value encode_image(const std::optional<sql::RowChange::Image>& image) {
   return row;
 }
 
+// Reads the annotation of the commit that dropped `database`. kNotFound once retention has removed
+// it.
+Result<sql::DroppedDatabase> read_dropped_database(archive::AccountHistory& history,
+                                                   const txn::DatabaseStatus& database) {
+  TDB_ASSIGN(const auto reader, history.open_log(database.id, database.position));
+  std::optional<sql::DroppedDatabase> dropped;
+  while (!dropped) {
+    TDB_ASSIGN(const auto record, reader->read_next());
+    if (!record) {
+      return make_error(ErrorCode::kNotFound, "the database has been dropped: database_id={}",
+                        to_number(database.id));
+    }
+    TDB_TRY(record->visit_mutations([&](const changelog::Mutation& mutation) -> Result<void> {
+      if (mutation.kind == changelog::Mutation::Kind::kAnnotation) {
+        TDB_ASSIGN(sql::CommitAnnotation annotation, sql::decode_annotation(mutation.annotation));
+        dropped = std::move(annotation.dropped_database);
+      }
+      return {};
+    }));
+  }
+  return std::move(*dropped);
+}
+
+Result<txn::DatabaseStatus> get_database_status(txn::Account& account, DatabaseId database) {
+  TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
+  const auto status = std::ranges::find(contents.databases, database, &txn::DatabaseStatus::id);
+  if (status == contents.databases.end()) {
+    return make_error(ErrorCode::kNotFound, "no such database: database_id={}",
+                      to_number(database));
+  }
+  return *status;
+}
+
 Result<txn::DatabaseStatus> find_database(archive::AccountHistory& history, std::string_view name) {
   txn::Account& account = history.get_account();
   TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
   TDB_ASSIGN(const auto names, sql::list_databases(snapshot));
   if (const auto found = std::ranges::find(names, name, &sql::DatabaseName::name);
       found != names.end()) {
-    return binlog::get_database_status(account, found->id);
+    return get_database_status(account, found->id);
   }
   TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
   for (auto status = contents.databases.rbegin(); status != contents.databases.rend(); ++status) {
@@ -77,8 +109,7 @@ Result<txn::DatabaseStatus> find_database(archive::AccountHistory& history, std:
                                              ? status->oldest_position
                                              : history.find_oldest_position(*status));
     if (oldest <= status->position) {
-      TDB_ASSIGN(const sql::DroppedDatabase dropped,
-                 binlog::read_dropped_database(history, *status));
+      TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(history, *status));
       if (dropped.name == name) {
         return *status;
       }
@@ -90,11 +121,11 @@ Result<txn::DatabaseStatus> find_database(archive::AccountHistory& history, std:
 // Writes a commit line by line, so that memory does not grow with the commit's size.
 class CommitFormatter {
  public:
-  CommitFormatter(archive::AccountHistory& history, std::string& output)
-      : history_(history), output_(output) {}
+  CommitFormatter(archive::AccountHistory& history, DatabaseId database, std::string& output)
+      : history_(history), account_(history.get_account()), database_(database), output_(output) {}
 
   Result<void> add_record(const changelog::Record& record) {
-    if (record.header.sequence > decoder_.last_sequence) {
+    if (!decoder_ || record.header.sequence > decoder_sequence_) {
       TDB_TRY(refresh_decoder(record.header));
     }
     if (last_header_ && last_header_->position != record.header.position) {
@@ -128,15 +159,49 @@ class CommitFormatter {
     output_ += '\n';
   }
 
+  Result<void> load_catalog_images(Sequence sequence, LogPosition first) {
+    TDB_ASSIGN(const bool is_needed, decoder_->needs_catalog_images(sequence));
+    if (!is_needed) {
+      return {};
+    }
+    // The engine may publish a commit before the change log does.
+    TDB_TRY(account_.wait_until_applied(decoder_sequence_, kNoDeadline));
+    TDB_ASSIGN(const auto reader, history_.open_log(database_, first));
+    while (true) {
+      TDB_ASSIGN(const auto record, reader->read_next());
+      if (!record || record->header.sequence > decoder_sequence_) {
+        return {};
+      }
+      TDB_TRY(record->visit_mutations([this](const changelog::Mutation& mutation) -> Result<void> {
+        const auto& image = mutation.before ? mutation.before : mutation.after;
+        if (mutation.kind != changelog::Mutation::Kind::kWrite ||
+            mutation.space != txn::kCatalogSpace || !image) {
+          return {};
+        }
+        return decoder_->add_catalog_image(mutation.key, *image);
+      }));
+      yield_if_due();
+    }
+  }
+
   Result<void> refresh_decoder(const changelog::RecordHeader& header) {
-    TDB_ASSIGN(decoder_, binlog::open_decoder(history_, header));
-    TDB_ASSIGN(const engine::Snapshot snapshot, history_.get_account().get_snapshot());
+    TDB_ASSIGN(const engine::Snapshot snapshot, account_.get_snapshot());
     TDB_ASSIGN(const auto databases, sql::list_databases(snapshot));
     for (const sql::DatabaseName& database : databases) {
       database_names_[database.id] = database.name;
     }
-    database_names_[header.database] = decoder_.database_name;
-    return {};
+    decoder_sequence_ = snapshot.get_sequence();
+    if (std::ranges::count(databases, database_, &sql::DatabaseName::id) != 0) {
+      decoder_ = sql::ChangeDecoder::create(snapshot, database_);
+      return load_catalog_images(header.sequence, header.position);
+    }
+    TDB_ASSIGN(const txn::DatabaseStatus status, get_database_status(account_, database_));
+    TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(history_, status));
+    database_names_[database_] = dropped.name;
+    TDB_ASSIGN(decoder_, sql::ChangeDecoder::create(dropped, database_));
+    // Versions that were too large for the annotation are only in the commits that wrote them.
+    return load_catalog_images(header.sequence,
+                               dropped.table_versions ? header.position : LogPosition{1});
   }
 
   void start_commit(const changelog::Record& record) {
@@ -165,9 +230,8 @@ class CommitFormatter {
     if (mutation.kind != changelog::Mutation::Kind::kWrite) {
       return {};
     }
-    TDB_ASSIGN(const auto change,
-               decoder_.changes->decode_mutation(last_header_->sequence, mutation.space,
-                                                 mutation.before, mutation.after));
+    TDB_ASSIGN(const auto change, decoder_->decode_mutation(last_header_->sequence, mutation.space,
+                                                            mutation.before, mutation.after));
     if (change) {
       const char* operation = !change->before ? "insert" : change->after ? "update" : "delete";
       add_line(LogLineKind::kChange, {{"table", change->table},
@@ -179,8 +243,11 @@ class CommitFormatter {
   }
 
   archive::AccountHistory& history_;
+  txn::Account& account_;
+  const DatabaseId database_;
   std::string& output_;
-  binlog::DatabaseDecoder decoder_;
+  std::unique_ptr<sql::ChangeDecoder> decoder_;
+  Sequence decoder_sequence_{};
   absl::flat_hash_map<DatabaseId, std::string> database_names_;
   std::optional<changelog::RecordHeader> last_header_;  // Of the unfinished commit.
   std::string statement_;
@@ -295,7 +362,7 @@ OperationResult export_change_log(const ServerParts& server, Request& request) {
              history.open_log(database, LogPosition{get_number(parameters, "from")}));
 
   std::string output;
-  CommitFormatter formatter(history, output);
+  CommitFormatter formatter(history, database, output);
   while (true) {
     const Sequence applied = account.get_progress().applied;
     const Result<bool> is_done =

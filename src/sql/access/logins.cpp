@@ -86,7 +86,6 @@ std::string encode_logins(const std::vector<Login>& logins) {
     stored.set_password_change_time(credentials.password_change_time.time_since_epoch().count());
     stored.set_is_main(login.is_main);
     stored.set_account_privileges(login.account_privileges);
-    stored.set_lists_binlog_privileges(true);
     for (const auto& [pattern, privileges] : login.database_privileges) {
       stored::DatabaseGrant& grant = *stored.add_grants();
       grant.set_pattern(pattern);
@@ -178,10 +177,6 @@ void decode_logins(std::string_view name, std::string_view bytes, std::vector<Lo
     Login login{std::string(name), stored.host(), credentials, stored.is_main(),
                 stored.account_privileges()};
     login.id = stored.id();
-    if (!stored.lists_binlog_privileges() &&
-        (kAccountPrivileges & ~login.account_privileges) == kBinlogPrivileges) {
-      login.account_privileges |= kBinlogPrivileges;
-    }
     for (const stored::DatabaseGrant& grant : stored.grants()) {
       login.database_privileges.emplace(grant.pattern(), grant.privileges());
     }

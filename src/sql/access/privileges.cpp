@@ -30,8 +30,6 @@ constexpr auto kPrivilegeNames = std::to_array<PrivilegeName>({
     {kTemporaryTablesPrivilege, "CREATE TEMPORARY TABLES"},
     {kLockTablesPrivilege, "LOCK TABLES"},
     {kExecutePrivilege, "EXECUTE"},
-    {kReplicationPrivilege, "REPLICATION SLAVE"},
-    {kBinlogMonitorPrivilege, "BINLOG MONITOR"},
     {kCreateViewPrivilege, "CREATE VIEW"},
     {kShowViewPrivilege, "SHOW VIEW"},
     {kCreateRoutinePrivilege, "CREATE ROUTINE"},
@@ -53,10 +51,6 @@ Privileges parse_privileges(std::span<const std::string_view> names, Privileges 
       privileges |= match->privilege;
     } else if (name == "ALL") {
       privileges |= all;
-    } else if (name == "REPLICATION REPLICA") {
-      privileges |= kReplicationPrivilege;
-    } else if (name == "REPLICATION CLIENT") {
-      privileges |= kBinlogMonitorPrivilege;
     } else if (name != "USAGE") {
       throw_not_supported(fmt::format("the {} privilege", name));
     }

@@ -32,19 +32,16 @@ enum Privilege : std::uint32_t {
   kShowDatabasesPrivilege = 1U << 25,
   kCreateUserPrivilege = 1U << 26,
   kConnectionAdminPrivilege = 1U << 27,
-  kReplicationPrivilege = 1U << 28,
-  kBinlogMonitorPrivilege = 1U << 29,
   kGrantPrivilege = 1U << 31,
 };
 
 using Privileges = std::uint32_t;
 
-inline constexpr Privileges kBinlogPrivileges = kReplicationPrivilege | kBinlogMonitorPrivilege;
 // What ALL PRIVILEGES means at each level. Neither includes kGrantPrivilege.
 inline constexpr Privileges kDatabasePrivileges = (kTriggerPrivilege << 1) - 1;
 inline constexpr Privileges kAccountPrivileges = kDatabasePrivileges | kProcessPrivilege |
                                                  kShowDatabasesPrivilege | kCreateUserPrivilege |
-                                                 kConnectionAdminPrivilege | kBinlogPrivileges;
+                                                 kConnectionAdminPrivilege;
 
 // Takes names as in ast::Grant. `all` is the meaning of "ALL". Throws SqlError.
 Privileges parse_privileges(std::span<const std::string_view> names, Privileges all);

@@ -6,7 +6,6 @@
 #include "sql/catalog/lock_space.h"
 #include "sql/catalog/stored_form.h"
 #include "sql/ddl/foreign_keys.h"
-#include "sql/ddl/replicated_statement.h"
 #include "sql/executor/execution.h"
 #include "sql/scoped_value.h"
 #include "sql/storage_error.h"
@@ -359,14 +358,8 @@ void SchemaChange::commit(const ExecutionResult& result) {
                   "statement_bytes={} database_count={} limit_bytes={}",
                   text.size(), annotations_.size(), kMaxRepeatedTextBytes);
     }
-    const ReplicationMethod method = get_replication_method(statement_);
-    if (method == ReplicationMethod::kStatement) {
-      annotations_.begin()->second.replicated_statement =
-          make_replicated_statement(context_, statement_);
-    }
     for (auto& [database, annotation] : annotations_) {
       annotation.statement = text;
-      annotation.replication_method = method;
       get_or_throw(get_transaction().set_annotation(database, encode_annotation(annotation)));
     }
     context_.get_transactions().note_base_table_write();

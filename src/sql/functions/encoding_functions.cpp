@@ -5,7 +5,6 @@
 #include <charconv>
 
 #include "base/coding.h"
-#include "sql/binlog_position.h"
 #include "sql/expression/function_tables.h"
 #include "sql/functions/locale.h"
 #include "sql/types/ascii.h"
@@ -221,16 +220,6 @@ ExpressionPtr build_inet_ntoa(const Call& call) {
   });
 }
 
-// The GTID at any later offset is only known to a reader of the file.
-ExpressionPtr build_binlog_gtid_position(const Call& call) {
-  return call.build(call.get_ascii_result(64).with_nullable(true), [](const Arguments& arguments) {
-    const auto position = BinlogPosition::parse_file_name(arguments.get_text(0));
-    return position && arguments.get_bits(1) == kBinlogStartOffset
-               ? arguments.make_string(position->format_gtid())
-               : Value();
-  });
-}
-
 ExpressionPtr build_inet6_aton(const Call& call) {
   return call.build(get_binary_result(sizeof(in6_addr)), [](const Arguments& arguments) {
     const std::string bytes = parse_ip_address(arguments.get_bytes(0));
@@ -270,7 +259,6 @@ constexpr FunctionDefinition kFunctions[] = {
     {"oct", 1, 1, build_fixed_base<8>},
     {"format", 2, 3, build_format},
     {"inet_aton", 1, 1, build_inet_aton},
-    {"binlog_gtid_pos", 2, 2, build_binlog_gtid_position},
     {"inet_ntoa", 1, 1, build_inet_ntoa},
     {"inet6_aton", 1, 1, build_inet6_aton},
     {"inet6_ntoa", 1, 1, build_inet6_ntoa},

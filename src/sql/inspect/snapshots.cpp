@@ -200,52 +200,6 @@ Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapsh
   });
 }
 
-Result<std::vector<std::pair<std::string, std::string>>> list_stored_logins(
-    const engine::Snapshot& snapshot) {
-  return catch_errors([&] {
-    std::vector<std::pair<std::string, std::string>> logins;
-    scan_prefix(snapshot, {kSystemDatabase, txn::kCatalogSpace}, kLoginKeyPrefix,
-                [&logins](std::string_view key, std::string_view value) {
-                  logins.emplace_back(key.substr(kLoginKeyPrefix.size()), value);
-                });
-    return logins;
-  });
-}
-
-Result<std::vector<std::string>> list_login_hosts(const engine::Snapshot& snapshot,
-                                                  const std::string& name) {
-  return catch_errors([&] {
-    std::vector<Login> logins;
-    const std::string login_key = std::string(kLoginKeyPrefix) + name;
-    scan_prefix(snapshot, {kSystemDatabase, txn::kCatalogSpace}, login_key,
-                [&](std::string_view key, std::string_view value) {
-                  if (key == login_key) {
-                    decode_logins(name, value, logins);
-                  }
-                });
-    std::vector<std::string> hosts;
-    hosts.reserve(logins.size());
-    for (const Login& login : logins) {
-      hosts.push_back(login.host);
-    }
-    return hosts;
-  });
-}
-
-Result<std::string> find_main_definer(const engine::Snapshot& snapshot) {
-  return catch_errors([&] {
-    std::vector<Login> logins;
-    for (const auto& [name, bytes] : get_or_throw(list_stored_logins(snapshot))) {
-      decode_logins(name, bytes, logins);
-    }
-    const auto main_login = std::ranges::find(logins, true, &Login::is_main);
-    if (main_login == logins.end()) {
-      throw_error(ErrorNumber::kStorageError, "the account has no main login");
-    }
-    return main_login->get_qualified_name();
-  });
-}
-
 Result<std::vector<PendingTable>> list_pending_tables(const engine::Snapshot& snapshot) {
   return catch_errors([&] {
     std::vector<PendingTable> tables;

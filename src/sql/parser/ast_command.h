@@ -51,7 +51,6 @@ struct Do : NodeOf<Statement, StatementKind::kDo> {
 // Also DESCRIBE of a table.
 struct Show : NodeOf<Statement, StatementKind::kShow> {
   enum class Type : std::uint8_t {
-    kBinlogStatus,
     kCharacterSets,
     kCollations,
     kColumns,

@@ -51,8 +51,6 @@ bool try_parse_unfiltered_form(TokenStream& tokens, ast::Show& show) {
     show.type = Type::kProcessList;
   } else if (tokens.accept("ENGINES") || tokens.accept("STORAGE", "ENGINES")) {
     show.type = Type::kEngines;
-  } else if (tokens.accept("MASTER", "STATUS") || tokens.accept("BINLOG", "STATUS")) {
-    show.type = Type::kBinlogStatus;
   } else if (tokens.accept("PLUGINS")) {
     show.type = Type::kPlugins;
   } else if (tokens.accept("PRIVILEGES")) {

@@ -6,7 +6,6 @@
 #include "sql/programs/call_runner.h"
 #include "sql/programs/nested_programs.h"
 #include "sql/session/account_defaults.h"
-#include "sql/session/binlog_status.h"
 #include "sql/session/commands.h"
 #include "sql/session/crash_guard.h"
 #include "sql/session/dispatcher.h"
@@ -87,14 +86,6 @@ class LocalSession final : public Session {
                         convert_code_page_to_utf8(name, context_.get_variables().client_charset,
                                                   context_.get_arena()));
       runner_.get_reply().changes = take_session_changes(context_);
-      return nullptr;
-    });
-  }
-
-  const Reply& authorize_binlog_dump(BinlogDumpSettings& settings) override {
-    calls_.forget_call();
-    return runner_.run_statement(nullptr, std::nullopt, [&]() -> const ExecutionResult* {
-      settings = sql::authorize_binlog_dump(context_);
       return nullptr;
     });
   }

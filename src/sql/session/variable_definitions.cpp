@@ -5,7 +5,6 @@
 #include <charconv>
 #include <cmath>
 
-#include "sql/session/binlog_status.h"
 #include "sql/session/session_context.h"
 #include "sql/session/session_tracking.h"
 #include "sql/session/system_variables.h"
@@ -83,15 +82,6 @@ Duration parse_seconds(std::string_view text) {
   double seconds = 0;
   std::from_chars(text.data(), text.data() + text.size(), seconds);
   return std::chrono::microseconds(std::llround(seconds * 1e6));
-}
-
-std::string read_binlog_end(const Variables&, SessionContext& context) {
-  return get_binlog_end(context).format_gtid();
-}
-
-template <std::uint32_t BinlogSource::*kMember>
-std::string read_binlog_source(const Variables&, SessionContext& context) {
-  return std::to_string(context.get_host().get_binlog_source().*kMember);
 }
 
 std::string read_isolation(const Variables& variables, SessionContext&) {
@@ -351,11 +341,6 @@ std::vector<Definition> list_computed_variables() {
                         return std::string(context.get_identity().tls.is_offered ? "YES"
                                                                                  : "DISABLED");
                       }),
-      define_computed("gtid_binlog_pos", Kind::kString, read_binlog_end),
-      define_computed("gtid_current_pos", Kind::kString, read_binlog_end),
-      define_computed("gtid_domain_id", Kind::kUnsigned,
-                      read_binlog_source<&BinlogSource::domain_id>),
-      define_computed("server_id", Kind::kUnsigned, read_binlog_source<&BinlogSource::server_id>),
       define_computed("identity", Kind::kUnsigned, read_last_insert_id),
       define_computed("last_insert_id", Kind::kUnsigned, read_last_insert_id),
       define_computed("max_connections", Kind::kUnsigned, read_max_connections),
@@ -429,9 +414,7 @@ constexpr NamedValue kFixedDefaults[] = {
 // disclosed.
 constexpr NamedValue kConstants[] = {
     {"basedir", ""},
-    {"binlog_checksum", "NONE"},
     {"binlog_format", "ROW"},
-    {"binlog_row_image", "FULL"},
     {"character_set_filesystem", "binary"},
     {"character_set_system", "utf8mb3"},
     {"connect_timeout", "10"},
@@ -469,8 +452,8 @@ constexpr NamedValue kConstants[] = {
     {"key_buffer_size", "134217728"},
     {"license", ""},
     {"local_infile", "ON"},
-    {"log_bin", "ON"},
-    {"log_bin_trust_function_creators", "ON"},
+    {"log_bin", "OFF"},
+    {"log_bin_trust_function_creators", "OFF"},
     {"log_error", ""},
     {"lower_case_file_system", "OFF"},
     {"lower_case_table_names", "0"},
@@ -485,6 +468,7 @@ constexpr NamedValue kConstants[] = {
     {"query_cache_size", "0"},
     {"read_only", "OFF"},
     {"secure_file_priv", ""},
+    {"server_id", "1"},
     {"skip_name_resolve", "OFF"},
     {"skip_networking", "OFF"},
     {"socket", ""},

@@ -6,7 +6,6 @@
 #include <map>
 #include "sql/access/access_statements.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/session/binlog_status.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_rows.h"
 
@@ -151,12 +150,9 @@ void add_status_rows(const RowOutput& output) {
     counters.emplace(name, 0);
   }
   const ClientTls& tls = output.context.get_identity().tls;
-  std::map<std::string_view, std::string> values{
-      {"Binlog_snapshot_file", get_binlog_snapshot_position(output.context).format_file_name()},
-      {"Binlog_snapshot_position", std::to_string(kBinlogStartOffset)},
-      {"Ssl_cipher", tls.cipher},
-      {"Ssl_cipher_list", tls.cipher_list},
-      {"Ssl_version", tls.version}};
+  std::map<std::string_view, std::string> values{{"Ssl_cipher", tls.cipher},
+                                                 {"Ssl_cipher_list", tls.cipher_list},
+                                                 {"Ssl_version", tls.version}};
   for (const auto& [name, count] : counters) {
     values.emplace(name, std::to_string(count));
   }

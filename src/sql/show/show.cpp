@@ -1,7 +1,6 @@
 // Most SHOW statements are a projection of an information_schema table.
 
 #include "sql/show/show.h"
-#include "sql/session/binlog_status.h"
 
 #include <algorithm>
 #include <array>
@@ -52,8 +51,6 @@ class ShowRunner {
         return show_conditions();
       case Form::kPrivileges:
         return show_privileges();
-      case Form::kBinlogStatus:
-        return show_binlog_status();
       case Form::kTriggers:
         return show_triggers();
       case Form::kEvents:
@@ -254,13 +251,6 @@ class ShowRunner {
     return result;
   }
 
-  ResultTable show_binlog_status() const {
-    context_.get_session_login().require_account_privilege(kBinlogMonitorPrivilege);
-    ResultTable result(parse_columns("File,Position#,Binlog_Do_DB,Binlog_Ignore_DB"));
-    result.add_row({get_binlog_end(context_).format_file_name(), kBinlogStartOffset, "", ""});
-    return result;
-  }
-
   ResultTable show_login() const {
     const Login login = get_visible_login(context_, statement_.user);
     const bool is_grants = statement_.type == Form::kGrants;
@@ -444,7 +434,6 @@ class ShowRunner {
 // Whether MariaDB runs the statement as a SELECT.
 bool obeys_select_limit(const ast::Show& statement) {
   switch (statement.type) {
-    case Form::kBinlogStatus:
     case Form::kCreateDatabase:
     case Form::kCreateTable:
     case Form::kCreateUser:
