@@ -109,11 +109,29 @@ def test_refused_clone_creates_nothing(shop):
 @pytest.mark.parametrize("program", [
     "TRIGGER p AFTER DELETE ON posts FOR EACH ROW INSERT INTO shop.visits VALUES ()",
     "PROCEDURE p() DELETE FROM `shop` . posts",
+    "PROCEDURE p() SELECT 100/shop.draw_number()",
+    "PROCEDURE p() DELETE FROM /* all */shop/* of them */.posts",
+    "PROCEDURE p() EXECUTE IMMEDIATE 'SELECT 100/shop.draw_number()'",
+    "PROCEDURE p() EXECUTE IMMEDIATE 'DELETE FROM\\nshop.posts'",
+    "PROCEDURE p(id TEXT) EXECUTE IMMEDIATE CONCAT('DELETE FROM `posts', id, '`, shop.posts')",
     "EVENT p ON SCHEDULE EVERY 1 DAY DO CALL shop.missing()"])
 def test_clone_is_refused_if_a_program_names_the_original(shop, program):
     shop.execute("USE shop", f"CREATE {program}")
     with pytest.raises(CommandError, match="program=p has names with the qualifier `shop`"):
         shop.cluster.run("clone", f"{shop.name}/shop", f"{shop.name}/staging")
+
+
+def test_clone_is_refused_for_a_qualifier_in_another_character_set(shop):
+    shop.execute("CREATE DATABASE `café`", "USE `café`", "SET NAMES latin1",
+                 "CREATE PROCEDURE p() DELETE FROM café.posts".encode("latin1"))
+    with pytest.raises(CommandError, match="program=p has names with the qualifier"):
+        shop.cluster.run("clone", f"{shop.name}/café", f"{shop.name}/staging")
+
+
+def test_clone_accepts_the_name_of_its_original_in_urls_and_comments(shop):
+    shop.execute("USE shop", "CREATE PROCEDURE p() SELECT /* Not shop.posts. */ my_shop.id, "
+                             "'https://shop.example.com/shop.html' FROM posts AS my_shop")
+    shop.cluster.run("clone", f"{shop.name}/shop", f"{shop.name}/staging")
 
 
 def test_events_of_a_clone_run_only_once_they_are_enabled(shop):

@@ -8,6 +8,7 @@
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
 #include "server/units.h"
+#include "sql/inspect/restored_events.h"
 
 namespace tenantdb::server {
 namespace {
@@ -49,8 +50,12 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
       seed.drop_time = source.base ? source.base->upload_time : source.name_time;
     }
     TDB_ASSIGN(seed.copy_count, archive::read_copy_count(repository, source.placement_key));
-    TDB_TRY(server.node.create_account(
-        name, [](const auto&) { return Result<void>(); }, server.runtime.now() + 24h, seed));
+    const auto initialize = [&](const std::shared_ptr<txn::Account>& account) {
+      return target == source.chain.end
+                 ? Result<void>()
+                 : sql::skip_past_event_times(*account, server.runtime.get_wall_time());
+    };
+    TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + 24h, seed));
   }
   TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
   return json::object{{"name", name},

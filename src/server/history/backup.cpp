@@ -5,6 +5,7 @@
 #include "server/history/restore_point.h"
 #include "server/history/snapshot_archive.h"
 #include "server/units.h"
+#include "sql/inspect/restored_events.h"
 #include "sql/inspect/restored_logins.h"
 
 namespace tenantdb::server {
@@ -73,7 +74,10 @@ class Restore {
       is_source_quarantined_ = source_.account->get_quarantine_reason().has_value();
     }
     TDB_TRY(read_snapshot_manifest());
+    const Sequence source_end =
+        source_.account ? source_.account->get_progress().sequenced.sequence : Sequence{0};
     TDB_TRY(choose_target());
+    is_rewound_ = target_ < source_end;
     TDB_TRY(open_feed());
     cluster::AccountSeed seed{.fill = [this](txn::Account& account) { return fill_copy(account); }};
     if (manifest_) {
@@ -83,7 +87,11 @@ class Restore {
     }
     TDB_TRY(server_.node.create_account(
         get_text(parameters_, "account"),
-        [this](const auto& account) { return replace_logins(*account); },
+        [this](const auto& account) -> Result<void> {
+          TDB_TRY(replace_logins(*account));
+          return is_rewound_ ? sql::skip_past_event_times(*account, server_.runtime.get_wall_time())
+                             : Result<void>();
+        },
         server_.runtime.now() + kRestoreTimeout, seed));
     return std::move(result_);
   }
@@ -289,6 +297,7 @@ class Restore {
   VerifiedSnapshot source_snapshot_;
   std::optional<CommitFeed> feed_;
   Sequence target_{};
+  bool is_rewound_ = false;  // The source has later commits.
   json::object result_;
 };
 

@@ -1,7 +1,5 @@
 #include "sql/inspect/database_restore.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <map>
 
@@ -11,6 +9,8 @@
 #include "sql/ddl/names.h"
 #include "sql/inspect.h"
 #include "sql/inspect/catch_errors.h"
+#include "sql/inspect/program_qualifiers.h"
+#include "sql/inspect/restored_events.h"
 #include "sql/inspect/space_differences.h"
 #include "sql/parser/printer.h"
 #include "sql/show/information_schema.h"
@@ -107,23 +107,13 @@ void find_differences(const engine::Snapshot& source, const engine::Snapshot& li
   }
 }
 
-// A program's body is its client's text. Strings count too, since they can become statements.
 void require_unqualified_names(const ProgramDefinition& program, const std::string& database) {
-  const std::string& body = program.body;
-  for (std::size_t offset = body.find(database); offset != std::string::npos;
-       offset = body.find(database, offset + 1)) {
-    const char previous = offset == 0 ? ' ' : body[offset - 1];
-    const std::size_t next = body.find_first_not_of("`\" \t\r\n", offset + database.size());
-    // These precede the end of a longer name, or a part of an address.
-    const bool is_word_start = !absl::ascii_isalnum(previous) &&
-                               std::string_view("_$@/").find(previous) == std::string::npos;
-    if (is_word_start && next != std::string::npos && body[next] == '.') {
-      throw_storage_error(make_error(
-          ErrorCode::kFailedPrecondition,
-          "program={} has names with the qualifier {}, so its clone would use the original's data; "
-          "remove that qualifier",
-          program.name, quote_identifier(database)));
-    }
+  if (has_database_qualifier(program, database)) {
+    throw_storage_error(make_error(
+        ErrorCode::kFailedPrecondition,
+        "program={} has names with the qualifier {}, so its clone would use the original's data; "
+        "remove that qualifier",
+        program.name, quote_identifier(database)));
   }
 }
 
@@ -151,6 +141,7 @@ class RestoreAttempt {
     get_or_throw(account.wait_until_applied(previous_sequence, runtime.now() + kLockTimeout));
     live_snapshot_ = get_or_throw(account.get_snapshot());
     differences_.follow_commits();
+    time_ = runtime.get_wall_time();
     for (const auto& [name, database] : databases_) {
       database.source ? restore_database(database) : remove_database(database);
     }
@@ -362,13 +353,12 @@ class RestoreAttempt {
     if (options_.clone_name) {
       return clone_programs(pair, database);
     }
-    for (const auto& [space, prefix] : {std::pair(txn::kCatalogSpace, kProgramKeyPrefix),
-                                        std::pair(txn::kScheduleSpace, std::string_view())}) {
-      const auto source =
-          pair.source ? open_space_cursor(source_.snapshot, {pair.source->id, space}, prefix)
-                      : nullptr;
-      replace_keys({database, space}, source.get(), prefix);
-    }
+    const auto programs =
+        pair.source ? open_space_cursor(source_.snapshot, {pair.source->id, txn::kCatalogSpace},
+                                        kProgramKeyPrefix)
+                    : nullptr;
+    replace_keys({database, txn::kCatalogSpace}, programs.get(), kProgramKeyPrefix);
+    reschedule_events(transaction_, database, time_, /*keeps_due_times=*/true);
   }
 
   // A clone does nothing by itself, and nothing in it reaches its original.
@@ -503,6 +493,7 @@ class RestoreAttempt {
   std::map<txn::Space, int>& deadlock_counts_;
   std::map<std::string, DatabasePair> databases_;
   engine::Snapshot live_snapshot_;
+  WallTime time_;                                               // Of `live_snapshot_`.
   std::vector<std::pair<txn::Space, std::uint64_t>> counters_;  // Minima in the current database.
   std::uint64_t compared_key_count_ = 0;
 };

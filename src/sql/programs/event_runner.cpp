@@ -191,7 +191,7 @@ const Reply& EventRunner::run_request(Session& session) {
   return session.continue_call(sink_);
 }
 
-// A run whose record is gone, with its database or by a restore, goes on, but only on this owner.
+// A run whose database has been dropped goes on, but only on this owner.
 void EventRunner::store_checkpoint(txn::Transaction& transaction, std::string_view outcome) {
   if (std::optional<EventRun> run = lock_run(transaction)) {
     ScheduleStore schedules = get_schedules(transaction);
@@ -200,6 +200,8 @@ void EventRunner::store_checkpoint(txn::Transaction& transaction, std::string_vi
     }
     schedules.put_checkpoint(pending_.name, checkpoint_->settings, settings_hash_,
                              checkpoint_->progress, outcome);
+  } else if (lock_database(transaction)) {
+    throw_error(ErrorNumber::kQueryInterrupted, "A restore has ended the event's run");
   }
 }
 
