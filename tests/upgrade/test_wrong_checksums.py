@@ -17,9 +17,9 @@ def format_renames(source, destination):
         f"{source}.{name} TO {destination}.{name}" for name in TABLE_NAMES)
 
 
-@pytest.mark.parametrize("has_archive", [False, True])
-def test_documented_remedy_repairs_wrong_checksums(make_cluster, has_archive):
-    settings = {"archive.upload_interval": "50ms"} if has_archive else NO_ARCHIVE
+@pytest.mark.parametrize("archive_state", ["absent", "kept", "erased"])
+def test_documented_remedy_repairs_wrong_checksums(make_cluster, archive_state):
+    settings = NO_ARCHIVE if archive_state == "absent" else {"archive.upload_interval": "50ms"}
     cluster = make_cluster(server_count=2, settings=settings, start=False)
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(cluster.directory)
@@ -35,7 +35,9 @@ def test_documented_remedy_repairs_wrong_checksums(make_cluster, has_archive):
         "CREATE DATABASE scratch", format_renames("shop", "scratch"), "DROP DATABASE shop",
         "CREATE DATABASE shop", format_renames("scratch", "shop"), "DROP DATABASE scratch")
     discard = ["log", "discard", "acme", "--accept-history-loss"]
-    if has_archive:
+    if archive_state == "kept":
+        wait_until_archived(cluster)  # `verify` then replays the wrong commits from the archive.
+    if archive_state == "erased":
         cluster.run(*discard, "--archive")
         wait_until_archived(cluster)
     else:

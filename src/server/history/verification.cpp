@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/task_group.h"
 #include "server/history/commit_feed.h"
@@ -43,6 +44,39 @@ Result<void> compare_contents(const txn::AccountContents& stored,
   }
   return {};
 }
+
+// Whether the copy has neither data nor change records of `database`. A mismatch in its archived
+// commits then affects nothing, and dropping and discarding are the remedy for one.
+bool is_discarded(const txn::DatabaseStatus& database) {
+  return database.is_dropped && database.oldest_position > database.position;
+}
+
+// Omits the writes of discarded databases from a replay. Their records are still read and chained.
+class DiscardedDatabaseFilter final : public txn::RecordExpander {
+ public:
+  DiscardedDatabaseFilter(txn::RecordExpander& source, const txn::AccountContents& contents)
+      : source_(source), end_(contents.head.sequence) {
+    for (const txn::DatabaseStatus& database : contents.databases) {
+      if (!is_discarded(database)) {
+        kept_databases_.insert(database.id);
+      }
+    }
+  }
+
+  Result<void> visit_expanded(const changelog::Record& record,
+                              changelog::RecordVisitor visitor) override {
+    const changelog::RecordHeader& header = record.header;
+    return header.sequence > end_ || header.is_fragment() ||
+                   kept_databases_.contains(header.database)
+               ? source_.visit_expanded(record, visitor)
+               : Result<void>();
+  }
+
+ private:
+  txn::RecordExpander& source_;
+  const Sequence end_;
+  std::set<DatabaseId> kept_databases_;
+};
 
 // Blocks in system calls, so it needs a thread of its own.
 class Verification {
@@ -90,7 +124,9 @@ class Verification {
   Result<void> check_earlier_history() {
     TDB_ASSIGN(const txn::AccountContents retained, copy_.account->get_contents());
     for (const txn::DatabaseStatus& database : retained.databases) {
-      TDB_ASSIGN(first_positions_[database.id], history_.find_oldest_position(database));
+      TDB_ASSIGN(first_positions_[database.id], is_discarded(database)
+                                                    ? database.oldest_position
+                                                    : history_.find_oldest_position(database));
     }
     for (const txn::DatabaseStatus& database : replay_->get_contents().databases) {
       if (const LogPosition first = first_positions_[database.id]; first <= database.position) {
@@ -181,7 +217,12 @@ class Verification {
   Result<void> open_replay(const std::string& snapshot_directory, Sequence sequence) {
     TDB_ASSIGN(feed_, upload_ ? CommitFeed::open_after_snapshot(history_, sequence)
                               : CommitFeed::open(history_, sequence));
-    TDB_ASSIGN(replay_, server_.store.open_replay(history_, snapshot_directory));
+    txn::RecordExpander* source = &history_;
+    if (snapshot_directory.empty()) {
+      TDB_ASSIGN(const txn::AccountContents contents, copy_.account->get_contents());
+      source = &filter_.emplace(history_, contents);
+    }
+    TDB_ASSIGN(replay_, server_.store.open_replay(*source, snapshot_directory));
     return {};
   }
 
@@ -208,6 +249,7 @@ class Verification {
   std::optional<UploadedSnapshot> upload_;
   std::unique_ptr<txn::FileSnapshot> snapshot_;
   std::optional<CommitFeed> feed_;
+  std::optional<DiscardedDatabaseFilter> filter_;
   std::unique_ptr<txn::Replay> replay_;
   std::unique_ptr<txn::RetentionPin> history_pin_;
   std::map<DatabaseId, LogPosition> first_positions_;
