@@ -39,7 +39,7 @@ manifest to update, and so no conditional write and no lock.
    lacks, begins a timeline with a higher number, and a snapshot. Within a timeline, a sequence identifies a commit. A chain enters an older
    timeline only where the hash matches. `restore --all` takes the highest timeline. An owner that finds a higher epoch stops. A
    recreated account has another identifier, and so another prefix.
-5. **Deletion.** A pack is deleted once a listing shows that each of its accounts can be restored at least as far without it.
+5. **Deletion.** A pack is deleted once a listing shows, for each of its accounts, that segments have its unexpired commits, and that the account is restorable without it (`DeletionCheck`).
    Under an account's prefix a marker comes first, a floor or a tombstone, and deletion only removes what the marker has given up. So any
    later update completes an interrupted one. A floor needs an intact snapshot at or above it.
 6. **Nothing waits.** No upload keeps history pinned during a request, so a hung archive cannot fill a disk. A move waits for a listing
@@ -74,7 +74,27 @@ so that a move lists only what the copy still has. A segment's key also has the 
 between a transaction's fragments and its commit would leave a commit that is listed and cannot be read.
 
 A disk budget or `log discard` can remove commits that only packs have. The first version then reported a gap and deleted those packs. Now both the reader
-and the segment writer take such commits from the packs of the current and the previous owner.
+and the segment writer take such commits from packs.
+
+## Finding packed commits
+
+**Invariant.** If a pack of a server has commits of an account, then that server's state lists the account with a time that is not before the pack's, or the pack is later than the state,
+or earlier than the state's `start_time`. Only the task that writes the packs writes the state, and an entry goes only after a listing has shown that its packs are gone.
+A state of `c7f2cd31`, or a damaged one, has no such list, so all of that server's packs are searched. A server whose state is missing is searched only if it holds a copy; it writes the state again within `check_interval`.
+
+| Option | Verdict |
+|---|---|
+| Search the packs of the current and the previous owner | The first version. It failed after a second move, a restart or a drain. |
+| A marker under `accounts/<id>/` at each change of owner | One request for each account of a failover |
+| The new owner's state inherits the list of earlier owners | The chain breaks if the account moves on, or the owner fails, before that state is written. |
+| Search all packs | Over 10,000 index reads for each server |
+| Each server lists the accounts of its own packs (chosen) | No further request on any path of the writer. A search reads each server's state and its last 15 packs. |
+
+## The lag of a new owner
+
+Once it has read the previous position, the new owner takes the lag from the time of the next commit. Until then it assumes that the previous owner reached the archive for as long as it has itself.
+That time is in the data directory too, at most 15 upload intervals old. An account for which neither is known counts from its oldest retained commit, once an upload has failed.
+The estimate is too low if the previous owner lost the archive earlier than the new one, and the new one cannot read it either. Closing that needs the position in the replication protocol or in the directory.
 
 ## Idle accounts
 

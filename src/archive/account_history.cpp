@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "archive/packs.h"
+#include "archive/pack_search.h"
 #include "base/probe.h"
 #include "changelog/staged_readers.h"
 
@@ -132,8 +132,11 @@ Result<Chain> AccountHistory::find_earlier_chain(Head end) {
     return Chain{.end = end, .floor = end.sequence, .snapshots = chain.snapshots};
   }
   // Retention can overtake the segments.
-  if (tip.head.sequence < end.sequence) {
-    TDB_TRY(add_packed_extents(*repository_, pack_servers_, id, listing));
+  if (!chain.gaps.empty() && reads_packs_) {
+    TDB_ASSIGN(const Chain segments, find_chain(*repository_, listing, tip.head, tip.timeline));
+    const Sequence after =
+        std::min(end.sequence, segments.gaps.empty() ? end.sequence : segments.gaps.front().after);
+    TDB_TRY(add_packed_extents(*repository_, pack_servers_, id, after, listing));
     return find_chain(*repository_, listing, end, std::nullopt);
   }
   return chain;

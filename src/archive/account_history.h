@@ -16,11 +16,13 @@ class AccountHistory final : public txn::RecordExpander {
     WallTime time = WallTime::max();  // No commit up to `sequence` is later. It may be unknown.
   };
 
-  // `repository` is null without an archive. `pack_servers` may have packed recent commits.
+  // `repository` is null without an archive. `pack_servers` is for add_packed_extents().
   AccountHistory(Repository* repository, txn::Account& account, std::set<std::string> pack_servers)
       : repository_(repository), account_(account), pack_servers_(std::move(pack_servers)) {}
 
   txn::Account& get_account() const { return account_; }
+  // Only segments then stand in for the copy's own files.
+  void ignore_packs() { reads_packs_ = false; }
 
   Result<Start> find_local_start();
   Result<Start> find_start();
@@ -50,6 +52,7 @@ class AccountHistory final : public txn::RecordExpander {
   Repository* const repository_;
   txn::Account& account_;
   const std::set<std::string> pack_servers_;
+  bool reads_packs_ = true;
   std::shared_ptr<ArchivedCommits> commits_;
 };
 

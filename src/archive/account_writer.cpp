@@ -1,7 +1,7 @@
 #include "archive/account_writer.h"
 
 #include "archive/expiry.h"
-#include "archive/packs.h"
+#include "archive/pack_search.h"
 #include "archive/placement.h"
 #include "archive/segments.h"
 #include "base/probe.h"
@@ -151,7 +151,10 @@ Result<std::optional<Head>> AccountWriter::fill_gap(const Origin& origin,
   for (bool has_read_packs = false; !gap.is_empty();) {
     TDB_ASSIGN(std::optional<Head> written, copy_local_commits(origin, gap));
     if (!written && !std::exchange(has_read_packs, true)) {
-      TDB_ASSIGN(written, copy_packed_commits(origin, listing, gap));
+      const Sequence retained = find_oldest_retained(gap);
+      TDB_ASSIGN(written,
+                 copy_packed_commits(origin, listing,
+                                     {gap.after, retained > gap.after ? retained : gap.through}));
     }
     const Sequence next = written ? written->sequence : find_oldest_retained(gap);
     if (std::exchange(gap.after, next) == next) {
@@ -189,28 +192,31 @@ Result<std::optional<Head>> AccountWriter::copy_local_commits(const Origin& orig
 Result<std::optional<Head>> AccountWriter::copy_packed_commits(const Origin& origin,
                                                                AccountListing listing,
                                                                SequenceRange range) const {
-  std::erase_if(listing.extents,
-                [&](const Extent& extent) { return extent.through.sequence > range.after; });
-  TDB_TRY(add_packed_extents(repository, pack_servers, get_id(), listing));
+  TDB_TRY(add_packed_extents(repository, pack_servers, get_id(), range.after, listing));
+  std::erase_if(listing.extents, [&](const Extent& extent) {
+    return !extent.is_packed() || extent.after.sequence >= range.through;
+  });
   const Tip tip = find_tip({.extents = listing.extents});
   std::optional<Head> end;
   if (tip.timeline != origin.timeline || tip.head.sequence <= range.after) {
     return end;
   }
   TDB_ASSIGN(const Chain chain, find_chain(repository, listing, tip.head, tip.timeline));
-  const auto stream =
-      open_chain_stream(repository, chain, std::max(range.after, chain.get_contiguous_start()));
-  while (stream->get_sequence() < std::min(range.through, tip.head.sequence)) {
+  for (Sequence after = std::max(range.after, chain.floor); after < tip.head.sequence;) {
     TDB_TRY(check_cancelled());
-    const Result<CommitBatch> batch =
-        read_batch(*stream, origin, account_name, options.segment_bytes);
-    if (is_object_lost(batch)) {
-      break;
+    const auto stream = open_chain_stream(repository, chain, after, LostCommits::kEndStream);
+    TDB_ASSIGN(const CommitBatch batch,
+               read_batch(*stream, origin, account_name, options.segment_bytes));
+    if (batch.records.empty()) {  // The packs after a gap or a damaged one are still of use.
+      const Chain::Link& link =
+          *std::ranges::upper_bound(chain.links, after, {}, &Chain::Link::through);
+      after = link.extent.after.sequence > after ? link.extent.after.sequence : link.through;
+      continue;
     }
-    TDB_TRY(batch);
     TDB_PROBE("archive.segment_from_packs");
-    TDB_TRY(write_segment(repository, *batch));
-    end = batch->extent.through;
+    TDB_TRY(write_segment(repository, batch));
+    end = batch.extent.through;
+    after = end->sequence;
   }
   return end;
 }

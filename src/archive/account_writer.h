@@ -39,7 +39,7 @@ struct AccountWriter {
   txn::Account& account;
   std::string account_name;
   std::string placement;               // From encode_placement().
-  std::set<std::string> pack_servers;  // They may have packed commits that no segment has.
+  std::set<std::string> pack_servers;  // For add_packed_extents().
   bool is_known_to_be_archived = false;
   std::optional<Timeline> diverged_timeline;  // Its packs have a commit that the account lacks.
   CancellationCheck check_cancelled;

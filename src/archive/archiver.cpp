@@ -30,9 +30,15 @@ Archiver::Archiver(Dependencies dependencies, ArchiveOptions options, std::strin
       collector_(parts_.repository, parts_.directory, options_, server_, *this),
       tasks_(runtime_) {
   const auto run_cycles = [this] {
+    load_contact_time();
     for (TimePoint next_time = runtime_.now(); wait_for_cycle(next_time);) {
-      next_time = runtime_.now() + options_.upload_interval;
+      const TimePoint start_time = runtime_.now();
+      next_time = start_time + options_.upload_interval;
       const Result<void> result = run_cycle();
+      if (result.ok()) {
+        record_contact(start_time);
+      }
+      measure_stalled_lags(!result.ok());
       const std::lock_guard guard(mutex_);
       if (!result.ok() && problem_.empty()) {
         log_warning("cannot write to the archive: error={}", result.error().message);
@@ -62,7 +68,8 @@ bool Archiver::wait_for_cycle(TimePoint time) {
   while (!stopped_.wait_until(std::min(time, runtime_.now() + kPollInterval))) {
     const cluster::NodeStatistics statistics = parts_.node.get_statistics();
     const std::uint64_t count = statistics.failover_count + statistics.standby_removal_count;
-    if (std::exchange(lost_member_count_, count) != count || runtime_.now() >= time) {
+    if (std::exchange(lost_member_count_, count) != count || is_cycle_requested_.exchange(false) ||
+        runtime_.now() >= time) {
       return true;
     }
   }
@@ -73,7 +80,7 @@ ArchiveStatus Archiver::get_status() const {
   GarbageCollector::Status collector = collector_.get_status();
   ArchiveStatus status{.uploaded_bytes = parts_.repository.get_uploaded_bytes(),
                        .erasures = std::move(collector.erasures)};
-  const TimePoint tracking_time = tracking_time_;
+  const TimePoint estimated_time = estimate_archived_time();
   const std::vector<cluster::CopyStatus> copies = parts_.node.list_copies();
   const std::lock_guard guard(mutex_);
   status.problem = !problem_.empty()            ? problem_
@@ -86,8 +93,7 @@ ArchiveStatus Archiver::get_status() const {
       continue;
     }
     // An account that has arrived since the last cycle counts as behind, also if that cycle hangs.
-    ArchiveStatus::Account state{
-        copy.record.name, std::max(options_.upload_interval, runtime_.now() - tracking_time)};
+    ArchiveStatus::Account state{copy.record.name, runtime_.now() - estimated_time};
     if (const auto entry = ownerships_->find(copy.record.id);
         entry != ownerships_->end() && entry->second->name == copy.record.name) {
       const Ownership& ownership = *entry->second;
@@ -116,6 +122,27 @@ Sequence Archiver::get_archived_sequence(AccountId account) const {
   }
   const std::lock_guard guard(mutex_);
   return entry->second->archived.sequence;
+}
+
+Sequence Archiver::wait_until_archived(AccountId account, Sequence sequence, TimePoint deadline) {
+  constexpr Duration kPollInterval = 20ms;
+  constexpr Duration kFailureTimeout = 2s;
+  const TimePoint failure_deadline = runtime_.now() + kFailureTimeout;
+  const auto is_failing = [&] {
+    const std::lock_guard guard(mutex_);
+    const auto entry = ownerships_->find(account);
+    return !problem_.empty() || entry == ownerships_->end() || entry->second->failure_count > 0;
+  };
+  while (true) {
+    const Sequence archived = get_archived_sequence(account);
+    const TimePoint now = runtime_.now();
+    if (archived >= sequence || now >= deadline || (now >= failure_deadline && is_failing()) ||
+        stopped_.is_set()) {
+      return archived;
+    }
+    is_cycle_requested_ = true;
+    runtime_.sleep_for(kPollInterval);
+  }
 }
 
 Result<void> Archiver::check_running() const {
@@ -256,11 +283,16 @@ Result<bool> Archiver::upload_pack() {
   if (batches.empty()) {
     return false;
   }
-  TDB_ASSIGN(std::string key, write_pack(parts_.repository, server_, batches));
-  TDB_TRY(parts_.repository.check_marker());
+  Result<std::string> key = write_pack(parts_.repository, server_, batches);
+  if (const Result<void> marker = key.ok() ? parts_.repository.check_marker() : Result<void>();
+      !marker.ok()) {
+    key = marker.error();
+  }
+  collector_.add_packed_accounts(batches, key.ok());
   is_state_changed_ = true;
+  TDB_TRY(key);
   const std::lock_guard guard(mutex_);
-  collector_.add_pack(std::move(key));
+  collector_.add_pack(std::move(*key));
   for (std::size_t index = 0; index < batches.size(); ++index) {
     Ownership& ownership = *packed[index];
     const Extent& extent = batches[index].entry.extent;

@@ -48,6 +48,9 @@ class Archiver final : private GarbageCollector::Host {
   // The archive has the commits through the result. 0 unless this server has archived as the
   // account's current owner.
   Sequence get_archived_sequence(AccountId account) const;
+  // Starts an upload at once, and waits until it has reached `sequence`, but only briefly while
+  // uploads fail. Returns get_archived_sequence().
+  Sequence wait_until_archived(AccountId account, Sequence sequence, TimePoint deadline);
   // An owned account's name has changed.
   void request_refresh() { is_refresh_due_ = true; }
   // Replaces an owned account's archived history by a snapshot, and starts to erase it from the
@@ -71,8 +74,9 @@ class Archiver final : private GarbageCollector::Host {
     std::optional<Timeline> diverged_timeline;  // Its packs have a commit that the copy lacks.
     std::optional<Origin> origin;               // Known after an adoption or the first update.
     Head archived;                              // In packs or segments.
-    TimePoint archived_time;  // The archive has every commit that was applied by then.
-    bool is_idle = false;     // It is not in `active_ownerships_`; `idle_time_` replaces that time.
+    TimePoint archived_time;       // The archive has every commit that was applied by then.
+    bool is_lag_measured = false;  // That time was read from a commit, and is no estimate.
+    bool is_idle = false;  // It is not in `active_ownerships_`; `idle_time_` replaces that time.
     // The size of the commits that only packs have, and when the first of them was packed.
     std::uint64_t packed_bytes = 0;
     TimePoint packed_time = kNoDeadline;
@@ -110,6 +114,16 @@ class Archiver final : private GarbageCollector::Host {
   Result<void> adopt_position(Ownership& ownership, const ArchivedPosition& position);
   Result<void> publish_state();
 
+  // archiver_lag.cpp
+  // For an account whose position is unknown: its previous owner is taken to have reached the
+  // archive for as long as this server has.
+  TimePoint estimate_archived_time() const;
+  void measure_lag(Ownership& ownership, txn::Account& account, Sequence archived);
+  // Counts all retained commits as missing, if an account has no position and cannot get one.
+  void measure_stalled_lags(bool has_cycle_failed);
+  void load_contact_time();
+  void record_contact(TimePoint time);
+
   // Returns whether commits remain that did not fit.
   Result<bool> upload_pack();
 
@@ -126,12 +140,19 @@ class Archiver final : private GarbageCollector::Host {
   const ArchiveOptions options_;
   const std::string server_;
   const std::string cluster_id_path_;
+  const std::string contact_time_path_ = cluster_id_path_ + "-contact";
   GarbageCollector collector_;
   mutable std::atomic<bool> is_refresh_due_ = true;
   // An account that `ownerships_` lacks has arrived since then.
   std::atomic<TimePoint> tracking_time_ = runtime_.now();
+  // The start of the last successful cycle, also of an earlier process.
+  std::atomic<TimePoint> contact_time_ = runtime_.now();
   std::atomic<bool> is_state_changed_ = true;
+  std::atomic<bool> is_cycle_requested_ = false;
   // Only the pack task uses these.
+  bool has_contact_time_ = false;
+  TimePoint contact_store_time_ = runtime_.now();  // When to write it to its file again.
+  bool has_loaded_packed_accounts_ = false;
   std::uint64_t role_version_ = 0;
   ProgressWatcher watcher_;
   std::uint64_t lost_member_count_ = 0;

@@ -56,6 +56,10 @@ void Archiver::track_ownerships() {
       if (is_metadata_changed) {
         state_time_.reset();  // Withdraws the position before the change is archived.
       }
+      TimePoint archived_time = estimate_archived_time();
+      if (const std::lock_guard guard(mutex_); ownership && !ownership->is_idle) {
+        archived_time = std::min(archived_time, ownership->archived_time);
+      }
       ownership = std::make_shared<Ownership>(
           Ownership{key, epoch, copy.record.name, previous_owner.empty() ? server_ : previous_owner,
                     is_metadata_changed, std::move(placement)});
@@ -63,7 +67,7 @@ void Archiver::track_ownerships() {
       ownership->check_number = runtime_.generate_random();
       ownership->check_time =
           now + Duration(runtime_.generate_random() % options_.get_check_interval().count());
-      ownership->archived_time = std::min(now - options_.upload_interval, tracking_time_.load());
+      ownership->archived_time = archived_time;
       watcher_.watch_copy(account);
     }
     current->emplace_hint(current->end(), key.account, std::move(ownership));
@@ -120,8 +124,8 @@ Result<void> Archiver::adopt_positions() {
     Result<void> result;
     for (const std::string& server : {ownership->previous_owner, server_}) {
       if (!states.contains(server)) {
-        TDB_ASSIGN(ServerState state, read_server_state(parts_.repository, server));
-        states[server] = std::move(state);
+        TDB_ASSIGN(PublishedState state, read_server_state(parts_.repository, server));
+        states[server] = std::move(state.accounts);
       }
       if (const auto position = states[server].find(id); position != states[server].end()) {
         result = adopt_position(*ownership, position->second);
@@ -147,6 +151,9 @@ Result<void> Archiver::adopt_position(Ownership& ownership, const ArchivedPositi
                              !cluster::is_recovered_between(position.origin.epoch, ownership.epoch);
   // This opens only an account that has committed since.
   const Result<Head> head = is_comparable ? account->find_head(position.head.sequence) : Head();
+  if (is_comparable) {
+    measure_lag(ownership, *account, position.head.sequence);
+  }
   const TimePoint now = runtime_.now();
   const std::lock_guard guard(mutex_);
   ownership.is_known_to_be_archived = true;
@@ -176,8 +183,11 @@ Result<void> Archiver::adopt_position(Ownership& ownership, const ArchivedPositi
 // The first one precedes this process's packs, so that the server is known once it is removed.
 Result<void> Archiver::publish_state() {
   const TimePoint now = runtime_.now();
+  // An unchanged state is written again in case it has been lost.
+  const Duration interval = kStateIntervals * options_.upload_interval;
   if (state_time_ &&
-      (!is_state_changed_ || now < *state_time_ + kStateIntervals * options_.upload_interval)) {
+      now < *state_time_ +
+                (is_state_changed_ ? interval : std::max(interval, options_.check_interval))) {
     return {};
   }
   is_state_changed_ = false;
@@ -185,10 +195,15 @@ Result<void> Archiver::publish_state() {
   // An account that this process has yet to archive keeps its earlier position.
   std::unique_lock lock(mutex_);
   const bool needs_earlier_state =
+      !has_loaded_packed_accounts_ ||
       std::ranges::any_of(*ownerships, [](const auto& entry) { return !entry.second->origin; });
   lock.unlock();
-  TDB_ASSIGN(ServerState earlier_state,
-             needs_earlier_state ? read_server_state(parts_.repository, server_) : ServerState());
+  TDB_ASSIGN(PublishedState earlier_state, needs_earlier_state
+                                               ? read_server_state(parts_.repository, server_)
+                                               : PublishedState());
+  if (!std::exchange(has_loaded_packed_accounts_, true)) {
+    collector_.load_packed_accounts(std::move(earlier_state.packed));
+  }
   ServerState state;
   for (const auto& [id, ownership] : *ownerships) {
     yield_if_due();
@@ -202,10 +217,11 @@ Result<void> Archiver::publish_state() {
                    !ownership->problem.empty(),
                    ownership->placement};
     } else if (!ownership->is_metadata_changed) {
-      state.insert(earlier_state.extract(id));
+      state.insert(earlier_state.accounts.extract(id));
     }
   }
-  const Result<void> result = write_server_state(parts_.repository, server_, state);
+  const Result<void> result =
+      write_server_state(parts_.repository, server_, state, collector_.get_packed_accounts());
   is_state_changed_ = is_state_changed_ || !result.ok();
   TDB_TRY(result);
   state_time_ = now;

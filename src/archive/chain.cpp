@@ -194,14 +194,15 @@ class ChainReader final : public changelog::Reader {
 
 class ChainStream final : public txn::CommitStream {
  public:
-  ChainStream(Repository& repository, const Chain& chain, Sequence after)
-      : reader_(repository, chain, after) {}
+  ChainStream(Repository& repository, const Chain& chain, Sequence after, LostCommits lost_commits)
+      : reader_(repository, chain, after), lost_commits_(lost_commits) {}
 
   Result<std::size_t> read_records(std::string& output, std::size_t max_bytes) override {
     const std::size_t old_size = output.size();
     while (output.size() - old_size < max_bytes) {
       const Result<std::optional<changelog::Record>> record = reader_.read_next();
-      if (output.size() == old_size) {
+      if (output.size() == old_size &&
+          (lost_commits_ == LostCommits::kFail || !is_object_lost(record))) {
         TDB_TRY(record);  // After some records, the next call repeats the error.
       }
       if (!record.ok() || !*record) {
@@ -216,6 +217,7 @@ class ChainStream final : public txn::CommitStream {
 
  private:
   ChainReader reader_;
+  const LostCommits lost_commits_;
 };
 
 }  // namespace
@@ -247,8 +249,8 @@ std::unique_ptr<changelog::Reader> open_chain_reader(Repository& repository, con
 }
 
 std::unique_ptr<txn::CommitStream> open_chain_stream(Repository& repository, const Chain& chain,
-                                                     Sequence after) {
-  return std::make_unique<ChainStream>(repository, chain, after);
+                                                     Sequence after, LostCommits lost_commits) {
+  return std::make_unique<ChainStream>(repository, chain, after, lost_commits);
 }
 
 std::string describe_range(SequenceRange range) {

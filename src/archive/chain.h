@@ -38,9 +38,12 @@ Result<Chain> find_chain(Repository& repository, const AccountListing& listing, 
 std::unique_ptr<changelog::Reader> open_chain_reader(Repository& repository, const Chain& chain,
                                                      Sequence after);
 
+enum class LostCommits : std::uint8_t { kFail, kEndStream };
+
 // The records of open_chain_reader(), as a stream. `chain` must outlive the result.
 std::unique_ptr<txn::CommitStream> open_chain_stream(Repository& repository, const Chain& chain,
-                                                     Sequence after);
+                                                     Sequence after,
+                                                     LostCommits lost_commits = LostCommits::kFail);
 
 std::string describe_range(SequenceRange range);
 Error make_lost_range_error(SequenceRange range, const Error& cause);

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "archive/cluster_marker.h"
+#include "archive/deletion_check.h"
 #include "archive/expiry.h"
-#include "archive/server_state.h"
 #include "base/probe.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/registry.h"
@@ -104,6 +104,26 @@ void GarbageCollector::end_upload(AccountId account) {
 void GarbageCollector::add_pack(std::string key) {
   const std::lock_guard guard(mutex_);
   own_packs_.emplace(std::move(key), false);
+}
+
+void GarbageCollector::load_packed_accounts(PackedAccounts packed) {
+  packed.start_time = std::min(packed.start_time, runtime_.get_wall_time());
+  const std::lock_guard guard(mutex_);
+  packed_accounts_ = std::move(packed);
+}
+
+void GarbageCollector::add_packed_accounts(const std::vector<EncodedBatch>& batches,
+                                           bool is_written) {
+  const WallTime now = runtime_.get_wall_time();
+  const std::lock_guard guard(mutex_);
+  for (const EncodedBatch& batch : batches) {
+    packed_accounts_.add_extent(batch.entry.extent, now, is_written);
+  }
+}
+
+PackedAccounts GarbageCollector::get_packed_accounts() const {
+  const std::lock_guard guard(mutex_);
+  return packed_accounts_;
 }
 
 void GarbageCollector::add_erasure(const Erasure& erasure) {
@@ -208,7 +228,7 @@ Result<void> GarbageCollector::advance_erasures() {
 Result<bool> GarbageCollector::erase_from_packs(const std::vector<Erasure>& erasures,
                                                 const std::vector<std::string>& servers) {
   bool is_done = true;
-  RestorableEnds ends;
+  DeletionCheck check(repository_);
   for (const std::string& server : servers) {
     TDB_ASSIGN(const auto objects, repository_.list_objects(get_pack_prefix(server)));
     for (const auto& [key, size] : objects) {
@@ -224,7 +244,7 @@ Result<bool> GarbageCollector::erase_from_packs(const std::vector<Erasure>& eras
         const bool is_erased = std::ranges::any_of(
             erasures, [&](const Erasure& erasure) { return erasure.overlaps(entry.extent); });
         // The entry's later commits may need a segment first.
-        TDB_ASSIGN(const bool is_removed, is_erased ? is_replaced(entry.extent, ends) : false);
+        TDB_ASSIGN(const bool is_removed, is_erased ? check.is_replaced(entry.extent) : false);
         if (!is_removed) {
           kept.push_back(entry);
           const std::lock_guard guard(mutex_);
@@ -294,30 +314,41 @@ Result<void> GarbageCollector::check_packs(bool includes_checked_packs) {
 }
 
 Result<void> GarbageCollector::delete_garbage() {
-  TDB_TRY(delete_old_packs(server_));
+  const WallTime old_time = get_old_pack_time();
+  TDB_ASSIGN(const std::optional<WallTime> oldest_time, delete_old_packs(server_));
+  TDB_TRY(repository_.check_marker());  // An unmounted archive has no pack at all.
+  {
+    const std::lock_guard guard(mutex_);
+    packed_accounts_.forget_packs_before(std::min(old_time, oldest_time.value_or(old_time)));
+  }
   const auto removed_servers = list_removed_servers();
   if (!removed_servers.ok() || !*removed_servers) {
     return {};  // The directory's outage is reported elsewhere.
   }
   for (const std::string& server : **removed_servers) {
-    TDB_ASSIGN(const bool has_packs, delete_old_packs(server));
-    if (!has_packs) {
+    TDB_ASSIGN(const std::optional<WallTime> remaining_time, delete_old_packs(server));
+    if (!remaining_time) {
       TDB_TRY(delete_server_state(repository_, server));
     }
   }
   return delete_incomplete_files(repository_);
 }
 
-Result<bool> GarbageCollector::delete_old_packs(const std::string& server) {
-  const WallTime end_time =
-      runtime_.get_wall_time() - std::chrono::duration_cast<WallTime::duration>(options_.pack_age);
-  RestorableEnds ends;
-  bool has_packs = false;
+WallTime GarbageCollector::get_old_pack_time() const {
+  return runtime_.get_wall_time() -
+         std::chrono::duration_cast<WallTime::duration>(options_.pack_age);
+}
+
+Result<std::optional<WallTime>> GarbageCollector::delete_old_packs(const std::string& server) {
+  const WallTime end_time = get_old_pack_time();
+  DeletionCheck check(repository_);
+  std::optional<WallTime> oldest_time;
   TDB_ASSIGN(const auto objects, repository_.list_objects(get_pack_prefix(server)));
   for (const auto& [key, size] : objects) {
     TDB_TRY(host_.check_running());
-    if (find_pack_time(key).value_or(end_time) >= end_time) {
-      has_packs = true;
+    const WallTime time = find_pack_time(key).value_or(end_time);
+    if (time >= end_time) {
+      oldest_time = std::min(time, oldest_time.value_or(time));
       continue;
     }
     const auto entries = read_pack_index(repository_, key);
@@ -326,18 +357,19 @@ Result<bool> GarbageCollector::delete_old_packs(const std::string& server) {
     if (!is_object_lost(entries)) {
       TDB_TRY(entries);
       for (const PackEntry& entry : *entries) {
-        TDB_ASSIGN(const bool is_unneeded, is_replaced(entry.extent, ends));
+        TDB_ASSIGN(const bool is_unneeded, check.is_replaced(entry.extent));
         is_needed |= !is_unneeded;
       }
     }
-    has_packs |= is_needed;
-    if (!is_needed) {
+    if (is_needed) {
+      oldest_time = std::min(time, oldest_time.value_or(time));
+    } else {
       TDB_PROBE("archive.pack_deleted");
       forget_pack(key);
       TDB_TRY(repository_.delete_object(key));
     }
   }
-  return has_packs;
+  return oldest_time;
 }
 
 Result<std::optional<std::vector<std::string>>> GarbageCollector::list_removed_servers() {
@@ -362,24 +394,6 @@ Result<std::optional<std::vector<std::string>>> GarbageCollector::list_removed_s
   }
   servers.erase(server_);
   return std::vector(servers.begin(), servers.end());
-}
-
-// Whether the account's own objects restore it at least as far as `extent`, or it has been purged.
-Result<bool> GarbageCollector::is_replaced(const Extent& extent, RestorableEnds& ends) {
-  const AccountId account = extent.origin.account;
-  auto end = ends.find(account);
-  if (end == ends.end()) {
-    TDB_ASSIGN(const AccountListing listing, repository_.list_account(account));
-    const Tip tip = find_tip(listing);
-    TDB_ASSIGN(const Chain chain, find_chain(repository_, listing, tip.head, tip.timeline));
-    end = ends.try_emplace(account).first;
-    if (listing.is_purged) {
-      end->second = {Timeline{UINT64_MAX}, Sequence{UINT64_MAX}};
-    } else if (chain.is_restorable()) {
-      end->second = {tip.timeline, tip.head.sequence};
-    }
-  }
-  return std::pair(extent.origin.timeline, extent.through.sequence) <= end->second;
 }
 
 }  // namespace tenantdb::archive

@@ -5,6 +5,7 @@
 
 #include "archive/options.h"
 #include "archive/packs.h"
+#include "archive/server_state.h"
 #include "cluster/directory/directory.h"
 
 namespace tenantdb::archive {
@@ -42,6 +43,10 @@ class GarbageCollector {
   void begin_upload(AccountId account);
   void end_upload(AccountId account);
   void add_pack(std::string key);
+  // Call the first before the others. `packed` is from the server's earlier state.
+  void load_packed_accounts(PackedAccounts packed);
+  void add_packed_accounts(const std::vector<EncodedBatch>& batches, bool is_written);
+  PackedAccounts get_packed_accounts() const;
   void add_erasure(const Erasure& erasure);
   // An account has left this server, so the directory may have a new tombstone.
   void request_tombstones() { are_tombstones_due_ = true; }
@@ -51,8 +56,6 @@ class GarbageCollector {
     TimePoint start_time;
     bool is_done = false;
   };
-  // The end of each account's segments, if they restore it.
-  using RestorableEnds = std::map<AccountId, std::pair<Timeline, Sequence>>;
 
   Result<void> copy_tombstones();
   Result<void> advance_erasures();
@@ -61,11 +64,11 @@ class GarbageCollector {
                                 const std::vector<std::string>& servers);
   Result<void> check_packs(bool includes_checked_packs);
   Result<void> delete_garbage();
-  // Returns whether any remain.
-  Result<bool> delete_old_packs(const std::string& server);
+  // Returns the time of the oldest one that remains, if any does.
+  Result<std::optional<WallTime>> delete_old_packs(const std::string& server);
+  WallTime get_old_pack_time() const;
   // Those whose packs this server maintains besides its own. nullopt if it is not the first one.
   Result<std::optional<std::vector<std::string>>> list_removed_servers();
-  Result<bool> is_replaced(const Extent& extent, RestorableEnds& ends);
   void forget_pack(const std::string& key);
 
   Repository& repository_;
@@ -86,6 +89,7 @@ class GarbageCollector {
 
   mutable Mutex mutex_;
   std::map<std::string, bool> own_packs_ TDB_GUARDED_BY(mutex_);  // Whether each has been checked.
+  PackedAccounts packed_accounts_ TDB_GUARDED_BY(mutex_);
   std::multiset<AccountId> uploading_accounts_ TDB_GUARDED_BY(mutex_);
   std::set<AccountId> uploaded_accounts_ TDB_GUARDED_BY(mutex_);
   std::map<Erasure, ErasureProgress> erasures_ TDB_GUARDED_BY(mutex_);

@@ -8,7 +8,6 @@ namespace tenantdb::archive {
 namespace {
 
 constexpr std::size_t kReadConcurrency = 16;
-constexpr std::chrono::minutes kMaxClockSkew{10};
 
 struct PackName {
   WallTime time;
@@ -114,22 +113,6 @@ Result<PackCatalog> read_pack_catalog(Repository& repository, const std::string&
     }
   }
   return catalog;
-}
-
-Result<void> add_packed_extents(Repository& repository, const std::set<std::string>& servers,
-                                AccountId account, AccountListing& listing) {
-  WallTime start_time = WallTime::min();
-  if (!listing.extents.empty()) {
-    start_time = listing.extents.back().last_time - kMaxClockSkew;
-  }
-  for (const std::string& server : servers) {
-    TDB_ASSIGN(PackCatalog catalog,
-               read_pack_catalog(repository, get_pack_prefix(server), start_time));
-    for (PackEntry& entry : catalog.accounts[account]) {
-      listing.extents.push_back(std::move(entry.extent));
-    }
-  }
-  return {};
 }
 
 EncodedBatch encode_batch(Repository& repository, const CommitBatch& batch) {

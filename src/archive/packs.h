@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "archive/commit_batch.h"
 #include "archive/repository.h"
@@ -45,8 +44,5 @@ struct PackCatalog {
 Result<PackCatalog> read_pack_catalog(Repository& repository,
                                       const std::string& prefix = kPackPrefix,
                                       WallTime start_time = WallTime::min());
-// Adds the commits that `servers` have packed since the last segment of `listing`.
-Result<void> add_packed_extents(Repository& repository, const std::set<std::string>& servers,
-                                AccountId account, AccountListing& listing);
 
 }  // namespace tenantdb::archive

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
+#include "archive/pack_search.h"
 #include "archive/packs.h"
 #include "archive/placement.h"
 #include "archive/restore_evidence.h"
@@ -72,6 +73,19 @@ Result<void> update_name(Repository& repository, const AccountListing& listing,
   return {};
 }
 
+// For the error of an account that cannot be restored. Empty if no object tells its name.
+std::string describe_name(Repository& repository, const AccountListing& listing,
+                          const std::vector<PackEntry>& packed, const RestoreEvidence& evidence) {
+  std::string name = evidence.position ? evidence.position->name
+                     : packed.empty()  ? ""
+                                       : packed.back().account_name;
+  if (name.empty() && !listing.extents.empty()) {
+    const Result<std::string> segment_name = read_account_name(repository, listing.extents.back());
+    name = segment_name.ok() ? *segment_name : "";
+  }
+  return name.empty() ? "" : fmt::format("account={} ", name);
+}
+
 Result<void> add_account(Repository& repository, AccountListing listing,
                          const std::vector<PackEntry>& packed, const RestoreEvidence& evidence,
                          WallTime time, RestorePlan& plan) {
@@ -83,17 +97,13 @@ Result<void> add_account(Repository& repository, AccountListing listing,
     listing.extents.push_back(entry.extent);
     names_by_pack[entry.extent.key] = entry.account_name;
   }
-  Tip tip = find_tip(listing);
-  if (const std::optional<ArchivedPosition>& position = evidence.position;
-      position && position->head.sequence > tip.head.sequence &&
-      (position->origin.timeline == tip.timeline || tip.head == Head{})) {
-    tip = {position->origin.timeline, position->head};  // The chain then ends with a gap.
-  }
+  const Tip tip = find_attested_tip(listing, evidence);
   TDB_ASSIGN(ArchivedAccount account, find_state(repository, listing, tip, time));
   account.damaged_pack_key = evidence.damaged_pack_key;
   account.last_intact_time = evidence.last_intact_time;
   const Extent* last = nullptr;
   for (const Chain::Link& link : account.chain.links) {
+    account.last_intact_time = std::max(account.last_intact_time, link.extent.last_time);
     if (link.extent.first_time <= time &&
         link.extent.after.sequence >= account.get_base_head().sequence) {
       last = &link.extent;
@@ -104,9 +114,16 @@ Result<void> add_account(Repository& repository, AccountListing listing,
     TDB_ASSIGN(const SnapshotManifest manifest, read_manifest(repository, *account.base));
     name = manifest.account_name;
   } else if (last == nullptr) {
-    return account.chain.get_contiguous_start() == Sequence{0}
+    if (!account.chain.gaps.empty()) {
+      return make_error(ErrorCode::kCorruption, "the archive lacks {}",
+                        describe_range(account.chain.gaps.front()));
+    }
+    return account.chain.floor == Sequence{0}
                ? Result<void>()
-               : Error{ErrorCode::kNotFound, "the archived history begins later"};
+               : make_error(
+                     ErrorCode::kNotFound,
+                     "the archived history begins later, or its snapshot is missing: sequence={}",
+                     to_number(account.chain.floor));
   } else if (names_by_pack.contains(last->key)) {
     name = names_by_pack[last->key];
   } else {
@@ -149,11 +166,12 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
     plan.errors.push_back(error);
   }
   for (const auto& [id, packed] : catalog.accounts) {
-    const Result<void> result = add_account(repository, parse_listing(id, account_objects[id]),
-                                            packed, evidence[id], time, plan);
+    const AccountListing listing = parse_listing(id, account_objects[id]);
+    const Result<void> result = add_account(repository, listing, packed, evidence[id], time, plan);
     if (!result.ok()) {
-      plan.errors.push_back(make_error(result.error().code, "account_id={:016x}: {}", to_number(id),
-                                       result.error().message));
+      plan.errors.push_back(make_error(result.error().code, "{}account_id={:016x}: {}",
+                                       describe_name(repository, listing, packed, evidence[id]),
+                                       to_number(id), result.error().message));
     }
     yield_if_due();
   }
@@ -166,7 +184,7 @@ Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId acco
   TDB_ASSIGN(const auto objects, repository.list_objects(get_account_prefix(account)));
   AccountListing listing = parse_listing(account, objects);
   const Sequence segment_end = find_tip({.extents = listing.extents}).head.sequence;
-  TDB_TRY(add_packed_extents(repository, servers, account, listing));
+  TDB_TRY(add_packed_extents(repository, servers, account, segment_end, listing));
   // A snapshot can be ahead of all uploaded commits, and the caller has those in between.
   Tip tip = find_tip(listing);
   if (const Tip log_tip = find_tip({.extents = listing.extents});

@@ -21,6 +21,10 @@ void add_damaged_pack(const std::string& key, const PublishedState& state,
     candidates.insert(id);
   }
   for (const auto& [id, entries] : catalog.accounts) {
+    // An account that no state lists may have had its first pack on any server.
+    if (!evidence[id].position) {
+      candidates.insert(id);
+    }
     bool has_later_pack = false;
     for (const PackEntry& entry : entries) {
       const WallTime time = find_pack_time(entry.extent.key).value();
@@ -52,10 +56,14 @@ std::map<AccountId, RestoreEvidence> collect_evidence(
     states_by_pack_prefix[get_pack_prefix(server)] = &state;
     for (const auto& [id, position] : state.accounts) {
       RestoreEvidence& account = evidence[id];
+      account.heads.emplace_back(position.origin, position.head);
       if (!account.position || position.origin.epoch > account.position->origin.epoch) {
         account.position = position;
         account.position_time = state.time;
       }
+    }
+    for (const auto& [id, packed] : state.packed.accounts) {
+      evidence[id].heads.emplace_back(packed.origin, packed.head);
     }
   }
   const PublishedState no_state;
@@ -65,6 +73,29 @@ std::map<AccountId, RestoreEvidence> collect_evidence(
                      evidence);
   }
   return evidence;
+}
+
+Tip find_attested_tip(const AccountListing& listing, const RestoreEvidence& evidence) {
+  Tip tip = find_tip(listing);
+  const auto add_head = [&](Timeline timeline, Head head) {
+    if (head != Head{} &&
+        std::pair(timeline, head.sequence) > std::pair(tip.timeline, tip.head.sequence)) {
+      tip.timeline = timeline;
+      tip.head = head;
+    }
+  };
+  for (const auto& [origin, head] : evidence.heads) {
+    // A later owner that has continued an earlier timeline has abandoned this one.
+    if (origin.timeline == tip.timeline || origin.epoch >= tip.max_epoch) {
+      add_head(origin.timeline, head);
+    }
+  }
+  if (tip.head == Head{}) {
+    for (const auto& [timeline, floor] : listing.floors) {
+      add_head(timeline, {floor});
+    }
+  }
+  return tip;
 }
 
 }  // namespace tenantdb::archive

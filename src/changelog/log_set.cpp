@@ -112,7 +112,7 @@ void LogSet::append(std::string_view records) {
       } else if (record.header.is_staged()) {
         fragments_.add_commit(record);
       }
-      log.append(record, limits_);
+      log.append(record, append_limits_);
       if (log.get_segments().size() != segment_count) {
         ++segment_count_;
         set_pending_file_count(pending_file_count_ + 1);
@@ -260,6 +260,16 @@ void LogSet::record_commit_time(Sequence sequence, WallTime time) {
   if (sequence == removed_sequence_ && removed_time_ == WallTime::max()) {
     removed_time_ = time;
   }
+}
+
+Sequence LogSet::seal_segments() {
+  const std::lock_guard guard(mutex_);
+  Sequence last{};
+  for (const auto& [database, log] : logs_) {
+    last = std::max(last, log.get_last_index().sequence);
+  }
+  append_limits_.sealed_through = std::max(append_limits_.sealed_through, last);
+  return last;
 }
 
 RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {

@@ -123,6 +123,8 @@ class LogSet {
   // Supplies that time if `sequence`, whose commit has `time`, is the last removed one.
   void record_commit_time(Sequence sequence, WallTime time);
 
+  // Makes each database's next commit start a new segment. Returns the last appended commit.
+  Sequence seal_segments();
   // The files stay until remove_unlisted_files().
   RemovedHistory apply_retention(const RetentionPolicy& policy);
   // The same for the fragments of abandoned transactions. Returns whether there were any.
@@ -186,6 +188,7 @@ class LogSet {
   FileSystem& file_system_;
   const std::string directory_;
   const SegmentLimits limits_;
+  SegmentLimits append_limits_ TDB_GUARDED_BY(mutex_) = limits_;
   MissingFiles missing_files_;
   FragmentStore fragments_;
   std::atomic<Sequence> published_{};

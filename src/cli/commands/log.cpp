@@ -150,10 +150,10 @@ Result<void> run_discard(Context& context, const DiscardOptions& options) {
       print_diagnostic("The standby keeps its change logs: " + result.error().message);
     }
   }
-  std::string message =
-      fmt::format("Discarded the change logs of {} on {}, except for {} in use.", options.account,
-                  response.record.owner.server,
-                  format_cell(response.body.at("retained_bytes"), CellFormat::kByteCount));
+  std::string message = fmt::format(
+      "Discarded the change logs of {} on {}, except for {} in use or not yet archived.",
+      options.account, response.record.owner.server,
+      format_cell(response.body.at("retained_bytes"), CellFormat::kByteCount));
   if (options.erases_archive) {
     response.body["archive_erasure"] = "pending";
     message += describe_pending_erasure(response.record.id);

@@ -314,23 +314,6 @@ OperationResult find_change_log(const ServerParts& server, Request& request) {
                       {"oldest_position", to_number(status.oldest_position)}};
 }
 
-OperationResult discard_change_logs(const ServerParts& server, Request& request) {
-  const std::string account_name = get_text(request.get_parameters(), "account");
-  const bool is_standby = get_flag(request.get_parameters(), "is_standby");
-  TDB_ASSIGN(const LocalCopy copy, is_standby ? get_local_copy(server, account_name)
-                                              : get_owned_copy(server, account_name));
-  if (const auto damage = copy.account->get_tolerated_damage();
-      !is_standby || get_flag(request.get_parameters(), "is_erasure") ||
-      (damage && !damage->affects_tables)) {
-    TDB_TRY(copy.account->discard_history());
-  }
-  // The wait for readers can outlast a move. The command then repeats this on the new owner.
-  if (!is_standby) {
-    TDB_TRY(get_owned_copy(server, account_name));
-  }
-  return json::object{{"retained_bytes", copy.account->get_statistics().log_bytes}};
-}
-
 // Waits for commits up to position "to". A copy that does not own the account, or no longer does,
 // sends what it has applied and ends with kNotOwner. A request that continues earlier output has
 // that output's "epoch".

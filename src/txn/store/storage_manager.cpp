@@ -402,7 +402,8 @@ Result<void> StorageManager::flush_before_closing() {
 
 Result<void> StorageManager::discard_history() {
   TDB_ASSIGN(const auto storage, open());
-  const Sequence last_sequence = log_.get_applied_head().sequence;
+  // A pin on later commits must not keep the segments that are being written.
+  const Sequence last_sequence = storage->get_logs().seal_segments();
   TDB_TRY(flush());  // Retention removes only flushed commits.
   // The server's own checks of a damaged copy pin its history, unknown to the operator.
   const TimePoint deadline = context_.runtime.now() + kDiscardTimeout;

@@ -42,7 +42,9 @@ Result<std::vector<LoggedCommit>> read_change_logs(archive::AccountHistory& hist
 
 // P7: only segments may stand in for the copy's own files.
 archive::AccountHistory open_history(Server& server, txn::Account& copy) {
-  return {server.repository.get(), copy, /*pack_servers=*/{}};
+  archive::AccountHistory history(server.repository.get(), copy, /*pack_servers=*/{});
+  history.ignore_packs();
+  return history;
 }
 
 Result<void> replay_history(Server& server, txn::Account& copy, txn::Head expected) {

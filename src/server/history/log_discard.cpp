@@ -1,0 +1,64 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "archive/archiver.h"
+#include "base/task_group.h"
+#include "server/history/operations.h"
+
+namespace tenantdb::server {
+namespace {
+
+constexpr Duration kUploadTimeout = 20s;
+constexpr Duration kPinInterval = 100ms;
+
+bool has_unreadable_history(txn::Account& account) {
+  const auto damage = account.get_tolerated_damage();
+  const Result<std::string> missing_file_sources = account.read_history_sources();
+  return (damage && !damage->affects_tables) ||
+         (missing_file_sources.ok() && !missing_file_sources->empty());
+}
+
+// Keeps the commits that the archive lacks, since a gap would cut off all earlier history.
+Result<void> discard_archived_history(const ServerParts& server, txn::Account& account) {
+  const auto upload_commits = [&](Duration timeout) {
+    return server.archiver->wait_until_archived(
+        account.get_key().account, account.get_progress().applied, server.runtime.now() + timeout);
+  };
+  const Sequence applied = account.get_progress().applied;
+  Sequence archived = upload_commits(kUploadTimeout);
+  if (archived < applied && has_unreadable_history(account)) {
+    return account.discard_history();  // The remedy for damage must not depend on the archive.
+  }
+  const auto pin = account.pin_history(archived);
+  Event finished;
+  TaskGroup uploader(server.runtime);
+  const absl::Cleanup stop_uploader = [&] { finished.set(); };
+  uploader.spawn("discard-upload", [&] {
+    while (!finished.wait_until(server.runtime.now() + kPinInterval)) {
+      archived = std::max(archived, upload_commits(kPinInterval));
+      pin->advance(archived);
+    }
+  });
+  return account.discard_history();
+}
+
+}  // namespace
+
+OperationResult discard_change_logs(const ServerParts& server, Request& request) {
+  const std::string account_name = get_text(request.get_parameters(), "account");
+  const bool is_standby = get_flag(request.get_parameters(), "is_standby");
+  TDB_ASSIGN(const LocalCopy copy, is_standby ? get_local_copy(server, account_name)
+                                              : get_owned_copy(server, account_name));
+  if (!is_standby) {
+    TDB_TRY(server.archiver != nullptr ? discard_archived_history(server, *copy.account)
+                                       : copy.account->discard_history());
+    // The wait for readers can outlast a move. The command then repeats this on the new owner.
+    TDB_TRY(get_owned_copy(server, account_name));
+  } else if (const auto damage = copy.account->get_tolerated_damage();
+             get_flag(request.get_parameters(), "is_erasure") ||
+             (damage && !damage->affects_tables)) {
+    TDB_TRY(copy.account->discard_history());
+  }
+  return json::object{{"retained_bytes", copy.account->get_statistics().log_bytes}};
+}
+
+}  // namespace tenantdb::server
