@@ -43,6 +43,30 @@ For a full server, the new copies take from 20 minutes to hours.
 | | Name the restored copy as the predecessor first | Rejected. A failed restore would have cost the real predecessor its right. One write names the finished copy and promotes it. |
 | Three copies | A quorum of two | Not built. It breaks invariant 1, on which every takeover relies. |
 
+## Former members
+
+Three bugs had one cause: the record named a witness's log only while commits waited for it, and the predecessor only as a candidate. Any write that ended those roles deleted or forgot them.
+
+9. While an account has no standby, the record names its predecessor and each log that no successor has received, in fields of their own. Only these release them:
+   a ready standby, a successor that has caught up, `max_witness_bytes`, and an operator's recovery or decision for one copy.
+10. A former witness authorizes nothing. Its log only extends a copy, which then needs the current witness's proof as in invariant 4, by the hash at that log's start.
+11. A recovery reports no loss only if the witness is current, or has reached `min_owner_sequence` in a record without `commits_alone`. The copy's log then ends exactly like the witness's.
+    Otherwise the copy keeps its log if that contains the witness's head, or ends in a later epoch.
+
+| Question | Option | Verdict |
+|---|---|---|
+| A witness that returns | Name it again under its identifier | Rejected. Its process may still count as current, although commits were made without it. Every witness has a new identifier, also on the same server. |
+| A long log | Let the successor inherit any length | Rejected, since commits wait for that. The takeover reads the logs in turn. Transferring the older range in the background would also survive the former witness's loss, and is not built. |
+| The inherited length | The witness's own report | Replaced. That was 0 after the owner's restart, and knew nothing of commits made alone. The owner now reads up to 16 MiB of its own log, which also shows that it is retained and intact. |
+| A full log | Keep it as a former one | Rejected. `max_witness_bytes` would then bound nothing. Trimming to the archived position is the right answer, and is not built. |
+| A predecessor that is copied again | Keep it as the candidate | Rejected. The repair could not use its server, which may be the only one. The retired copy takes over, by one write that names it as the owner. |
+| A recovery while a witness is down | Refuse it | Only with `--lost-server`. The form for one account is the way out when the owner and the witness are both gone. |
+
+Release 0.4.0 drops the new fields when it writes the record, and deletes a former witness's log, so these invariants hold once the account's servers are upgraded.
+
+The simulator checks invariant 9 at every write of a record (`CommitHolders`), from the copies' own progress. It checks P6 against the simulated hardware (`Reachability`):
+no commit is on one disk while a server has been able to hold it for 4 s.
+
 ## Rebuilding the directory without a member
 
 | Absent | Verdict |

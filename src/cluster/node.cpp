@@ -853,12 +853,14 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
   // The adoption of an undecided account's copy involves no RoleMachine, and ends the witness.
   if (const Result<AccountRecord> record =
           node.registry.get_account(name, node.writer.make_deadline());
-      record.ok() && record->is_undecided && record->witness) {
-    const std::optional<CopyId> id = find_copy_id(*record, node.identity.name);
-    const auto copy = id ? node.replication.store.find_copy({record->id, *id}) : nullptr;
-    if (copy && !copy->is_owner() && !copy->is_awaiting_snapshot()) {
-      if (const Result<void> result =
-              fetch_witness_log(node.replication, *record, *copy, WitnessFetch::kExtend);
+      record.ok() && record->is_undecided) {
+    for (const auto& copy : node.replication.store.list_copies()) {
+      if (copy->get_key().account != record->id || copy->is_owner() ||
+          copy->is_awaiting_snapshot()) {
+        continue;
+      }
+      if (const Result<bool> result =
+              fetch_witness_log(node.replication, *record, *copy, WitnessFetch::kRecover);
           !result.ok()) {
         log_warning("recovering without the witness's log: account={}: {}", name,
                     result.error().message);

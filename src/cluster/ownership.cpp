@@ -6,6 +6,9 @@
 namespace tenantdb::cluster {
 namespace {
 
+// Bounds a record's size. Beyond it, each further log replaces the latest one.
+constexpr std::size_t kMaxFormerWitnesses = 16;
+
 const CopyLocation* find_on_server(const std::vector<CopyLocation>& copies,
                                    const std::string& server) {
   const auto copy = std::ranges::find(copies, server, &CopyLocation::server);
@@ -31,11 +34,11 @@ AccountRecord skip_handover_epoch(AccountRecord record) {
   return allows_handover(record) ? raise_epoch(std::move(record)) : record;
 }
 
-void retire_witness(AccountRecord& record) {
+void release_witnesses(AccountRecord& record) {
   record.witness.reset();
+  record.predecessor.reset();
+  record.former_witnesses.clear();
   record.is_owner_incomplete = false;
-  record.commits_alone = false;
-  record.min_owner_sequence = {};
 }
 
 // Retires every candidate but a move's destination.
@@ -106,7 +109,7 @@ AccountRecord promote_standby(AccountRecord record, const std::string& server) {
   record.owner.incarnation = {};
   record.is_owner_incomplete = false;
   if (record.witness) {
-    record.witness->predecessor = record.owner.copy_id;
+    record.predecessor = {record.owner, record.witness->start};
   }
   record.candidates.push_back(std::exchange(record.owner, extract_copy(record.standbys, server)));
   return raise_epoch(std::move(record));
@@ -125,14 +128,49 @@ AccountRecord assign_witness(AccountRecord record, std::optional<Witness> witnes
   return record;
 }
 
+AccountRecord supersede_witness(AccountRecord record, Sequence committed) {
+  Witness witness = std::exchange(record.witness, std::nullopt).value();
+  if (record.former_witnesses.size() >= kMaxFormerWitnesses) {
+    if (record.predecessor) {
+      record.predecessor->sequence =
+          std::min(record.predecessor->sequence, record.former_witnesses.back().start);
+    }
+    record.former_witnesses.pop_back();
+  }
+  if (record.predecessor && record.predecessor->sequence >= witness.start &&
+      !record.commits_alone) {
+    record.predecessor->sequence = std::max(record.predecessor->sequence, committed);
+  }
+  record.former_witnesses.push_back(std::move(witness));
+  return record;
+}
+
+AccountRecord confirm_witness(AccountRecord record) {
+  const Sequence start = record.witness.value().start;
+  const auto is_inherited = [&](const Witness& former) { return former.start >= start; };
+  if (std::erase_if(record.former_witnesses, is_inherited) > 0 && record.predecessor) {
+    record.predecessor->sequence = std::min(record.predecessor->sequence, start);
+  }
+  record.commits_alone = false;
+  return record;
+}
+
+AccountRecord retire_witnesses(AccountRecord record) {
+  release_witnesses(record);
+  record.commits_alone = false;
+  record.min_owner_sequence = {};
+  return record;
+}
+
 AccountRecord promote_predecessor(AccountRecord record) {
-  const std::string server = find_predecessor(record)->server;
-  CopyLocation former_owner = std::exchange(record.owner, extract_copy(record.candidates, server));
+  CopyLocation former_owner = std::exchange(record.owner, *find_predecessor(record));
+  const std::string server = record.owner.server;
+  record = retire_candidate(std::move(record), server);
   if (record.move) {
     record = cancel_move(std::move(record));
   }
   former_owner.incarnation = {};
-  record.witness->predecessor = former_owner.copy_id;
+  record.predecessor = {former_owner, record.witness->start};
   const bool is_complete = !record.needs_recovery && !record.is_owner_incomplete;
   (is_complete ? record.standbys : record.candidates).push_back(std::move(former_owner));
   record.needs_recovery = false;
@@ -148,7 +186,7 @@ AccountRecord retire_standby(AccountRecord record, const std::string& server) {
 AccountRecord publish_candidate(AccountRecord record, const std::string& server,
                                 std::size_t standby_limit, const std::string& replaced_server) {
   CopyLocation candidate = extract_copy(record.candidates, server);
-  retire_witness(record);
+  record = retire_witnesses(std::move(record));
   const bool is_for_move = is_destination(record, server);
   if (record.standbys.size() + 1 >= standby_limit) {
     retire_other_candidates(record);
@@ -185,8 +223,7 @@ AccountRecord retire_candidate(AccountRecord record, const std::string& server) 
 
 AccountRecord retire_replicas(AccountRecord record) {
   // The owner goes on committing alone until it has learned of this record.
-  record.witness.reset();
-  record.is_owner_incomplete = false;
+  release_witnesses(record);
   record.standbys.clear();
   record.candidates.clear();
   record.move.reset();
@@ -206,7 +243,11 @@ AccountRecord begin_move(AccountRecord record, MoveRequest move, CopyId new_copy
 
 AccountRecord cancel_move(AccountRecord record) {
   const MoveRequest move = std::exchange(record.move, std::nullopt).value();
-  return retire_candidate(std::move(record), move.destination);
+  std::erase_if(record.candidates, [&](const CopyLocation& candidate) {
+    return candidate.server == move.destination &&
+           !(record.predecessor && record.predecessor->location == candidate);
+  });
+  return record;
 }
 
 AccountRecord hand_over(AccountRecord record) {
@@ -219,16 +260,21 @@ AccountRecord hand_over(AccountRecord record) {
 }
 
 AccountRecord require_recovery(AccountRecord record) {
-  record.needs_recovery = true;
-  return retire_replicas(skip_handover_epoch(std::move(record)));
+  if (record.witness) {
+    record = supersede_witness(std::move(record), /*committed=*/{});
+  }
+  AccountRecord next = retire_replicas(skip_handover_epoch(record));
+  next.needs_recovery = true;
+  next.predecessor = std::move(record.predecessor);
+  next.former_witnesses = std::move(record.former_witnesses);
+  return next;
 }
 
 AccountRecord force_owner(AccountRecord record, CopyLocation owner) {
   record.epoch = advance_epoch(record.epoch, {.recovery_count = 1});
   record.owner = std::move(owner);
   record.needs_recovery = false;
-  retire_witness(record);
-  return retire_replicas(std::move(record));
+  return retire_replicas(retire_witnesses(std::move(record)));
 }
 
 }  // namespace tenantdb::cluster

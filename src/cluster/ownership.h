@@ -42,10 +42,18 @@ AccountRecord confirm_record(AccountRecord record, const std::string& server, Co
 AccountRecord promote_standby(AccountRecord record, const std::string& server);
 // By the owner. The standby on `server` becomes a candidate.
 AccountRecord remove_standby(AccountRecord record, const std::string& server);
-// By the owner of an account without a standby, also in the write that removes the last one. This
-// replaces any witness. Without one, the record allows commits on one disk if `may_commit_alone`.
+// By the owner of an account without a standby or a witness, also in the write that removes the
+// last of those. Without `witness`, the record allows commits on one disk if `may_commit_alone`.
 AccountRecord assign_witness(AccountRecord record, std::optional<Witness> witness,
                              bool may_commit_alone);
+// By the owner: the witness becomes a former one. Its log has the commits through `committed`,
+// unless the record has `commits_alone`.
+AccountRecord supersede_witness(AccountRecord record, Sequence committed);
+// By the owner, once the witness holds every commit after its start. This releases the former
+// witnesses whose logs it has received, and ends the commits on one disk.
+AccountRecord confirm_witness(AccountRecord record);
+// Once a standby holds every commit: retires the witness, the former ones and the predecessor.
+AccountRecord retire_witnesses(AccountRecord record);
 // By the witness's predecessor, once the owner has failed. The owner becomes the standby, since it
 // holds every committed record, unless the record says otherwise. Requires:
 // find_predecessor(record).
@@ -66,12 +74,12 @@ bool can_rejoin(const AccountRecord& record, int default_copy_count);
 // By the owner, or as above. Replaces any candidate on the same server.
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate);
 AccountRecord retire_candidate(AccountRecord record, const std::string& server);
-// By the owner: retires the standbys, the witness and the candidates, which ends any move.
+// By the owner, if the operator has decided for one copy: retires all others, which ends any move.
 AccountRecord retire_replicas(AccountRecord record);
 
 // By the owner. A destination that has no copy yet gets the candidate `new_copy_id`.
 AccountRecord begin_move(AccountRecord record, MoveRequest move, CopyId new_copy_id);
-// By the owner.
+// By the owner. The destination's candidate is retired, unless it is the predecessor.
 AccountRecord cancel_move(AccountRecord record);
 // By the fenced source, in memory: it exchanges roles with the destination. The result keeps the
 // revision, and holds until a write on that revision either stores or replaces it. Requires:

@@ -81,10 +81,9 @@ Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(bool is
   const std::lock_guard guard(mutex_);
   TDB_TRY(refresh_successors(is_urgent ? options_.retry_interval : kCacheDuration));
   std::vector<ServerRecord> servers;
-  std::ranges::copy_if(successors_, std::back_inserter(servers),
-                       [now = runtime_.get_wall_time()](const ServerRecord& server) {
-                         return server.supports_member_lists && accepts_copies(server, now);
-                       });
+  std::ranges::copy_if(successors_, std::back_inserter(servers), [](const ServerRecord& server) {
+    return server.supports_member_lists && has_capacity(server);
+  });
   return servers;
 }
 

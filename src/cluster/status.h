@@ -71,7 +71,7 @@ struct CopyStatus {
   bool lacks_history = false;
   bool supplies_history = false;   // Another copy may still need a retired copy's change logs.
   bool has_diverged_copy = false;  // A retired copy has commits that the owner lacks.
-  bool has_witness_log = false;    // The latest recovery has added all that the witness held.
+  bool has_witness_log = false;    // The latest recovery has fetched a complete witness's log.
   // Why an owner does not serve or lacks a standby, or why a replica is not current. Else empty.
   std::string detail;
   Sequence applied_sequence{};

@@ -16,6 +16,7 @@ constexpr Duration kPollInterval = 2ms;
 Result<std::optional<std::string>> WitnessSelector::choose_server(
     const action::ChooseWitness& request) {
   const bool is_urgent = !request.commits_alone;
+  forget_restarted_servers();
   const std::vector<std::string> excluded_servers = list_excluded_servers(request);
   std::vector<std::string> avoided_servers = context_.list_unfit_peers();
   std::ranges::copy(list_servers_in_backoff(), std::back_inserter(avoided_servers));
@@ -24,11 +25,21 @@ Result<std::optional<std::string>> WitnessSelector::choose_server(
           choose_reachable_server(peers_.list_witness_peers(avoided_servers), is_urgent)) {
     return server;
   }
-  // Any second disk is better than none: a slow one, one in this zone, or one that failed earlier.
+  // Any second disk is better than none: a slow one, one in this zone, one that failed earlier, or
+  // one whose registration is out of date.
   TDB_ASSIGN(std::vector<ServerRecord> servers, peers_.list_all_witness_servers(is_urgent));
   std::erase_if(servers, [&](const ServerRecord& server) {
     return std::ranges::count(excluded_servers, server.identity.name) != 0;
   });
+  // A link also fails if the directory does not answer, which says nothing about its server.
+  std::vector<std::string> unresolved_servers;
+  for (const ServerRecord& server : servers) {
+    if (!context_.addresses.is_verified(server.identity.name)) {
+      unresolved_servers.push_back(server.identity.name);
+    }
+  }
+  TDB_TRY(
+      context_.addresses.refresh_addresses(unresolved_servers, context_.directory.make_deadline()));
   std::optional<std::string> server = choose_reachable_server(servers, is_urgent);
   if (server) {
     TDB_PROBE("cluster.witness_of_last_resort");
@@ -76,8 +87,9 @@ std::optional<std::string> WitnessSelector::choose_reachable_server(
       must_wait |= is_awaited[index] && (is_outdated || !links[index]->has_failed());
     }
     if (!reachable_servers.empty()) {
-      return cluster::choose_server(reachable_servers, runtime.get_wall_time(),
-                                    runtime.generate_random());
+      const std::uint64_t random = runtime.generate_random();
+      return cluster::choose_server(reachable_servers, runtime.get_wall_time(), random)
+          .value_or(reachable_servers[random % reachable_servers.size()].identity.name);
     }
     if (!must_wait || runtime.now() >= start_time + context_.options.get_feed_timeout()) {
       break;
@@ -103,14 +115,27 @@ bool WitnessSelector::was_recently_silent(const std::string& server, bool is_urg
   return silence_end_times_.contains({server, is_urgent});
 }
 
-void WitnessSelector::record_failure(const std::string& server) {
+void WitnessSelector::record_failure(const std::string& server, bool is_failed_attempt) {
+  const Incarnation incarnation = links_.open_link(server)->peer_incarnation;
   const TimePoint now = context_.runtime.now();
   const std::lock_guard guard(mutex_);
   // All accounts that had a member there report the same failure.
   if (Backoff& backoff = backoffs_[server]; now >= backoff.end_time) {
-    backoff.duration = std::clamp(2 * backoff.duration, kMinBackoff, kMaxBackoff);
+    backoff.duration = is_failed_attempt
+                           ? std::clamp(2 * backoff.duration, kMinBackoff, kMaxBackoff)
+                           : kMinBackoff;
     backoff.end_time = now + backoff.duration;
+    backoff.incarnation = incarnation;
   }
+}
+
+void WitnessSelector::forget_restarted_servers() {
+  const std::lock_guard guard(mutex_);
+  std::erase_if(backoffs_, [this](const auto& entry) {
+    const Incarnation failed_incarnation = entry.second.incarnation;
+    return failed_incarnation != Incarnation{} &&
+           links_.open_link(entry.first)->peer_incarnation > failed_incarnation;
+  });
 }
 
 std::vector<std::string> WitnessSelector::list_servers_in_backoff() {

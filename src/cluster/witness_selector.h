@@ -20,18 +20,20 @@ class WitnessSelector {
 
   // nullopt if no eligible server answers. Fails only with a directory error.
   Result<std::optional<std::string>> choose_server(const action::ChooseWitness& request);
-  // For a server that answers, but has failed as a member. Other servers are preferred for a time
-  // that doubles while it keeps failing. Never suspends.
-  void record_failure(const std::string& server);
+  // For a server that answers, but has failed as a member. Other servers are preferred for a time.
+  // That doubles with each `is_failed_attempt`; see action::ChooseWitness. Never suspends.
+  void record_failure(const std::string& server, bool is_failed_attempt);
 
  private:
   struct Backoff {
     TimePoint end_time = TimePoint::min();
     Duration duration{};
+    Incarnation incarnation{};  // Of the process that has failed, if that is known.
   };
 
   std::vector<std::string> list_excluded_servers(const action::ChooseWitness& request);
   std::vector<std::string> list_servers_in_backoff();
+  void forget_restarted_servers();
   // Waits until some of `servers` answer, and draws one of those. `is_urgent` if commits wait.
   std::optional<std::string> choose_reachable_server(const std::vector<ServerRecord>& servers,
                                                      bool is_urgent);

@@ -207,10 +207,12 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
       return machine.start();
     case Fault::kDiskErrors:
       machine.get_disk().set_error_probability(1.0 / random_.draw_scale(5, 200));
+      world_.reachability.sample_machines();
       return schedule_undo(draw_outage(), [&] { machine.get_disk().set_error_probability(0); });
     case Fault::kDiskFull:
       log_info("disk full: machine={}", machine.get_name());
       machine.get_disk().limit_free_bytes(random_.draw_scale(1, 10 << 20));
+      world_.reachability.sample_machines();
       return schedule_undo(draw_outage(),
                            [&] { machine.get_disk().limit_free_bytes(std::nullopt); });
     case Fault::kSlowDisk:
@@ -229,6 +231,7 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
       return schedule_fault(machine, [this] {
         TDB_PROBE("fault.connection_reset");
         log_info("connection reset");
+        world_.reachability.record_disturbance();
         for (std::uint64_t count = random_.draw_scale(1, 10); count > 0; --count) {
           world_.fabric.reset_random_connection();
         }
@@ -236,6 +239,7 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
     case Fault::kDirectoryFaults:
       log_info("directory faults");
       world_.directory.set_fault_probability(random_.draw_fraction());
+      world_.reachability.record_disturbance();
       return schedule_undo(draw_outage(), [this] { world_.directory.set_fault_probability(0); });
     case Fault::kDrain:
       return drain_machine(machine);

@@ -23,12 +23,23 @@ std::unique_ptr<Disk> Machine::replace_disk(std::unique_ptr<Disk> disk) {
   return disk;
 }
 
+bool Machine::is_healthy() const {
+  return is_ready_ && !server_->process.is_paused() && !disk_->has_fault() && !has_duplicate;
+}
+
+std::vector<std::shared_ptr<txn::Account>> Machine::list_copies(AccountId account) const {
+  if (!is_listening_) {
+    return {};
+  }
+  std::vector<std::shared_ptr<txn::Account>> copies = server_->store->list_copies();
+  std::erase_if(copies, [&](const auto& copy) { return copy->get_key().account != account; });
+  return copies;
+}
+
 bool Machine::may_hold_commit(AccountId account, Sequence sequence, TimePoint time) const {
-  return end_time_ >= time ||
-         (is_listening_ &&
-          std::ranges::any_of(server_->store->list_copies(), [&](const auto& copy) {
-            return copy->get_key().account == account && copy->get_progress().durable >= sequence;
-          }));
+  return has_ended_since(time) || std::ranges::any_of(list_copies(account), [&](const auto& copy) {
+           return copy->get_progress().durable >= sequence;
+         });
 }
 
 bool Machine::call(const char* name, const std::function<void(Server&)>& function) {
@@ -51,7 +62,8 @@ void Machine::start() {
   if (is_running() || is_decommissioned_) {
     return;
   }
-  Process& process = scheduler_.create_process(fmt::format("{}#{}", name_, ++start_count_));
+  ++start_count_;
+  Process& process = scheduler_.create_process(get_process_name());
   process.on_failure = [this](std::string_view reason) { handle_failure(reason); };
   fabric_.announce_host(name_);
   call_count_ = 0;

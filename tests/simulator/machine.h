@@ -60,8 +60,16 @@ class Machine {
   bool is_decommissioned() const { return is_decommissioned_; }
   bool has_running_calls() const { return is_running() && call_count_ > 0; }
 
-  // Whether a copy or a witness's log holds `sequence` durably. Also true if a process has ended
-  // after `time`, since that may have acknowledged it.
+  // Whether it is ready and not paused, has a working disk, and is alone with its server name.
+  bool is_healthy() const;
+  // Of the running or the latest process.
+  std::string get_process_name() const { return fmt::format("{}#{}", name_, start_count_); }
+  bool has_ended_since(TimePoint time) const { return end_time_ >= time; }
+
+  // The account's copies and witnesses' logs. Empty unless a process listens.
+  std::vector<std::shared_ptr<txn::Account>> list_copies(AccountId account) const;
+  // Whether one of them holds `sequence` durably. Also true if a process has ended after `time`,
+  // since that may have acknowledged it.
   bool may_hold_commit(AccountId account, Sequence sequence, TimePoint time) const;
 
   // Runs `function` as a task of the server. Returns false if the server is not ready or dies.

@@ -32,6 +32,7 @@ class Defect:
 
 MACHINE = "src/cluster/roles/role_machine.cpp"
 MACHINE_OWNER = "src/cluster/roles/role_machine_owner.cpp"
+MACHINE_WITNESS = "src/cluster/roles/role_machine_witness.cpp"
 MACHINE_CUTOVER = "src/cluster/roles/role_machine_cutover.cpp"
 EXECUTOR = "src/cluster/roles/role_executor.cpp"
 EXECUTOR_CUTOVER = "src/cluster/roles/role_executor_cutover.cpp"
@@ -92,7 +93,23 @@ DEFECTS = [
         "return holds_commits_ || !required_copies_.empty();", "return !required_copies_.empty();"),
     Defect(
         "serve_without_witness_log", "src/cluster/replication/witness_fetch.cpp",
-        "  if (purpose == WitnessFetch::kCheck) {", "  if (true) {"),
+        "  if (has_all_commits || may_extend_copy(comparison)) {", "  if (false) {"),
+    Defect(
+        "forget_replaced_witness", MACHINE_WITNESS,
+        "keeps_log ? supersede_witness", "false && keeps_log ? supersede_witness"),
+    Defect(
+        "forget_predecessor_of_cancelled_move", "src/cluster/ownership.cpp",
+        "record.predecessor->location == candidate);",
+        "record.predecessor->location == candidate && (record.predecessor = std::nullopt));"),
+    Defect(
+        "exclude_witness_by_registration_age", "src/cluster/peer_selector.cpp",
+        "TDB_TRY(refresh_successors(is_urgent ? options_.retry_interval : kCacheDuration));",
+        "TDB_TRY(refresh_successors(is_urgent ? options_.retry_interval : kCacheDuration));\n"
+        "  if (select_peers({}, successors_, 1, runtime_.get_wall_time()).empty())\n"
+        "    return std::vector<ServerRecord>();"),
+    Defect(
+        "seek_witness_only_with_candidate", MACHINE_WITNESS,
+        "!input_.is_idle &&", "!record_.candidates.empty() &&"),
     Defect(
         "unfence_after_handover", EXECUTOR_CUTOVER,
         "replicas_->get_quorum().stop_serving(deadline);", "fenced_transactions_->unfence();"),

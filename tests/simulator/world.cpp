@@ -51,6 +51,11 @@ World::World(std::uint64_t seed, const Variation& variation)
       scenario(Scenario::draw(random, variation)),
       fabric(scheduler, scenario.network),
       directory(scheduler, fabric) {
+  directory.on_account_write = [this](const std::string& host, const auto& before,
+                                      const auto& after) {
+    commit_holders.check_write(host, before, after);
+    reachability.check_write(host, before, after);
+  };
   for (std::size_t index = 0; index < scenario.server_count; ++index) {
     machines.emplace_back(fmt::format("s{}", index), scenario, scheduler, fabric, directory,
                           &objects);

@@ -8,7 +8,9 @@
 #include "cluster/directory/registry.h"
 #include "simulator/gateway.h"
 #include "simulator/machine.h"
+#include "simulator/workload/commit_holders.h"
 #include "simulator/workload/history.h"
+#include "simulator/workload/reachability.h"
 
 namespace tenantdb::simulator {
 
@@ -50,6 +52,8 @@ struct World {
   std::optional<Gateway> gateway;
   std::deque<SimulatedAccount> accounts;
   std::set<std::string> servers_with_new_disks;
+  Reachability reachability{*this};
+  CommitHolders commit_holders{*this};
 };
 
 }  // namespace tenantdb::simulator

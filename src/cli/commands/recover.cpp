@@ -41,10 +41,30 @@ bool is_served(const Copies::mapped_type& copies) {
 
 // Whether `record` says that the copy on `server` holds every commit.
 bool is_complete(const cluster::AccountRecord& record, const std::string& server) {
-  const cluster::CopyRole role = cluster::get_role(record, server);
-  return !record.is_undecided && (role == cluster::CopyRole::kStandby ||
-                                  (role == cluster::CopyRole::kOwner && !record.needs_recovery &&
-                                   !record.is_owner_incomplete));
+  const std::optional<CopyId> id = cluster::find_copy_id(record, server);
+  return id && cluster::is_complete_copy(record, {server, *id});
+}
+
+// The servers of the copies that a recovery may use.
+std::set<std::string> list_candidate_servers(const cluster::AccountRecord& record) {
+  const std::vector<std::string> named_servers = cluster::get_copy_servers(record);
+  std::set<std::string> servers(named_servers.begin(), named_servers.end());
+  if (record.predecessor) {
+    servers.insert(record.predecessor->location.server);
+  }
+  return servers;
+}
+
+// The servers of the witness and of the former ones.
+std::vector<std::string> list_log_servers(const cluster::AccountRecord& record) {
+  std::vector<std::string> servers;
+  if (record.witness) {
+    servers.push_back(record.witness->location.server);
+  }
+  for (const cluster::Witness& former : record.former_witnesses) {
+    servers.push_back(former.location.server);
+  }
+  return servers;
 }
 
 // `record` is from before the recovery, or nullptr if the directory has none.
@@ -57,9 +77,11 @@ Result<json::object> recover_account(const ClusterClient& cluster, const std::st
     print_diagnostic(
         fmt::format("tenantdb: warning: a login of {} cannot connect: {}", name, *warning));
   }
+  // A server whose named copy is damaged recovers a retired one.
+  const cluster::CopyLocation copy{server, CopyId{find_number(result, "copy_id").value_or(0)}};
   const bool has_all_commits =
-      record != nullptr &&
-      (is_complete(*record, server) || (record->witness && get_flag(result, "has_witness_log")));
+      record != nullptr && (cluster::is_complete_copy(*record, copy) ||
+                            (record->witness && get_flag(result, "has_witness_log")));
   const std::optional<std::string> time = find_text(result, "last_commit_time");
   return json::object{
       {"name", name},
@@ -96,15 +118,19 @@ Result<std::string> choose_survivor(const cluster::AccountRecord& record,
     return entry.first != lost_server && is_complete(record, entry.first);
   });
   std::map<std::tuple<bool, bool, std::uint64_t>, std::string> servers_by_rank;
-  for (const std::string& server : cluster::get_copy_servers(record)) {
+  for (const std::string& server : list_candidate_servers(record)) {
     const bool is_predecessor = predecessor != nullptr && predecessor->server == server;
+    const bool is_former_member =
+        record.predecessor && record.predecessor->location.server == server;
     if (server == lost_server) {
       continue;
     }
     if (const auto copy = copies.find(server); copy != copies.end()) {
       servers_by_rank[{is_complete(record, server), is_predecessor,
-                       get_number(copy->second, "sequence")}] = server;
-    } else if (is_complete(record, server) || (is_predecessor && !has_complete_copy)) {
+                       std::max(get_number(copy->second, "sequence"),
+                                is_former_member ? to_number(record.predecessor->sequence) : 0)}] =
+          server;
+    } else if (is_complete(record, server) || (is_former_member && !has_complete_copy)) {
       return make_error(ErrorCode::kUnavailable,
                         "start the server that may hold the best copy: server={}", server);
     }
@@ -139,7 +165,7 @@ Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
   TDB_ASSIGN(auto records, list_dependent_accounts(cluster, lost_server));
   std::set<std::string> servers;
   for (const cluster::AccountRecord& record : records) {
-    std::ranges::copy(cluster::get_copy_servers(record), std::inserter(servers, servers.end()));
+    servers.merge(list_candidate_servers(record));
   }
   Copies copies = list_copies(cluster, servers);
   std::erase_if(records, [&](const cluster::AccountRecord& record) {
@@ -147,10 +173,11 @@ Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
   });
   std::map<std::string, bool> is_witness_down;  // By server.
   for (const cluster::AccountRecord& record : records) {
-    if (record.witness && !is_witness_down.contains(record.witness->location.server)) {
-      const std::string& server = record.witness->location.server;
-      is_witness_down[server] =
-          server != lost_server && !cluster.call_server(server, {"copies/list"});
+    for (const std::string& server : list_log_servers(record)) {
+      if (!is_witness_down.contains(server)) {
+        is_witness_down[server] =
+            server != lost_server && !cluster.call_server(server, {"copies/list"});
+      }
     }
   }
   json::array rows(records.size());
@@ -158,12 +185,12 @@ Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
       cluster.get_runtime(), records.size(), kMaxParallelRecoveries, [&](std::size_t index) {
         const cluster::AccountRecord& record = records[index];
         Result<std::string> server = choose_survivor(record, copies.at(record.name), lost_server);
-        if (server && !is_complete(record, *server) && record.witness &&
-            is_witness_down.at(record.witness->location.server)) {
-          server =
-              make_error(ErrorCode::kUnavailable,
-                         "start the witness's server, which holds the latest commits: server={}",
-                         record.witness->location.server);
+        for (const std::string& log_server : list_log_servers(record)) {
+          if (server && !is_complete(record, *server) && is_witness_down.at(log_server)) {
+            server = make_error(ErrorCode::kUnavailable,
+                                "start the witness's server, which holds later commits: server={}",
+                                log_server);
+          }
         }
         const Result<json::object> result =
             server ? recover_account(cluster, record.name, *server, &record) : server.error();

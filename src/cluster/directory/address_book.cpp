@@ -51,13 +51,14 @@ Result<std::string> AddressBook::resolve_address(const std::string& server, Time
 
 Result<std::string> AddressBook::resolve_verified_address(const std::string& server,
                                                           TimePoint deadline) {
-  std::unique_lock lock(mutex_);
-  if (const auto entry = entries_.find(server);
-      entry != entries_.end() && entry->second.is_verified) {
-    return entry->second.address;
-  }
-  lock.unlock();
-  return refresh_address(server, deadline);
+  return is_verified(server) ? resolve_address(server, deadline)
+                             : refresh_address(server, deadline);
+}
+
+bool AddressBook::is_verified(const std::string& server) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = entries_.find(server);
+  return entry != entries_.end() && entry->second.is_verified;
 }
 
 Result<std::string> AddressBook::refresh_address(const std::string& server, TimePoint deadline) {

@@ -20,6 +20,8 @@ class AddressBook {
   // These never suspend.
   std::optional<std::string> find_address(const std::string& server) const;
   bool has_address(const std::string& address) const;
+  // Whether resolve_verified_address() needs no read.
+  bool is_verified(const std::string& server) const;
   // For an address from another process's cache, which never replaces a known one.
   void suggest_address(const std::string& server, const std::string& address);
   // For a process that presents itself as `server`. Fails if a later one is known.

@@ -20,11 +20,14 @@ double get_weight(const ServerLoad& load) {
 
 }  // namespace
 
-bool accepts_copies(const ServerRecord& server, WallTime now) {
+bool has_capacity(const ServerRecord& server) {
   const std::uint64_t required_bytes =
       std::min(kMinAvailableBytes, server.load.total_disk_bytes / 20);
-  return !server.draining && now - server.update_time < 3 * kMaxRegistrationInterval &&
-         server.load.available_disk_bytes > required_bytes;
+  return !server.draining && server.load.available_disk_bytes > required_bytes;
+}
+
+bool accepts_copies(const ServerRecord& server, WallTime now) {
+  return has_capacity(server) && now - server.update_time < 3 * kMaxRegistrationInterval;
 }
 
 void remove_unconfirmed_disks(std::vector<ServerRecord>& servers, WallTime now) {

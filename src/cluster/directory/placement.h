@@ -25,7 +25,9 @@ enum class StandbyPlacement : std::uint8_t {
   kNeedsPeer,  // Its owner replicates to too many servers.
 };
 
-// Whether `server` is running, is not draining and has disk space for further copies.
+// Whether `server` is not draining and has disk space for further copies.
+bool has_capacity(const ServerRecord& server);
+// Whether it has capacity, and is running by the age of its registration.
 bool accepts_copies(const ServerRecord& server, WallTime now);
 // No account's only copy goes to such a disk; see DiskRecord::confirmation_time.
 void remove_unconfirmed_disks(std::vector<ServerRecord>& servers, WallTime now);

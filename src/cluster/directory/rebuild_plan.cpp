@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/ownership.h"
+
 namespace tenantdb::cluster {
 namespace {
 
@@ -267,8 +269,13 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
       log != nullptr && log->head.sequence > best.head.sequence &&
       !(best.last_epoch && is_recovered_between(evidence.newest->epoch, *best.last_epoch));
   if (!keeps_witness) {
-    record.witness.reset();
     record.min_owner_sequence = {};
+  }
+  if (!keeps_witness && record.witness) {
+    record = supersede_witness(std::move(record), /*committed=*/{});
+  }
+  if (record.predecessor && record.predecessor->location.server == best.location.server) {
+    record.predecessor.reset();
   }
   record.is_owner_incomplete = false;
   record.owner = best.location;
@@ -282,6 +289,7 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
     const SurveyedCopy& second = choose_newest_copy(members.copies);
     if (second.head == best.head && !keeps_witness && !best.is_active && !second.is_active) {
       record.standbys.push_back(second.location);
+      record = retire_witnesses(std::move(record));
     } else {
       record.candidates.push_back(second.location);
     }

@@ -64,8 +64,20 @@ void encode_members(const AccountRecord& record, wire::Account& message) {
     wire::Members& members = *message.mutable_members();
     encode_location(record.witness->location, *members.mutable_witness());
     members.set_witness_start(to_number(record.witness->start));
-    members.set_witness_predecessor(to_number(record.witness->predecessor));
     members.set_is_owner_incomplete(record.is_owner_incomplete);
+  }
+  if (const std::optional<Predecessor>& predecessor = record.predecessor) {
+    wire::Members& members = *message.mutable_members();
+    encode_location(predecessor->location, *members.mutable_predecessor());
+    members.set_predecessor_sequence(to_number(predecessor->sequence));
+    if (record.witness && predecessor->sequence >= record.witness->start) {
+      members.set_witness_predecessor(to_number(predecessor->location.copy_id));
+    }
+  }
+  for (const Witness& witness : record.former_witnesses) {
+    wire::FormerWitness& entry = *message.mutable_members()->add_former_witnesses();
+    encode_location(witness.location, *entry.mutable_location());
+    entry.set_start(to_number(witness.start));
   }
   if (record.commits_alone) {
     message.mutable_members()->set_commits_alone(true);
@@ -90,9 +102,21 @@ void decode_members(const wire::Account& message, AccountRecord& record) {
     record.standbys.push_back(decode_location(standby));
   }
   if (members.has_witness()) {
-    record.witness = {decode_location(members.witness()), Sequence{members.witness_start()},
-                      CopyId{members.witness_predecessor()}};
+    record.witness = {decode_location(members.witness()), Sequence{members.witness_start()}};
     record.is_owner_incomplete = members.is_owner_incomplete();
+  }
+  if (members.has_predecessor()) {
+    record.predecessor = {decode_location(members.predecessor()),
+                          Sequence{members.predecessor_sequence()}};
+  } else if (members.has_witness()) {
+    for (const wire::CopyLocation& candidate : message.candidates()) {
+      if (candidate.copy_id() == members.witness_predecessor()) {
+        record.predecessor = {decode_location(candidate), record.witness->start};
+      }
+    }
+  }
+  for (const wire::FormerWitness& entry : members.former_witnesses()) {
+    record.former_witnesses.push_back({decode_location(entry.location()), Sequence{entry.start()}});
   }
   record.min_owner_sequence = Sequence{members.min_owner_sequence()};
   // Release 0.3.0 does not reset it when it publishes a standby.

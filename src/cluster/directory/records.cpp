@@ -34,13 +34,22 @@ bool is_synchronous(const AccountRecord& record, const CopyLocation& location) {
   return is_standby(record, location) || is_witness(record, location);
 }
 
+bool names_witness_log(const AccountRecord& record, const CopyLocation& location) {
+  return is_witness(record, location) ||
+         std::ranges::count(record.former_witnesses, location, &Witness::location) != 0;
+}
+
+bool is_complete_copy(const AccountRecord& record, const CopyLocation& location) {
+  return !record.is_undecided &&
+         (is_standby(record, location) ||
+          (record.owner == location && !record.needs_recovery && !record.is_owner_incomplete));
+}
+
 const CopyLocation* find_predecessor(const AccountRecord& record) {
-  if (!record.witness || !record.standbys.empty()) {
-    return nullptr;
-  }
-  const auto candidate =
-      std::ranges::find(record.candidates, record.witness->predecessor, &CopyLocation::copy_id);
-  return candidate == record.candidates.end() ? nullptr : &*candidate;
+  return record.witness && record.standbys.empty() && record.predecessor &&
+                 record.predecessor->sequence >= record.witness->start
+             ? &record.predecessor->location
+             : nullptr;
 }
 
 std::vector<CopyLocation> list_full_members(const AccountRecord& record) {

@@ -69,11 +69,17 @@ struct DropState {
 struct Witness {
   CopyLocation location;
   Sequence start{};  // Its log begins after this commit.
-  // The former member that held the commits through `start`, if there is one. As a candidate, only
-  // that copy may take over with the witness's log.
-  CopyId predecessor{};
 
   bool operator==(const Witness&) const = default;
+};
+
+// The last full member that an account without a standby has removed. It need not be a candidate.
+struct Predecessor {
+  CopyLocation location;
+  // That copy and the former witnesses together hold every commit through this one.
+  Sequence sequence{};
+
+  bool operator==(const Predecessor&) const = default;
 };
 
 // The placement of one account. Its full copies are on distinct servers.
@@ -87,6 +93,10 @@ struct AccountRecord {
   // The copies that are being brought up to date: a move's destination and the next standby.
   std::vector<CopyLocation> candidates;
   std::optional<Witness> witness;
+  // These two may hold the only other copy of acknowledged commits, until there is a standby again.
+  std::optional<Predecessor> predecessor;
+  // The replaced witnesses whose logs no successor has received, the oldest first.
+  std::vector<Witness> former_witnesses;
   // The owner has taken over as the witness's predecessor, and may still lack that log.
   bool is_owner_incomplete = false;
   // The owner has found no witness. Only with this does it acknowledge commits that are on one
@@ -123,7 +133,11 @@ bool is_standby(const AccountRecord& record, const CopyLocation& location);
 bool is_witness(const AccountRecord& record, const CopyLocation& location);
 // Whether commits wait for the replica at `location`, as a standby or as the witness.
 bool is_synchronous(const AccountRecord& record, const CopyLocation& location);
-// The candidate that may take over with the witness's log, or nullptr.
+// Whether the record names the log at `location`, as the witness or as a former one.
+bool names_witness_log(const AccountRecord& record, const CopyLocation& location);
+// Whether the record says that the copy at `location` holds every commit.
+bool is_complete_copy(const AccountRecord& record, const CopyLocation& location);
+// The only copy that may take over with the witness's log, or nullptr.
 const CopyLocation* find_predecessor(const AccountRecord& record);
 // The owner, and then the standbys.
 std::vector<CopyLocation> list_full_members(const AccountRecord& record);

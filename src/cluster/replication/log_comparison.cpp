@@ -59,6 +59,13 @@ AttachAction choose_attach_action(const LogComparison& comparison) {
                                : choose_candidate_action(comparison);
 }
 
+// Of two diverged logs, the later epoch was written by an owner that held all that the earlier one
+// committed.
+bool may_extend_copy(const WitnessLog& log) {
+  const bool is_copy_later = log.tail_epoch != Epoch{} && log.copy_tail_epoch > log.tail_epoch;
+  return !log.copy_has_head && !log.is_head_removed && !is_copy_later;
+}
+
 std::optional<Sequence> find_splice_point(const WitnessLog& log) {
   const std::pair<bool, Sequence> common_commits[] = {{log.copy_has_head, log.head},
                                                       {log.has_copy_head, log.copy_head},

@@ -58,7 +58,14 @@ struct WitnessLog {
   bool has_copy_committed = false;
   bool copy_has_start = false;
   bool copy_has_head = false;
+  bool is_head_removed = false;  // From the copy, by retention, so the hashes cannot be compared.
+  // Of each log's last record. 0 if unknown, or if one log contains the other.
+  Epoch tail_epoch{};
+  Epoch copy_tail_epoch{};
 };
+
+// Whether the witness's log may have acknowledged commits that the copy lacks.
+bool may_extend_copy(const WitnessLog& log);
 
 // The commit after which the copy's records must be replaced by the witness's, so that both logs
 // end alike. nullopt if the logs have a gap between them, or differ in a committed record.

@@ -1,5 +1,6 @@
 #include "cluster/replication/log_inspection.h"
 
+#include "base/task.h"
 #include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 
@@ -35,6 +36,31 @@ Result<void> describe_records(txn::Account& account, const changelog::Head& base
 }
 
 }  // namespace
+
+std::optional<Sequence> find_earliest_start(txn::Account& account,
+                                            const std::vector<Sequence>& starts,
+                                            std::uint64_t max_bytes) {
+  constexpr std::size_t kChunkBytes = std::size_t{16} << 10;
+  std::optional<Sequence> earliest_start;
+  Sequence end = account.get_progress().sequenced.sequence;
+  std::uint64_t total_bytes = 0;
+  for (const Sequence start : starts) {
+    const auto stream = account.open_stream(start, txn::StreamEnd::kSequenced);
+    if (!stream.ok() || !account.find_head(start).ok()) {
+      break;
+    }
+    for (std::string chunk; (*stream)->get_sequence() < end; chunk.clear()) {
+      const Result<std::size_t> byte_count = (*stream)->read_records(chunk, kChunkBytes);
+      total_bytes += chunk.size();
+      if (!byte_count.ok() || *byte_count == 0 || total_bytes > max_bytes) {
+        return earliest_start;
+      }
+      yield_if_due();
+    }
+    earliest_start = end = start;
+  }
+  return earliest_start;
+}
 
 Result<wire::AttachReply> describe_log(txn::Account* account, const changelog::Head& base) {
   wire::AttachReply attach_reply;

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/directory/copy_label.h"
+#include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/log_inspection.h"
 
@@ -139,6 +140,10 @@ Result<void> StoredWitness::serve_request(const wire::WitnessRequest& request,
   TDB_ASSIGN(const bool has_committed, has_commit(request.committed()));
   reply.set_contains_head(has_head);
   reply.set_contains_committed(has_committed);
+  if (const Sequence head{reply.head().sequence()}; !has_head && head > start.sequence) {
+    TDB_ASSIGN(const Epoch tail_epoch, read_epoch(*copy, head));
+    reply.set_tail_epoch(to_number(tail_epoch));
+  }
   TDB_TRY(send_message(stream, reply));
   return send_records(context_.runtime, *copy, stream);
 }
@@ -150,11 +155,11 @@ std::optional<Revision> StoredWitness::review_record() {
   if (feed_ && !feed_->is_closed()) {
     return std::nullopt;
   }
-  if (!is_retired_ && is_witness(get_record(), witness_.location)) {
+  if (!is_retired_ && names_witness_log(get_record(), witness_.location)) {
     std::ignore = read_record();
   }
   const AccountRecord record = get_record();
-  is_retired_ |= !is_witness(record, witness_.location);
+  is_retired_ |= !names_witness_log(record, witness_.location);
   review_time_ = context_.runtime.now() + context_.options.placement_interval;
   return is_retired_ ? std::optional(get_successor(record.revision)) : std::nullopt;
 }

@@ -27,8 +27,8 @@ class StoredWitness final : public IncomingFeed::Host,
                              net::RpcStream& stream);
   // Whether to call review_record(). Never suspends.
   bool is_review_due(TimePoint now) const { return now >= review_time_.load(); }
-  // Ends the witness if the account's record no longer names it, and then returns a revision from
-  // which on no record does.
+  // Ends the witness if the account's record no longer names its log, and then returns a revision
+  // from which on no record does.
   std::optional<Revision> review_record();
   Result<void> delete_log();
   // Returns the newest record that the witness has seen, if its log has been complete in this

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/log_comparison.h"
 #include "cluster/replication/log_inspection.h"
@@ -10,6 +11,17 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kTransferTimeout = 30s;  // For each message, and for each sync.
+// A recovery goes on without a log that it cannot fetch, so it waits longer and tries again.
+constexpr int kRecoveryTimeoutFactor = 5;
+constexpr int kMaxRecoveryAttempts = 3;
+
+// A witness's answer, and the stream on which its records can be requested.
+struct OpenLog {
+  std::string server;
+  std::unique_ptr<net::RpcStream> stream;
+  wire::WitnessReply reply;
+  WitnessLog comparison;
+};
 
 Result<void> copy_records(ReplicationContext& context, net::RpcStream& stream, txn::Account& copy,
                           Sequence after, const changelog::Head& expected_head) {
@@ -35,83 +47,181 @@ Result<void> copy_records(ReplicationContext& context, net::RpcStream& stream, t
   return {};
 }
 
-Result<void> continue_log(ReplicationContext& context, const AccountRecord& record,
-                          txn::Account& copy, WitnessFetch purpose, const wire::WitnessReply& reply,
-                          net::RpcStream& stream) {
-  const std::string& server = record.witness->location.server;
+Result<WitnessLog> compare_with_witness(txn::Account& copy, const wire::WitnessReply& reply) {
   const txn::Progress progress = copy.get_progress();
-  if (purpose == WitnessFetch::kCheck && reply.is_attached()) {
-    return make_error(ErrorCode::kAborted, "the owner still feeds the witness: server={}", server);
-  }
-  if (purpose != WitnessFetch::kExtend && !reply.is_current()) {
-    TDB_PROBE("cluster.witness_not_current");
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the witness cannot prove that its log is complete: server={}", server);
-  }
   const changelog::Head head = from_wire(reply.head());
-  if (purpose == WitnessFetch::kExtend && head.sequence <= progress.sequenced.sequence) {
-    return {};
-  }
   WitnessLog log{.start = Sequence{reply.start().sequence()},
                  .head = head.sequence,
                  .copy_head = progress.sequenced.sequence,
                  .copy_committed = progress.committed,
                  .has_copy_head = reply.contains_head(),
-                 .has_copy_committed = reply.contains_committed()};
-  TDB_ASSIGN(log.copy_has_head, contains_head(copy, head));
+                 .has_copy_committed = reply.contains_committed(),
+                 .tail_epoch = Epoch{reply.tail_epoch()}};
+  const Result<changelog::Head> own_head = copy.find_head(head.sequence);
+  if (!own_head.has_error(ErrorCode::kNotFound)) {
+    TDB_TRY(own_head);
+  }
+  log.copy_has_head = own_head.ok() && *own_head == head;
+  log.is_head_removed = !own_head.ok() && log.head < log.copy_committed;
   if (log.start >= log.copy_committed) {
     TDB_ASSIGN(log.copy_has_start, contains_head(copy, from_wire(reply.start())));
   }
-  const std::optional<Sequence> splice_point = find_splice_point(log);
-  if (!splice_point) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the witness's log does not continue this copy's: server={} "
-                      "witness_start={} copy_sequence={}",
-                      server, to_number(log.start), to_number(log.copy_head));
+  if (!log.copy_has_head && !log.has_copy_head && log.copy_head > log.start) {
+    const Result<Epoch> epoch = read_epoch(copy, log.copy_head);
+    log.copy_tail_epoch = epoch.ok() ? *epoch : Epoch{};
   }
-  if (purpose == WitnessFetch::kCheck) {
-    return {};
-  }
-  if (const Result<void> result = copy_records(context, stream, copy, *splice_point, head);
-      !result.ok()) {
-    return Error{ErrorCode::kAborted, result.error().message};
-  }
-  TDB_PROBE("cluster.witness_log_fetched");
-  log_info("continued the log from the witness: account={} server={} commit_count={}", record.name,
-           server, to_number(head.sequence) - to_number(*splice_point));
-  return {};
+  return log;
 }
 
-}  // namespace
-
-Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
-                               txn::Account& copy, WitnessFetch purpose) {
-  const std::string& server = record.witness->location.server;
+Result<OpenLog> open_log(ReplicationContext& context, const AccountRecord& record,
+                         txn::Account& copy, WitnessFetch purpose, const CopyLocation& location) {
+  const std::string& server = location.server;
   const txn::Progress progress = copy.get_progress();
   TDB_ASSIGN(const changelog::Head committed, copy.find_head(progress.committed));
   // A replaced process may believe that it is current, while the owner has fed its successor.
   TDB_ASSIGN(const std::string address,
              context.addresses.refresh_address(server, context.directory.make_deadline()));
-  const auto stream = context.rpc.open_stream(address, net::Lane::kBulk, kWitnessMethod);
+  OpenLog log{server, context.rpc.open_stream(address, net::Lane::kBulk, kWitnessMethod)};
   wire::WitnessRequest request;
   *request.mutable_record() = to_wire(record);
-  request.set_fences(purpose != WitnessFetch::kCheck);
+  if (is_witness(record, location)) {
+    request.set_fences(purpose != WitnessFetch::kCheck);
+  } else {
+    request.set_former_copy_id(to_number(location.copy_id));
+  }
   *request.mutable_head() = to_wire(progress.sequenced);
   *request.mutable_committed() = to_wire(committed);
-  const TimePoint deadline = context.runtime.now() + context.options.get_feed_timeout();
-  std::ignore = send_message(*stream, request, deadline);  // The same error ends the next call.
-  wire::WitnessReply reply;
-  if (const Result<void> received = receive_message(*stream, reply, deadline); !received.ok()) {
+  const TimePoint deadline =
+      context.runtime.now() + context.options.get_feed_timeout() *
+                                  (purpose == WitnessFetch::kRecover ? kRecoveryTimeoutFactor : 1);
+  std::ignore = send_message(*log.stream, request, deadline);  // The same error ends the next call.
+  if (const Result<void> received = receive_message(*log.stream, log.reply, deadline);
+      !received.ok()) {
     return received.has_error(ErrorCode::kNotFound)
                ? received.error()
                : make_error(ErrorCode::kUnavailable, "no answer from the witness: server={}: {}",
                             server, received.error().message);
   }
-  if (!context.addresses.admit_process(server, address, Incarnation{reply.incarnation()}).ok()) {
+  if (!context.addresses.admit_process(server, address, Incarnation{log.reply.incarnation()})
+           .ok()) {
     return make_error(ErrorCode::kAborted, "the witness's process has been replaced: server={}",
                       server);
   }
-  return continue_log(context, record, copy, purpose, reply, *stream);
+  TDB_ASSIGN(log.comparison, compare_with_witness(copy, log.reply));
+  return log;
+}
+
+Error make_gap_error(const OpenLog& log) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the witness's log does not continue this copy's: server={} "
+                    "witness_start={} copy_sequence={}",
+                    log.server, to_number(log.comparison.start),
+                    to_number(log.comparison.copy_head));
+}
+
+// Makes the copy's log end like `log`.
+Result<void> adopt_log(ReplicationContext& context, const AccountRecord& record, txn::Account& copy,
+                       const OpenLog& log) {
+  const std::optional<Sequence> splice_point = find_splice_point(log.comparison);
+  if (!splice_point) {
+    return make_gap_error(log);
+  }
+  const changelog::Head head = from_wire(log.reply.head());
+  if (const Result<void> result = copy_records(context, *log.stream, copy, *splice_point, head);
+      !result.ok()) {
+    return Error{ErrorCode::kAborted, result.error().message};
+  }
+  TDB_PROBE("cluster.witness_log_fetched");
+  log_info("continued the log from the witness: account={} server={} commit_count={}", record.name,
+           log.server, to_number(head.sequence) - to_number(*splice_point));
+  return {};
+}
+
+// The former witnesses that `purpose` uses. A current witness has the logs after its own start.
+std::vector<Witness> list_former_witnesses(const AccountRecord& record, WitnessFetch purpose) {
+  std::vector<Witness> witnesses = record.former_witnesses;
+  std::erase_if(witnesses, [&](const Witness& former) {
+    return purpose == WitnessFetch::kExtend ||
+           (purpose != WitnessFetch::kRecover && former.start >= record.witness->start);
+  });
+  return witnesses;
+}
+
+// Whether the former witnesses' logs lead from the copy's to the commit `target`. Only the fetch
+// compares their hashes with each other.
+bool can_reach_sequence(ReplicationContext& context, const AccountRecord& record,
+                        txn::Account& copy, Sequence target) {
+  std::optional<Sequence> reached;
+  for (const Witness& former : list_former_witnesses(record, WitnessFetch::kCheck)) {
+    const auto log = open_log(context, record, copy, WitnessFetch::kCheck, former.location);
+    if (log.ok() && (find_splice_point(log->comparison) || reached >= log->comparison.start)) {
+      reached = std::max(reached.value_or(Sequence{}), log->comparison.head);
+    }
+  }
+  return reached >= target;
+}
+
+// A log that cannot be added leaves a gap, which the comparison with the witness's then finds.
+Result<void> add_former_logs(ReplicationContext& context, const AccountRecord& record,
+                             txn::Account& copy, WitnessFetch purpose) {
+  Result<void> transfer_result;
+  for (const Witness& former : list_former_witnesses(record, purpose)) {
+    const auto log = open_log(context, record, copy, purpose, former.location);
+    if (log.ok() && may_extend_copy(log->comparison)) {
+      TDB_PROBE("cluster.former_witness_log_fetched");
+      const Result<void> result = adopt_log(context, record, copy, *log);
+      transfer_result = result.has_error(ErrorCode::kAborted) ? result : transfer_result;
+    }
+  }
+  return transfer_result;
+}
+
+Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& record,
+                             txn::Account& copy, WitnessFetch purpose) {
+  TDB_ASSIGN(const OpenLog log, open_log(context, record, copy, purpose, record.witness->location));
+  const WitnessLog& comparison = log.comparison;
+  if (purpose == WitnessFetch::kCheck && log.reply.is_attached()) {
+    return make_error(ErrorCode::kAborted, "the owner still feeds the witness: server={}",
+                      log.server);
+  }
+  if (purpose < WitnessFetch::kExtend && !log.reply.is_current()) {
+    TDB_PROBE("cluster.witness_not_current");
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the witness cannot prove that its log is complete: server={}", log.server);
+  }
+  if (purpose == WitnessFetch::kCheck) {
+    const bool is_continued = find_splice_point(comparison) ||
+                              can_reach_sequence(context, record, copy, comparison.start);
+    return is_continued ? Result<bool>(false) : make_gap_error(log);
+  }
+  // Every commit after `min_owner_sequence` has waited for the witness, unless the record says that
+  // the owner may have gone on alone.
+  const bool has_all_commits =
+      purpose == WitnessFetch::kComplete ||
+      (purpose == WitnessFetch::kRecover && !record.is_undecided &&
+       comparison.head >= comparison.copy_committed &&
+       (log.reply.is_current() ||
+        (comparison.head >= record.min_owner_sequence && !record.commits_alone)));
+  if (has_all_commits || may_extend_copy(comparison)) {
+    TDB_TRY(adopt_log(context, record, copy, log));
+  }
+  return has_all_commits;
+}
+
+}  // namespace
+
+Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
+                               txn::Account& copy, WitnessFetch purpose) {
+  for (int attempt = 1;; ++attempt) {
+    const Result<void> former_result = purpose == WitnessFetch::kCheck
+                                           ? Result<void>()
+                                           : add_former_logs(context, record, copy, purpose);
+    Result<bool> result = record.witness ? add_witness_log(context, record, copy, purpose) : false;
+    const bool is_interrupted = !former_result.ok() || result.has_error(ErrorCode::kAborted);
+    if (purpose != WitnessFetch::kRecover || !is_interrupted || attempt == kMaxRecoveryAttempts) {
+      return result;
+    }
+  }
 }
 
 }  // namespace tenantdb::cluster

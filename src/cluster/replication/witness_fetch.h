@@ -15,16 +15,20 @@ enum class WitnessFetch : std::uint8_t {
   // For an incomplete owner. Fences the witness, which must prove that it holds every commit after
   // its start, and makes the copy's log end like the witness's.
   kComplete,
-  // For a restarted owner, or an operator's recovery. Fences the witness, and adopts its log if
-  // that is longer.
+  // For a copy that the record takes for complete, after a restart. Fences the witness, and adopts
+  // its log unless the copy contains that, or ends in a later epoch.
   kExtend,
+  // For an operator's recovery of any other copy. As kComplete if the witness has received every
+  // commit, also before a restart, and otherwise as kExtend.
+  kRecover,
 };
 
+// All but kExtend use the logs of the record's former witnesses to reach the witness's. Returns
+// whether the copy is then known to hold every acknowledged commit, unless a disk is an old image.
 // Fails with kFailedPrecondition if the witness's log is incomplete or does not continue the
 // copy's, with kNotFound if the witness answers that it has no log, and with kUnavailable if it
-// does not answer. The result is durable. Requires: `record` has a witness, and nothing else writes
-// to `copy`.
-Result<void> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
+// does not answer. The result is durable. Requires: nothing else writes to `copy`.
+Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
                                txn::Account& copy, WitnessFetch purpose);
 
 }  // namespace tenantdb::cluster

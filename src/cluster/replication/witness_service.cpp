@@ -65,6 +65,16 @@ Result<void> WitnessService::serve_request(net::RpcStream& stream) {
   TDB_TRY(receive_message(stream, request, context_.runtime.now() + kReceiveTimeout));
   TDB_ASSIGN(const AccountRecord record, from_wire(request.record()));
   std::unique_lock lock(mutex_);
+  if (is_started_ && request.former_copy_id() != 0) {
+    const auto entry = witnesses_.find({record.id, CopyId{request.former_copy_id()}});
+    if (entry == witnesses_.end()) {
+      return make_error(ErrorCode::kNotFound, "the former witness has no log: account={} server={}",
+                        record.name, context_.identity.name);
+    }
+    const std::shared_ptr<StoredWitness> witness = entry->second;
+    lock.unlock();
+    return witness->serve_request(request, record, stream);
+  }
   if (!is_started_ || !record.witness ||
       record.witness->location.server != context_.identity.name) {
     return make_error(ErrorCode::kUnavailable, "not the witness: account={} server={}", record.name,

@@ -87,7 +87,7 @@ OwnerDecision choose_owner_action(const OwnerView& view) {
     }
   }
   if (view.copy_count == 1 && !view.has_move &&
-      !(view.standbys.empty() && view.candidates.empty() &&
+      !(view.standbys.empty() && view.candidates.empty() && !view.has_former_members &&
         view.witness == WitnessState::kNotNeeded)) {
     return {OwnerAction::kRetireReplicas};
   }

@@ -50,6 +50,7 @@ struct OwnerView {
   std::vector<StandbyView> standbys;
   WitnessState witness = WitnessState::kNotNeeded;
   std::vector<CandidateView> candidates;
+  bool has_former_members = false;  // The record has a predecessor or a former witness.
   bool has_move = false;
   bool has_move_converged = false;  // Its destination may become the standby, for the cutover.
   bool allows_handover = false;     // It has become one.

@@ -101,8 +101,16 @@ TimePoint ReplicaSet::update_witness_feed(const AccountRecord& record, bool is_o
 }
 
 std::optional<ReplicaView> ReplicaSet::get_witness_view() const {
-  return witness_tracker_ ? std::optional(witness_tracker_->make_view(/*is_standby=*/true))
-                          : std::nullopt;
+  if (!witness_tracker_) {
+    return std::nullopt;
+  }
+  return make_view(*witness_tracker_, /*is_standby=*/true);
+}
+
+ReplicaView ReplicaSet::make_view(const ReplicaTracker& tracker, bool is_standby) const {
+  ReplicaView view = tracker.make_view(is_standby);
+  view.has_earlier_commits = view.feed.durable >= quorum_sequence_;
+  return view;
 }
 
 void ReplicaSet::poll_feeds() {
@@ -115,9 +123,7 @@ std::vector<ReplicaView> ReplicaSet::list_views(const AccountRecord& record) con
   std::vector<ReplicaView> views;
   for (const std::string& server : get_copy_servers(record)) {
     if (const auto entry = trackers_.find(server); entry != trackers_.end()) {
-      ReplicaView& view = views.emplace_back(
-          entry->second.make_view(get_role(record, server) == CopyRole::kStandby));
-      view.has_earlier_commits = view.feed.durable >= quorum_sequence_;
+      views.push_back(make_view(entry->second, get_role(record, server) == CopyRole::kStandby));
     }
   }
   return views;

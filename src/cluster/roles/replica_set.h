@@ -38,6 +38,7 @@ class ReplicaSet {
  private:
   void announce_move_if_due(const AccountRecord& record);
   OutgoingFeed::Parameters make_feed_parameters(const CopyLocation& replica) const;
+  ReplicaView make_view(const ReplicaTracker& tracker, bool is_standby) const;
   TimePoint update_witness_feed(const AccountRecord& record, bool is_owner_current);
 
   NodeContext& context_;

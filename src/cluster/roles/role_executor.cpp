@@ -11,6 +11,9 @@
 namespace tenantdb::cluster {
 namespace {
 
+// Commits wait while a new witness receives its log, so it inherits only a short one.
+constexpr std::uint64_t kMaxInheritedBytes = std::uint64_t{16} << 20;
+
 using DirectoryReply = RoleMachine::DirectoryReply;
 
 Result<DirectoryReply> read_record(NodeContext& context, const AccountRecord& known) {
@@ -55,6 +58,18 @@ Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRec
     return outcome.error();
   }
   return DirectoryReply{outcome->applied, std::move(outcome->record)};
+}
+
+Result<WitnessChoice> choose_witness(NodeContext& context, txn::Account& copy,
+                                     const action::ChooseWitness& request) {
+  WitnessChoice choice;
+  TDB_ASSIGN(choice.server, context.witness_servers.choose_server(request));
+  if (choice.server) {
+    choice.start = find_earliest_start(
+        copy, request.earlier_starts,
+        std::min(kMaxInheritedBytes, context.get_options().max_witness_bytes / 2));
+  }
+  return choice;
 }
 
 }  // namespace
@@ -107,8 +122,9 @@ void RoleExecutor::observe() {
   if (std::exchange(watched_owner_, record.owner.copy_id) != record.owner.copy_id) {
     detach_time_.reset();
   }
-  if (machine_.get_state() == RoleState::kFollowing && machine_.is_successor() &&
-      !observation.is_attached) {
+  const bool watches_owner =
+      machine_.get_state() == RoleState::kFollowing || machine_.get_state() == RoleState::kRetired;
+  if (watches_owner && machine_.is_successor() && !observation.is_attached) {
     detach_time_ = detach_time_.value_or(observation.now);
     observation.has_owner_failed = context_.detector.has_peer_failed(
         record.owner.server, CopyRole::kOwner, *detach_time_, actor_.get_demand_time());
@@ -133,6 +149,9 @@ void RoleExecutor::observe() {
     observation.acknowledged = replicas_->get_quorum().get_acknowledged();
     observation.replicas = replicas_->list_views(record);
     observation.witness = replicas_->get_witness_view();
+    observation.is_idle = record.standbys.empty() && record.candidates.empty() &&
+                          actor_.get_urgency(observation.now) == Urgency::kIdle &&
+                          actor_.defer_until_use();
   }
   if (copies_.get_named_copy()) {
     const txn::Progress progress = get_account().get_progress();
@@ -328,25 +347,29 @@ void RoleExecutor::perform(const action::ChooseWitness& action) {
   // A server that is down needs no back-off, since it is chosen only once it answers.
   if (!action.failed_server.empty() &&
       !context_.detector.is_peer_lost(action.failed_server, CopyRole::kStandby)) {
-    context_.witness_servers.record_failure(action.failed_server);
+    context_.witness_servers.record_failure(action.failed_server, action.has_failed_attempt);
   }
-  start_request([&context = context_, action]() -> Event {
-    return [server = context.witness_servers.choose_server(action)](RoleMachine& machine) {
-      machine.handle_witness_choice(server);
+  start_request([&context = context_, copy = copies_.get_named_copy(), action]() -> Event {
+    return [choice = choose_witness(context, *copy, action)](RoleMachine& machine) {
+      machine.handle_witness_choice(choice);
     };
   });
 }
 
 void RoleExecutor::perform(const action::FetchWitnessLog& action) {
-  start_request([&context = context_.replication, record = machine_.get_record(),
-                 copy = copies_.get_named_copy(), action]() -> Event {
-    const Result<void> result = fetch_witness_log(context, record, *copy, action.purpose);
-    if (!result.ok()) {
-      log_debug("cannot continue from the witness: account={}: {}", record.name,
-                result.error().message);
-    }
-    return [result](RoleMachine& machine) { machine.handle_witness_fetch(result); };
-  });
+  start_request(
+      [&context = context_.replication, record = machine_.get_record(), action]() -> Event {
+        const auto copy = context.store.find_copy({record.id, action.copy_id});
+        const Result<bool> result =
+            copy && !copy->is_awaiting_snapshot() && !copy->get_quarantine_reason()
+                ? fetch_witness_log(context, record, *copy, action.purpose)
+                : Error{ErrorCode::kCorruption, "this server's copy is missing or damaged"};
+        if (!result.ok()) {
+          log_debug("cannot continue from the witness: account={}: {}", record.name,
+                    result.error().message);
+        }
+        return [result](RoleMachine& machine) { machine.handle_witness_fetch(result); };
+      });
 }
 
 void RoleExecutor::perform(const action::ReviewStandby& action) {

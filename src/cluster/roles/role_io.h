@@ -34,6 +34,7 @@ struct Observation {
   Sequence acknowledged{};  // By an owner's required copies. Commits through it will complete.
   std::optional<CopyId> reusable_copy;  // See LocalCopies; only while the copy is retired.
   bool is_disk_hung = false;
+  bool is_idle = false;  // See Actor::defer_until_use(); only for an owner without another copy.
   bool has_unconfirmed_disk = false;  // See Registration.
   Departure departure = Departure::kNone;
 
@@ -48,6 +49,12 @@ struct Observation {
 
   std::vector<ReplicaView> replicas;   // Of an owner.
   std::optional<ReplicaView> witness;  // Of a current owner.
+};
+
+struct WitnessChoice {
+  std::optional<std::string> server;  // nullopt if no server can be the witness.
+  // The earliest of `earlier_starts` after which the owner's log is short enough to send.
+  std::optional<Sequence> start;
 };
 
 // An operator's request; see Node.
@@ -105,9 +112,14 @@ struct ChooseWitness {        // handle_witness_choice()
   // Those that have failed as members since the account's last commit.
   std::vector<std::string> tried_servers;
   bool commits_alone = false;  // No commit waits for the result.
+  // `failed_server` was named to end the commits on one disk, and has not received the log.
+  bool has_failed_attempt = false;
+  // The earlier commits after which the log may begin, the latest first.
+  std::vector<Sequence> earlier_starts;
 };
 struct FetchWitnessLog {  // handle_witness_fetch()
   WitnessFetch purpose = WitnessFetch::kCheck;
+  CopyId copy_id{};  // The record need not name it.
 };
 struct ReviewStandby {  // handle_standby_review()
   std::string server;

@@ -472,18 +472,14 @@ bool RoleMachine::is_takeover_due() {
 }
 
 void RoleMachine::advance_following() {
-  owner_failure_time_ = input_.has_owner_failed
-                            ? std::optional(owner_failure_time_.value_or(input_.now))
-                            : std::nullopt;
   if (input_.is_attached) {
+    owner_failure_time_.reset();
     return;
   }
   if (poll_time_ == kNoDeadline) {
     poll_time_ = input_.now + options_.standby_timeout;
   }
   const bool is_current_standby = get_role() == CopyRole::kStandby && is_current_;
-  const bool may_take_over =
-      is_current_standby || (get_role() == CopyRole::kCandidate && is_successor());
   if (check_timer(poll_time_)) {
     // The owner may lack this version, which the directory may be unable to give it.
     emit(action::SendRecord{record_.owner.server});
@@ -494,9 +490,19 @@ void RoleMachine::advance_following() {
     poll_interval_ = std::min(2 * poll_interval_, record_.is_stored ? options_.max_poll_interval
                                                                     : options_.handover_timeout);
   }
-  check_timer(may_take_over ? input_.now + options_.retry_interval : poll_time_);
-  if (may_take_over && is_takeover_due() && !input_.is_disk_hung &&
-      !input_.may_have_missed_removal) {
+  check_timer(poll_time_);
+  watch_owner();
+}
+
+void RoleMachine::watch_owner() {
+  owner_failure_time_ = input_.has_owner_failed
+                            ? std::optional(owner_failure_time_.value_or(input_.now))
+                            : std::nullopt;
+  if (!is_successor() || (get_role() == CopyRole::kStandby && !is_current_)) {
+    return;
+  }
+  check_timer(input_.now + options_.retry_interval);
+  if (is_takeover_due() && !input_.is_disk_hung && !input_.may_have_missed_removal) {
     take_over();
   }
 }
@@ -510,7 +516,8 @@ void RoleMachine::take_over() {
   }
   AccountRecord next =
       is_standby ? promote_standby(record_, server_) : promote_predecessor(record_);
-  if (add_witness(next, record_.owner.copy_id, record_.owner.server)) {
+  set_predecessor(next, record_.owner);
+  if (add_witness(next, record_.owner.server)) {
     std::string message =
         fmt::format("took over: account={} previous_owner={} epoch={}{}", next.name,
                     record_.owner.server, to_number(next.epoch), describe_protection(next));
@@ -529,6 +536,7 @@ void RoleMachine::advance_retired() {
     poll_time_ = input_.now + options_.placement_interval;
     read_record();
   }
+  watch_owner();
 }
 
 // Commands.
@@ -631,10 +639,7 @@ std::optional<Result<void>> RoleMachine::advance_recovery() {
   if (state_ != kRetired) {
     require_confirmation(CopyHealth::kIntact);
   }
-  const bool is_named = state_ != kRetired && find_copy_id(record_, server_) == command_->copy_id;
-  if (!is_named) {
-    witness_results_ = {};
-  } else if (!extend_log()) {
+  if (!extend_log()) {
     return std::nullopt;
   }
   const AccountRecord next = force_owner(record_, {server_, command_->copy_id});

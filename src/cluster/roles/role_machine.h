@@ -58,9 +58,10 @@ class RoleMachine {
   bool is_current() const { return is_current_; }
   // Whether the record lets this copy take over: as a standby, or as the witness's predecessor.
   bool is_successor() const;
-  // Whether the latest restart or recovery has added all that the witness held.
+  // Whether the latest recovery has ended with the log of a witness that had every commit.
   bool has_witness_log() const {
-    return witness_results_.purpose == WitnessFetch::kExtend && witness_results_.result.ok();
+    const WitnessResults& results = witness_results_;
+    return results.purpose == WitnessFetch::kRecover && results.result.ok() && *results.result;
   }
   // Whether no command or request is running, and no write can still apply.
   bool is_settled() const { return !request_ && !command_ && !has_unanswered_write(); }
@@ -101,9 +102,8 @@ class RoleMachine {
 
   void handle_directory_reply(const Result<DirectoryReply>& reply);
   void handle_server_choice(const Result<std::string>& server);
-  // nullopt if no server can be the witness.
-  void handle_witness_choice(const Result<std::optional<std::string>>& server);
-  void handle_witness_fetch(const Result<void>& result);
+  void handle_witness_choice(const Result<WitnessChoice>& choice);
+  void handle_witness_fetch(const Result<bool>& result);
   void handle_standby_review(StandbyPlacement placement);
   void handle_serving_result(const Result<void>& result);
   // The value is whether open transactions remain to be sent ahead.
@@ -117,20 +117,21 @@ class RoleMachine {
     std::string renewed_server;
     bool was_uncertain = false;     // An earlier write could still apply when it began.
     bool must_be_repeated = false;  // A read that is due again after a failure.
-    std::optional<WitnessFetch> witness_fetch;
+    std::optional<action::FetchWitnessLog> witness_fetch;
     Revision revision = kAbsent;  // Of the record on which that fetch is based.
   };
   // The latest results of the requests that concern a witness.
   struct WitnessResults {
-    std::optional<std::string> chosen_server;
+    WitnessChoice choice;
     TimePoint choice_expiry_time = TimePoint::min();
     // The servers that have failed as members while the committed sequence was `tried_sequence`.
     std::vector<std::string> tried_servers;
     Sequence tried_sequence{};
     // The rest describe the latest fetch.
     WitnessFetch purpose = WitnessFetch::kCheck;
+    CopyId copy_id{};
     Revision revision = kAbsent;
-    Result<void> result = Error{ErrorCode::kNotFound, "there has been no fetch"};
+    Result<bool> result = Error{ErrorCode::kNotFound, "there has been no fetch"};
     TimePoint fetch_time = TimePoint::min();  // The next one does not begin before it.
     Duration fetch_interval{};
   };
@@ -178,6 +179,7 @@ class RoleMachine {
   void end_confirmation();
   void advance_confirming();
   void advance_following();
+  void watch_owner();
   // Whether the standby has waited long enough for those before it in the record to take over.
   bool is_takeover_due();
   void take_over();
@@ -230,20 +232,23 @@ class RoleMachine {
   // Whether it will stay so until another server is available.
   bool refuses_commits() const;
   bool is_committing_alone() const;
-  // Adds a witness to `next` if that needs one, with the log after the committed records, which
-  // `predecessor` holds. Returns false until a server has been chosen.
-  bool add_witness(AccountRecord& next, CopyId predecessor, const std::string& failed_server);
+  // Records that `next` has removed `member`, which holds the committed records.
+  void set_predecessor(AccountRecord& next, CopyLocation member) const;
+  // Adds a witness to `next` if that needs one. Returns false until a server has been chosen.
+  bool add_witness(AccountRecord& next, const std::string& failed_server);
   // Returns true once no commit can complete until the next write has its result, or is overdue.
   bool pause_commits();
   void resume_commits();
-  void choose_witness(const std::string& failed_server);
+  void choose_witness(const AccountRecord& next, const std::string& failed_server);
   void replace_witness();
+  // Writes the record if the witness has caught up, or this owner has become complete.
+  void record_witness_progress(WitnessState state);
   // These return whether the copy may go on to take over, to own the account, or to be recovered.
   bool check_witness_log();
   bool complete_log();
   bool extend_log();
   bool check_restarted_log();
-  void fetch_witness_log(WitnessFetch purpose);
+  void fetch_witness_log(WitnessFetch purpose, CopyId copy_id);
   bool has_recent_fetch(WitnessFetch purpose) const;
   WitnessState get_witness_state();
   static std::string describe_protection(const AccountRecord& record);
@@ -273,7 +278,7 @@ class RoleMachine {
   std::string successor_;  // In kConfirming: the standby whose log is ahead, if one is known.
   std::optional<Ownership> ownership_;           // In kAttaching, kServing and kFenced.
   TimePoint takeover_time_ = kNoDeadline;        // In kFollowing, after an unanswered hand-over.
-  std::optional<TimePoint> owner_failure_time_;  // In kFollowing.
+  std::optional<TimePoint> owner_failure_time_;  // In kFollowing and kRetired.
   TimePoint poll_time_;                          // In kFollowing and kRetired.
   Duration poll_interval_;
   WitnessResults witness_results_;

@@ -17,6 +17,10 @@ bool is_draining(const ReplicaView& replica) {
   return replica.feed.is_peer_draining;
 }
 
+bool has_former_members(const AccountRecord& record) {
+  return record.predecessor || !record.former_witnesses.empty();
+}
+
 bool must_leave(const ReplicaView& standby) {
   return standby.feed.is_peer_draining || standby.is_disk_degraded;
 }
@@ -107,7 +111,8 @@ void RoleMachine::advance_owner() {
   if (is_failover_due && successor == nullptr) {
     check_timer(input_.now + options_.retry_interval);
   } else if (is_failover_due && can_write() && verify_directory()) {
-    const AccountRecord next = promote_standby(record_, successor->location.server);
+    AccountRecord next = promote_standby(record_, successor->location.server);
+    set_predecessor(next, record_.owner);
     return write_record(
         next, RecordChange::kOther,
         fmt::format("left a slow disk or an unreadable copy: account={} owner={} epoch={}",
@@ -120,14 +125,7 @@ void RoleMachine::advance_owner() {
     write_record(record_);
   }
   apply_decision(decision, view);
-  // While the owner is marked as incomplete, a restart makes it depend on the witness again.
-  if ((is_current_ && record_.is_owner_incomplete) ||
-      (state_ == RoleState::kServing && record_.commits_alone &&
-       view.witness == WitnessState::kReady)) {
-    AccountRecord next = record_;
-    next.commits_alone &= view.witness != WitnessState::kReady;
-    write_record(std::move(next));
-  }
+  record_witness_progress(view.witness);
   if (state_ == RoleState::kServing && !ownership_->is_awaiting_pause) {
     review_standby();
     advance_move();
@@ -164,6 +162,7 @@ OwnerView RoleMachine::make_owner_view() {
                  .is_current = is_current_,
                  .is_serving = is_serving(),
                  .witness = get_witness_state(),
+                 .has_former_members = has_former_members(record_),
                  .has_move = record_.move.has_value(),
                  .has_move_converged = move_ && move_->has_converged(),
                  .allows_handover = allows_handover(record_),
@@ -223,7 +222,7 @@ void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView&
     case OwnerAction::kReplaceWitness:
       return replace_witness();
     case OwnerAction::kRetireWitness:
-      return write_record(assign_witness(record_, std::nullopt, /*may_commit_alone=*/false));
+      return write_record(retire_witnesses(record_));
     case OwnerAction::kRetireStandby:
       return write_record(retire_standby(record_, server));
     case OwnerAction::kRetireReplicas:
@@ -254,13 +253,13 @@ void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView&
 void RoleMachine::remove_failed_standby(const ReplicaView& standby) {
   const std::string& server = standby.location.server;
   AccountRecord next = remove_standby(record_, server);
+  set_predecessor(next, standby.location);
   const bool has_failed =
       standby.state == ReplicaState::kLost || standby.state == ReplicaState::kUnusable;
   // An owner that can send but not receive would remove the standby and never learn of it, which
   // leaves nobody to serve.
   if (!verify_directory() || input_.is_disk_hung ||
-      !add_witness(next, standby.location.copy_id,
-                   standby.state == ReplicaState::kUnusable ? "" : server)) {
+      !add_witness(next, standby.state == ReplicaState::kUnusable ? "" : server)) {
     return;
   }
   // A slow second disk is better than none.
@@ -339,7 +338,7 @@ void RoleMachine::handle_server_choice(const Result<std::string>& server) {
     ownership_->choice_time =
         input_.now + (is_last_server ? options_.max_poll_interval : options_.placement_interval);
     if (is_last_server && !is_leaving && !record_.move &&
-        (record_.standbys.empty() ? !record_.candidates.empty()
+        (record_.standbys.empty() ? !record_.candidates.empty() || has_former_members(record_)
                                   : find_standby(is_draining) != nullptr)) {
       write_record(retire_replicas(record_));
     }
@@ -410,7 +409,7 @@ std::string RoleMachine::describe_delay() const {
     return "confirming the record in the directory";
   }
   if (!witness_results_.result.ok() && witness_results_.revision == record_.revision &&
-      (witness_results_.purpose != WitnessFetch::kExtend || state_ == RoleState::kBlocked) &&
+      (witness_results_.purpose < WitnessFetch::kExtend || state_ == RoleState::kBlocked) &&
       !input_.is_attached && !is_serving()) {
     return fmt::format("cannot continue from the witness: {}",
                        witness_results_.result.error().message);

@@ -1,6 +1,7 @@
 // How a RoleMachine names a witness, and continues its own log from one. See docs/replication.md.
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/probe.h"
@@ -9,10 +10,20 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Commits wait while a new witness receives its log, so it inherits only a short one.
-constexpr std::uint64_t kMaxInheritedBytes = std::uint64_t{16} << 20;
 // The write that follows a choice or a check may first have to wait for the directory.
 constexpr Duration kResultLifetime = 1s;
+
+// Where a new witness's log would replace a former one, or close the gap after them.
+std::vector<Sequence> list_earlier_starts(const AccountRecord& record, Sequence committed) {
+  std::set<Sequence, std::greater<>> starts;
+  for (const Witness& former : record.former_witnesses) {
+    starts.insert(former.start);
+  }
+  if (record.predecessor) {
+    starts.insert(record.predecessor->sequence);
+  }
+  return {starts.upper_bound(committed), starts.end()};
+}
 
 }  // namespace
 
@@ -67,31 +78,33 @@ WitnessState RoleMachine::get_witness_state() {
     return check_timer(ownership_->protection_time) ? WitnessState::kMissing
                                                     : WitnessState::kDeferred;
   }
-  // Without a candidate, the search for a standby shows when another server is available.
-  return !record_.candidates.empty() && check_timer(ownership_->witness_time)
-             ? WitnessState::kSought
-             : WitnessState::kDeferred;
+  // For an idle account, the slower search for a standby shows when another server is available.
+  return !input_.is_idle && check_timer(ownership_->witness_time) ? WitnessState::kSought
+                                                                  : WitnessState::kDeferred;
 }
 
-bool RoleMachine::add_witness(AccountRecord& next, CopyId predecessor,
-                              const std::string& failed_server) {
-  if (next.witness) {
-    next.witness->predecessor = predecessor;
+void RoleMachine::set_predecessor(AccountRecord& next, CopyLocation member) const {
+  if (next.standbys.empty() && (next.witness || get_copy_count() > 1)) {
+    next.predecessor = {std::move(member), next.witness ? next.witness->start : input_.committed};
   }
+}
+
+bool RoleMachine::add_witness(AccountRecord& next, const std::string& failed_server) {
   if (next.witness || !next.standbys.empty() || get_copy_count() == 1) {
     return true;
   }
-  if (input_.now >= witness_results_.choice_expiry_time ||
-      witness_results_.chosen_server == failed_server) {
-    choose_witness(failed_server);
+  const WitnessChoice& choice = witness_results_.choice;
+  if (input_.now >= witness_results_.choice_expiry_time || choice.server == failed_server) {
+    choose_witness(next, failed_server);
     return false;
   }
-  if (witness_results_.chosen_server && !pause_commits()) {
+  if (choice.server && !pause_commits()) {
     return false;
   }
   std::optional<Witness> witness;
-  if (const std::optional<std::string>& server = witness_results_.chosen_server) {
-    witness = {{*server, CopyId{input_.random_number}}, input_.committed, predecessor};
+  if (choice.server) {
+    witness = {{*choice.server, CopyId{input_.random_number}},
+               choice.start.value_or(input_.committed)};
   }
   if (ownership_) {
     ownership_->has_found_no_witness = !witness;
@@ -131,7 +144,7 @@ void RoleMachine::resume_commits() {
   }
 }
 
-void RoleMachine::choose_witness(const std::string& failed_server) {
+void RoleMachine::choose_witness(const AccountRecord& next, const std::string& failed_server) {
   std::vector<std::string>& tried_servers = witness_results_.tried_servers;
   if (std::exchange(witness_results_.tried_sequence, input_.committed) != input_.committed) {
     tried_servers.clear();
@@ -140,13 +153,17 @@ void RoleMachine::choose_witness(const std::string& failed_server) {
     tried_servers.push_back(failed_server);
   }
   request_ = Request{};
-  emit(action::ChooseWitness{failed_server, tried_servers, is_committing_alone()});
+  emit(action::ChooseWitness{.failed_server = failed_server,
+                             .tried_servers = tried_servers,
+                             .commits_alone = is_committing_alone(),
+                             .has_failed_attempt = record_.witness && record_.commits_alone,
+                             .earlier_starts = list_earlier_starts(next, input_.committed)});
 }
 
-void RoleMachine::handle_witness_choice(const Result<std::optional<std::string>>& server) {
+void RoleMachine::handle_witness_choice(const Result<WitnessChoice>& choice) {
   request_.reset();
-  if (server.ok()) {
-    witness_results_.chosen_server = *server;
+  if (choice.ok()) {
+    witness_results_.choice = *choice;
     witness_results_.choice_expiry_time = input_.now + kResultLifetime;
   } else if (is_committing_alone()) {
     ownership_->witness_time = input_.now + options_.placement_interval;
@@ -159,19 +176,20 @@ void RoleMachine::replace_witness() {
   const ReplicaView* previous = record_.witness && input_.witness ? &*input_.witness : nullptr;
   const bool has_failed = previous != nullptr && (previous->state == ReplicaState::kLost ||
                                                   previous->feed.is_peer_draining);
-  AccountRecord next = record_;
+  // `max_witness_bytes` is the operator's limit for what a server stores of one account's log.
+  const bool keeps_log =
+      record_.witness && input_.sequenced > record_.witness->start &&
+      !(previous != nullptr && previous->witness_bytes > options_.max_witness_bytes);
+  AccountRecord next = keeps_log ? supersede_witness(record_, input_.committed) : record_;
   next.witness.reset();
   // As for a standby's removal, the owner must be able to learn the result.
   if (input_.is_disk_hung || (previous != nullptr && !verify_directory()) ||
-      !add_witness(next, CopyId{}, has_failed ? previous->location.server : "")) {
+      !add_witness(next, has_failed ? previous->location.server : "")) {
     return;
   }
   if (next == record_) {
+    wake_time_ = input_.now;  // This advance() has set no timer for the next search.
     return update_quorum();
-  }
-  if (next.witness && has_failed && previous->witness_bytes <= kMaxInheritedBytes) {
-    next.witness->start = record_.witness->start;
-    next.witness->predecessor = record_.witness->predecessor;
   }
   std::string message =
       fmt::format("the account has no standby: account={}{}", next.name, describe_protection(next));
@@ -180,14 +198,35 @@ void RoleMachine::replace_witness() {
                std::move(message));
 }
 
-// The side of a copy that continues from the witness.
-
-void RoleMachine::fetch_witness_log(WitnessFetch purpose) {
-  request_ = Request{.witness_fetch = purpose, .revision = record_.revision};
-  emit(action::FetchWitnessLog{purpose});
+void RoleMachine::record_witness_progress(WitnessState state) {
+  const bool is_ready = state_ == RoleState::kServing && state == WitnessState::kReady;
+  // Servers that failed before the account was last protected may have recovered since.
+  if (input_.committed == input_.sequenced && (is_ready || find_standby([](const auto& standby) {
+                                                             return standby.state ==
+                                                                    ReplicaState::kReady;
+                                                           }) != nullptr)) {
+    witness_results_.tried_servers.clear();
+  }
+  if (is_ready && confirm_witness(record_) != record_) {
+    if (input_.witness->has_earlier_commits) {
+      return write_record(confirm_witness(record_));
+    }
+    check_timer(input_.now + options_.retry_interval);
+  }
+  // While the owner is marked as incomplete, a restart makes it depend on the witness again.
+  if (is_current_ && record_.is_owner_incomplete) {
+    write_record(record_);
+  }
 }
 
-void RoleMachine::handle_witness_fetch(const Result<void>& result) {
+// The side of a copy that continues from the witness.
+
+void RoleMachine::fetch_witness_log(WitnessFetch purpose, CopyId copy_id) {
+  request_ = Request{.witness_fetch = {{purpose, copy_id}}, .revision = record_.revision};
+  emit(*request_->witness_fetch);
+}
+
+void RoleMachine::handle_witness_fetch(const Result<bool>& result) {
   const Request request = std::exchange(request_, std::nullopt).value();
   WitnessResults& results = witness_results_;
   results.fetch_interval = result.ok()
@@ -195,7 +234,8 @@ void RoleMachine::handle_witness_fetch(const Result<void>& result) {
                                : std::clamp(2 * results.fetch_interval, options_.retry_interval,
                                             options_.placement_interval);
   results.fetch_time = input_.now + results.fetch_interval;
-  results.purpose = *request.witness_fetch;
+  results.purpose = request.witness_fetch->purpose;
+  results.copy_id = request.witness_fetch->copy_id;
   results.revision = request.revision;
   results.result = result;
   // Commits wait for the witness, so nothing can have been committed since it was fenced.
@@ -213,8 +253,8 @@ bool RoleMachine::check_witness_log() {
   if (has_recent_fetch(WitnessFetch::kCheck) && witness_results_.result.ok()) {
     return true;
   }
-  if (input_.health == CopyHealth::kIntact && check_timer(witness_results_.fetch_time)) {
-    fetch_witness_log(WitnessFetch::kCheck);
+  if (check_timer(witness_results_.fetch_time)) {
+    fetch_witness_log(WitnessFetch::kCheck, record_.predecessor->location.copy_id);
   }
   return false;
 }
@@ -226,8 +266,8 @@ std::optional<Result<void>> RoleMachine::advance_restored_takeover() {
                       record_.name);
   }
   if (can_write() && state_ != RoleState::kConfirming) {
-    AccountRecord next = add_candidate(record_, {server_, command_->copy_id});
-    next.witness->predecessor = command_->copy_id;
+    AccountRecord next = record_;
+    next.predecessor = {{server_, command_->copy_id}, next.witness->start};
     write_record(promote_predecessor(std::move(next)), RecordChange::kCommand,
                  fmt::format("took over from the archive: account={} previous_owner={}",
                              record_.name, record_.owner.server));
@@ -236,18 +276,20 @@ std::optional<Result<void>> RoleMachine::advance_restored_takeover() {
 }
 
 bool RoleMachine::extend_log() {
-  if (!record_.witness || has_recent_fetch(WitnessFetch::kExtend)) {
+  const WitnessFetch purpose = is_complete_copy(record_, {server_, command_->copy_id})
+                                   ? WitnessFetch::kExtend
+                                   : WitnessFetch::kRecover;
+  if ((!record_.witness && record_.former_witnesses.empty()) ||
+      (has_recent_fetch(purpose) && witness_results_.copy_id == command_->copy_id)) {
     return true;
   }
-  if (can_send_request()) {
-    fetch_witness_log(WitnessFetch::kExtend);
-  }
+  fetch_witness_log(purpose, command_->copy_id);
   return false;
 }
 
 // A restarted owner may have come from an old image of its disk.
 bool RoleMachine::check_restarted_log() {
-  const Result<void>& result = witness_results_.result;
+  const Result<bool>& result = witness_results_.result;
   const bool has_result = has_recent_fetch(WitnessFetch::kExtend);
   if (input_.sequenced < record_.min_owner_sequence ||
       (has_result && result.has_error(ErrorCode::kFailedPrecondition))) {
@@ -264,7 +306,7 @@ bool RoleMachine::check_restarted_log() {
     return true;
   }
   if (can_send_request() && check_timer(witness_results_.fetch_time)) {
-    fetch_witness_log(WitnessFetch::kExtend);
+    fetch_witness_log(WitnessFetch::kExtend, record_.owner.copy_id);
   }
   return false;
 }
@@ -281,7 +323,7 @@ bool RoleMachine::complete_log() {
     return true;
   }
   if (can_send_request() && check_timer(witness_results_.fetch_time)) {
-    fetch_witness_log(WitnessFetch::kComplete);
+    fetch_witness_log(WitnessFetch::kComplete, record_.owner.copy_id);
   }
   return false;
 }

@@ -148,6 +148,7 @@ OperationResult recover_account(const ServerParts& server, Request& request) {
     TDB_TRY(claim);
   }
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
+  result["copy_id"] = to_number(copy.account->get_key().copy);
   result["has_witness_log"] = copy.status.has_witness_log;
   if (const auto contents = copy.account->get_contents(); contents.ok()) {
     result["last_commit_time"] = format_time(contents->time);

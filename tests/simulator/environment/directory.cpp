@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/probe.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::simulator {
 
@@ -34,7 +35,9 @@ class DirectoryClient final : public cluster::Directory {
       return Error{ErrorCode::kOutcomeUnknown, "database space exceeded"};
     }
     return send_request<DirectoryOutcome>(
-        true, deadline, [=](Directory& contents) { return contents.commit(transaction, {}); });
+        true, deadline, [&service = service_, host = host_, transaction](Directory& /*contents*/) {
+          return service.apply_transaction(host, transaction);
+        });
   }
 
  private:
@@ -81,6 +84,28 @@ void DirectoryService::begin_data_loss(cluster::MemoryDirectory& backup) {
   lost_contents_.copy_from(contents_);
   contents_.copy_from(backup);
   has_lost_data_ = true;
+}
+
+Result<DirectoryOutcome> DirectoryService::apply_transaction(
+    const std::string& host, const cluster::DirectoryTransaction& transaction) {
+  std::vector<std::pair<cluster::AccountRecord, cluster::AccountRecord>> changes;
+  for (const auto& [key, value] : transaction.writes) {
+    if (on_account_write && value && key.starts_with(cluster::kAccountPrefix)) {
+      const DirectoryEntry entry = contents_.get_entries({key}, {}).value().front();
+      const auto before = cluster::decode_account(entry);
+      const auto after = cluster::decode_account({key, *value, entry.revision});
+      if (before.ok() && after.ok() && before->id == after->id) {
+        changes.emplace_back(*before, *after);
+      }
+    }
+  }
+  Result<DirectoryOutcome> outcome = contents_.commit(transaction, {});
+  if (outcome.ok() && outcome->applied) {
+    for (const auto& [before, after] : changes) {
+      on_account_write(host, before, after);
+    }
+  }
+  return outcome;
 }
 
 bool DirectoryService::deliver_request(const std::string& host,

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/directory/memory_directory.h"
+#include "cluster/directory/records.h"
 #include "simulator/environment/network.h"
 #include "simulator/environment/scheduler.h"
 
@@ -41,12 +42,21 @@ class DirectoryService {
   void set_request_delay(Duration delay) { request_delay_ = delay; }
   // As etcd at its quota: reads succeed, and writes fail with an unknown outcome.
   void set_full(bool is_full) { is_full_ = is_full; }
+  bool has_fault() const { return has_lost_data_ || is_full_ || fault_probability_ > 0; }
+
+  // Runs when a client's transaction has replaced an account's record.
+  std::function<void(const std::string& host, const cluster::AccountRecord& before,
+                     const cluster::AccountRecord& after)>
+      on_account_write;
 
  private:
   friend class DirectoryClient;
 
   // Runs `operation` at the service, unless the request is lost. Returns whether a reply arrives.
   bool deliver_request(const std::string& host, const std::function<void()>& operation);
+
+  Result<cluster::DirectoryOutcome> apply_transaction(
+      const std::string& host, const cluster::DirectoryTransaction& transaction);
 
   Scheduler& scheduler_;
   Fabric& fabric_;

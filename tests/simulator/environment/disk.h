@@ -72,6 +72,10 @@ class Disk {
   // Lets other files take all but `byte_count` of the free space; nullopt removes them.
   void limit_free_bytes(std::optional<std::uint64_t> byte_count);
   void set_sync_time_factor(int factor) { sync_time_factor_ = factor; }
+  // Whether one of the three faults above is in effect.
+  bool has_fault() const {
+    return error_probability_ > 0 || foreign_bytes_ > 0 || sync_time_factor_ > 1;
+  }
   // Flips one bit in the first half of a file whose name ends in `suffix`. Returns false if there
   // is no such file.
   bool flip_bit(std::string_view suffix);

@@ -86,6 +86,7 @@ class Process final : public Runtime {
   // With `stops_clocks`, its clocks miss the pause, as those of a suspended virtual machine.
   void pause(bool stops_clocks);
   void resume();
+  bool is_paused() const { return is_paused_; }
   void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
 
   const std::string& get_name() const { return name_; }

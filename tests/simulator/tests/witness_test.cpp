@@ -4,35 +4,12 @@
 
 #include "archive/layout.h"
 #include "cluster/ownership.h"
-#include "simulator/tests/scripted_cluster.h"
+#include "simulator/tests/witness_scripts.h"
 
 namespace tenantdb::simulator {
 namespace {
 
-// No new standby is copied during the test, unless it waits for that.
-Scenario make_scenario(std::size_t server_count) {
-  Scenario scenario = make_scripted_scenario(server_count, 2);
-  scenario.cluster.rebuild_delay = 60s;
-  return scenario;
-}
-
-// Creates "shop" on s0, and returns its standby's machine.
-Machine& create_shop(ScriptedCluster& cluster) {
-  cluster.create_account("shop", "s0");
-  return cluster.get_machine(cluster.get_record("shop").standbys.at(0).server);
-}
-
-// Returns the witness's machine, once that has had time to attach.
-Machine& wait_for_witness(ScriptedCluster& cluster) {
-  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").witness.has_value(); }));
-  cluster.root.sleep_for(500ms);
-  return cluster.get_machine(cluster.get_record("shop").witness.value().location.server);
-}
-
-bool wait_until_writable(ScriptedCluster& cluster, Duration timeout = 30s) {
-  return cluster.wait_until(
-      [&] { return cluster.insert_key("shop", cluster.generate_bytes(8)).ok(); }, timeout);
-}
+using namespace witness_scripts;
 
 TEST(WitnessTest, ReturningMemberTakesOverWithEveryCommit) {
   for (const bool loses_owner_first : {false, true}) {
@@ -143,12 +120,7 @@ TEST(WitnessTest, RestartedWitnessServesOnlyAnOperatorsRecovery) {
     writer.stop();
     cluster.root.sleep_for(20s);
     EXPECT_EQ(cluster.get_record("shop").owner.server, "s0");
-    cluster
-        .call_node(standby.get_name(),
-                   [](cluster::Node& node, TimePoint deadline) {
-                     return node.recover_account("shop", deadline);
-                   })
-        .value();
+    recover_shop(cluster, standby);
     ASSERT_TRUE(wait_until_writable(cluster));
     EXPECT_EQ(writer.count_missing_keys(), 0);
   });
@@ -170,12 +142,7 @@ TEST(WitnessTest, TakeoverThatARestartOfTheWitnessInterruptsWaitsForAnOperator) 
     witness.kill(100ms);
     owner.start();
     EXPECT_FALSE(wait_until_writable(cluster, 20s));
-    cluster
-        .call_node(standby.get_name(),
-                   [](cluster::Node& node, TimePoint deadline) {
-                     return node.recover_account("shop", deadline);
-                   })
-        .value();
+    recover_shop(cluster, standby);
     EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
     EXPECT_EQ(cluster.count_missing_keys("shop", {"on the witness"}), 0);
   });
@@ -232,12 +199,7 @@ TEST(WitnessTest, RestartedOwnerWaitsForASilentWitness) {
       if (does_witness_return) {
         witness.start();
       } else {
-        cluster
-            .call_node("s0",
-                       [](cluster::Node& node, TimePoint deadline) {
-                         return node.recover_account("shop", deadline);
-                       })
-            .value();
+        recover_shop(cluster, owner);
       }
       ASSERT_TRUE(wait_until_writable(cluster));
       EXPECT_EQ(cluster.count_missing_keys("shop", {"before the image", "after the image"}),
@@ -417,17 +379,6 @@ TEST(WitnessTest, OwnerWithoutAnotherServerRecordsThatOrRefusesCommits) {
   }
 }
 
-// Returns whether the record of "shop" has `commits_alone` at any time within `duration`.
-bool watch_commits_alone(ScriptedCluster& cluster, Duration duration) {
-  for (const TimePoint end = cluster.root.now() + duration; cluster.root.now() < end;) {
-    if (cluster.get_record("shop").commits_alone) {
-      return true;
-    }
-    cluster.root.sleep_for(1ms);
-  }
-  return false;
-}
-
 TEST(WitnessTest, ServerThatHasReturnedIsEligibleAtOnce) {
   // After a minute, its registration is out of date too.
   for (const Duration downtime :
@@ -465,6 +416,35 @@ TEST(WitnessTest, OwnZoneHoldsTheWitnessIfNoOtherAnswers) {
     }
     EXPECT_FALSE(watch_commits_alone(cluster, 5s));
     EXPECT_EQ(wait_for_witness(cluster).get_name(), "s1");
+  });
+}
+
+TEST(WitnessTest, AgeOfARegistrationExcludesNoServer) {
+  ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    cluster.get_machine("s0").call("step_wall_clock",
+                                   [](Server& server) { server.process.set_wall_clock_error(1h); });
+    standby.kill(std::nullopt);
+    EXPECT_FALSE(watch_commits_alone(cluster, 3s));
+    EXPECT_TRUE(cluster.get_record("shop").witness);
+  });
+}
+
+TEST(WitnessTest, CancelledDrainEndsCommitsAlone) {
+  ScriptedCluster::run(make_scenario(2), [](ScriptedCluster& cluster) {
+    create_shop(cluster);
+    for (const bool is_draining : {true, false}) {
+      cluster.insert_key("shop", fmt::format("is_draining={}", is_draining)).value();
+      cluster.root.sleep_for(3s);  // No client wakes the owner after a search without a result.
+      cluster
+          .call_node("s1",
+                     [&](cluster::Node& node, TimePoint deadline) {
+                       return node.set_draining(is_draining, deadline);
+                     })
+          .value();
+      EXPECT_TRUE(cluster.wait_until(
+          [&] { return cluster.get_record("shop").commits_alone == is_draining; }, 3500ms));
+    }
   });
 }
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMaxStall = 2s;
 constexpr Duration kProbeInterval = 25ms;
+constexpr Duration kSampleInterval = 10ms;
 constexpr int kMaxBurstCount = 2;
 constexpr int kRecoverySessionCount = 10;  // For each account.
 constexpr std::uint64_t kMaxRecordsPerRead = 20;
@@ -69,6 +70,11 @@ void Clients::start(TimePoint end) {
     while (world_.root.now() < end) {
       world_.pick_machine().call("log_reader", [this](Server& server) { read_change_log(server); });
       world_.root.sleep_for(world_.random.draw_duration(5ms, 500ms));
+    }
+  });
+  tasks_.spawn("reachability", [this, end] {
+    for (; world_.root.now() < end; world_.root.sleep_for(kSampleInterval)) {
+      world_.reachability.sample_machines();
     }
   });
   tasks_.spawn("operator", [this, end] { create_and_drop_accounts(end); });

@@ -201,8 +201,9 @@ class Session : public std::enable_shared_from_this<Session> {
     if (status.ok()) {
       TDB_PROBE("workload.commit_acknowledged");
       attempt.outcome = Outcome::kAcknowledged;
-      if (world_.scenario.cluster.copy_count > 1 && !was_alone) {
-        check_second_disk(server, manager_->get_visible_sequence(), start_time);
+      if (world_.scenario.cluster.copy_count > 1) {
+        world_.commit_holders.record_acknowledgement(account_.id, manager_->get_visible_sequence());
+        check_second_disk(server, manager_->get_visible_sequence(), start_time, was_alone);
       }
     } else if (!status.has_error(ErrorCode::kOutcomeUnknown)) {
       attempt.outcome = Outcome::kRolledBack;
@@ -218,7 +219,7 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   // P6, for the commit that `owner` has just acknowledged.
-  void check_second_disk(Server& owner, Sequence sequence, TimePoint start_time) {
+  void check_second_disk(Server& owner, Sequence sequence, TimePoint start_time, bool was_alone) {
     const auto holder_count = std::ranges::count_if(world_.machines, [&](const Machine& machine) {
       // An owner that is stopping still commits, but no longer lets its store be inspected.
       return machine.may_hold_commit(account_.id, sequence, start_time) ||
@@ -228,9 +229,14 @@ class Session : public std::enable_shared_from_this<Session> {
                        copy->get_progress().durable >= sequence;
               }));
     });
-    TDB_CHECK(holder_count >= 2 || may_commit_alone(),
+    if (holder_count >= 2) {
+      return;
+    }
+    TDB_PROBE("workload.commit_on_one_disk");
+    TDB_CHECK(was_alone || may_commit_alone(),
               "P6: a commit is on one disk, which the record does not allow: account={} process={}",
               account_.name, owner.process.get_name());
+    world_.reachability.check_commit_alone(account_.name, owner.process.get_name(), start_time);
   }
 
   void record_confirmed_reads() {

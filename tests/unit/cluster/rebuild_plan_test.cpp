@@ -75,7 +75,8 @@ TEST_F(RebuildPlanTest, PendingStandbyThatHasBecomeTheOwnerIsNoFork) {
 
 TEST_F(RebuildPlanTest, PredecessorOfAWitnessMayHaveTakenOver) {
   AccountRecord record = remove_standby(make_record(2, "a", "b"), "b");
-  record.witness = {make_location("c"), Sequence{90}, make_location("b").copy_id};
+  record.witness = {make_location("c"), Sequence{90}};
+  record.predecessor = {make_location("b"), Sequence{90}};
   add_copy("a", record, 3, 100);
   EXPECT_THAT(decide_owner(false), HasSubstr("witness's server is absent"));
   add_server("c");
@@ -87,7 +88,8 @@ TEST_F(RebuildPlanTest, PredecessorOfAWitnessMayHaveTakenOver) {
 
 TEST_F(RebuildPlanTest, UndecidedRecordNamesAWitnessThatOnlyItsOwnLabelKnows) {
   AccountRecord record = remove_standby(make_record(2, "a", "b"), "b");
-  record.witness = {make_location("c"), Sequence{90}, make_location("b").copy_id};
+  record.witness = {make_location("c"), Sequence{90}};
+  record.predecessor = {make_location("b"), Sequence{90}};
   add_server("a");
   add_copy("b", make_record(1, "a", "b"), 1, 90);
   add_server("c").witness_logs = {

@@ -56,7 +56,8 @@ class ScriptedServer {
   }
 
   std::string answer_witness_choice(std::optional<std::string> server) {
-    return handle(&RoleMachine::handle_witness_choice, Result<std::optional<std::string>>(server));
+    return handle(&RoleMachine::handle_witness_choice,
+                  Result<WitnessChoice>(WitnessChoice{server}));
   }
 
   std::string apply_write() {
