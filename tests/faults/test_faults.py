@@ -11,19 +11,26 @@ from faults.injector import ALL_FAULTS, NETWORK_FAULTS, SINGLE_FAULTS
 from harness.commands import REPOSITORY
 
 PROCESS_FAULTS = [kind for kind in ALL_FAULTS if kind not in NETWORK_FAULTS]
+MAX_LOG_LINE_COUNT = 300
+MAX_OUTPUT_LENGTH = 8000
 
 
 def run_fault_test(directory, kinds, *arguments):
     prefix = ["unshare", "--net"] if set(kinds) & set(NETWORK_FAULTS) else []
     if prefix and os.geteuid() != 0:
         pytest.skip("network faults require root")
-    subprocess.run(
+    result = subprocess.run(
         [
             *prefix, sys.executable, "-m", "faults", directory / "run", *arguments,
             f"--faults={len(kinds)}", "--kinds", *kinds,
         ],
-        cwd=REPOSITORY / "tests", check=True,
+        cwd=REPOSITORY / "tests", stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
     )
+    if result.returncode != 0:
+        for path in sorted(directory.glob("run/cluster/s*/log")):
+            print(f"--- {path}", *path.read_text().splitlines()[-MAX_LOG_LINE_COUNT:], sep="\n")
+        # The message also appears in the summary at the end of the run.
+        pytest.fail(result.stdout[-MAX_OUTPUT_LENGTH:], pytrace=False)
 
 
 @pytest.mark.parametrize("copies", [1, 2])
