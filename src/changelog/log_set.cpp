@@ -56,17 +56,26 @@ LogSet::~LogSet() {
   set_pending_file_count(0);
 }
 
-void LogSet::report_pending_files_to(std::atomic<std::int64_t>& counter) {
+void LogSet::report_files_to(InodeCounters& counters) {
   const std::lock_guard guard(mutex_);
-  pending_file_counter_ = &counter;
-  counter += pending_file_count_;
+  inode_counters_ = &counters;
+  counters.pending += pending_file_count_;
 }
 
 void LogSet::set_pending_file_count(std::int64_t count) {
-  if (pending_file_counter_ != nullptr) {
-    *pending_file_counter_ += count - pending_file_count_;
+  if (inode_counters_ != nullptr) {
+    inode_counters_->pending += count - pending_file_count_;
   }
   pending_file_count_ = count;
+}
+
+// A measurement during the flush must not count the file twice, nor one before it not at all.
+void LogSet::record_file_creation() {
+  const std::lock_guard guard(mutex_);
+  if (inode_counters_ != nullptr && pending_file_count_ > 0) {
+    --inode_counters_->available;
+    set_pending_file_count(pending_file_count_ - 1);
+  }
 }
 
 Result<void> LogSet::decode_manifest(std::string_view manifest) {
@@ -430,6 +439,9 @@ Result<void> LogSet::write_segments(const LogFlush& flush) {
     TDB_ASSIGN(files.emplace_back(), file_system_.open_file(get_path(write.database, write.segment),
                                                             {.mode = OpenMode::kOpenOrCreate,
                                                              .priority = IoPriority::kFlush}));
+    if (write.blocks.front().offset == write.segment.offset) {
+      record_file_creation();
+    }
     TDB_TRY(write_blocks(*files.back(), write.segment.offset, write.blocks));
     if (files.size() == kMaxOpenFiles || &write == &flush.writes.back()) {
       for (const std::unique_ptr<File>& file : files) {

@@ -60,6 +60,12 @@ struct LogTotals {
 std::string get_segment_name(DatabaseId database, LogPosition first_position);
 
 // The logs' contents at one moment, to be made durable.
+// A server's account of inodes between two measurements of its disk.
+struct InodeCounters {
+  std::atomic<std::int64_t> available = 0;
+  std::atomic<std::int64_t> pending = 0;  // Promised to files that do not exist yet.
+};
+
 struct LogFlush {
   struct Write {
     DatabaseId database{};
@@ -85,9 +91,9 @@ class LogSet {
   LogSet(Runtime& runtime, FileSystem& file_system, std::string directory, SegmentLimits limits);
   ~LogSet();
 
-  // From now on, `counter` includes the segments that have no file yet. It must outlive this
-  // object.
-  void report_pending_files_to(std::atomic<std::int64_t>& counter);
+  // From now on, a segment is pending in `counters` until its file is created, which takes an
+  // available inode. They must outlive this object.
+  void report_files_to(InodeCounters& counters);
 
   // Skips the records that the logs already hold. Requires: they are checked and committed.
   void append(std::string_view records);
@@ -176,6 +182,7 @@ class LogSet {
   Result<void> decode_manifest(std::string_view manifest) TDB_REQUIRES(mutex_);
   std::string encode_manifest() const TDB_REQUIRES(mutex_);
   Result<void> write_segments(const LogFlush& flush);
+  void record_file_creation();
   void recount_totals() TDB_REQUIRES(mutex_);
   void set_pending_file_count(std::int64_t count) TDB_REQUIRES(mutex_);
   void expire_first_segment(DatabaseId database, Sequence recent_after, RemovedHistory& removed)
@@ -202,7 +209,7 @@ class LogSet {
   WallTime removed_time_ TDB_GUARDED_BY(mutex_);
   std::int64_t pending_file_count_ TDB_GUARDED_BY(mutex_) = 0;
   absl::btree_map<DatabaseId, Sequence> expired_through_ TDB_GUARDED_BY(mutex_);
-  std::atomic<std::int64_t>* pending_file_counter_ = nullptr;
+  InodeCounters* inode_counters_ = nullptr;
 };
 
 }  // namespace tenantdb::changelog

@@ -159,6 +159,17 @@ def test_default_limits_keep_one_account_from_filling_a_small_disk(make_cluster)
         neighbour.execute("CREATE DATABASE d")
 
 
+def create_logs_until_refused(account: Account) -> int:
+    log_count = 0
+    with account.connect() as connection, pytest.raises(
+            pymysql.Error, match="1114.*share of the server's inodes"):
+        while log_count < 2000:
+            connection.query("CREATE DATABASE scratch")
+            log_count += 1
+            connection.query("DROP DATABASE scratch")
+    return log_count
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
 def test_one_account_cannot_use_all_inodes(make_cluster):
     cluster = make_cluster(start=False, server_count=1)
@@ -167,12 +178,13 @@ def test_one_account_cannot_use_all_inodes(make_cluster):
         cluster.start()
         account, neighbour = cluster.create_account(), cluster.create_account()
         account.execute("CREATE DATABASE d")
-        with pytest.raises(pymysql.Error, match="1114.*share of the server's inodes"):
-            account.execute(*["CREATE DATABASE scratch", "DROP DATABASE scratch"] * 2000)
+        log_count = create_logs_until_refused(account)
         server.restart()
         account.execute("CREATE TABLE d.t (n INT)", "DROP DATABASE d")
-        with pytest.raises(pymysql.Error, match="inodes"):
-            account.execute(*["CREATE DATABASE scratch", "DROP DATABASE scratch"] * 20)
+        log_count += create_logs_until_refused(account)
+        # A fifth of the 1,520 usable inodes, and 20 spare ones. The first refusal alone can come
+        # earlier, because a tmpfs also counts the hard links of the archiver's snapshot.
+        assert log_count <= 304 + 20
         neighbour.execute("CREATE DATABASE d")
         assert os.statvfs(server.data_directory).f_favail > 1000
 

@@ -34,11 +34,11 @@ class DiskBudget::Reservation final : public DiskReservation {
         file_count_(static_cast<std::int64_t>(file_count)),
         byte_count_(byte_count) {
     budget_.reserved_bytes_ += byte_count_;
-    budget_.pending_file_count_ += file_count_;
+    budget_.inodes_.pending += file_count_;
   }
   ~Reservation() override {
     budget_.reserved_bytes_ -= byte_count_;
-    budget_.pending_file_count_ -= file_count_;
+    budget_.inodes_.pending -= file_count_;
   }
 
   void release(std::uint64_t byte_count) override {
@@ -66,7 +66,7 @@ void DiskBudget::update_space(DiskSpace space, Lsn lsn) {
                                                              : std::min(count, kUnlimitedInodes));
   };
   total_inodes_ = limit_inodes(space.total_inodes);
-  available_inodes_ = limit_inodes(space.available_inodes);
+  inodes_.available = limit_inodes(space.available_inodes);
   measured_lsn_ = lsn;
   if (get_usable_bytes() > 0 && get_usable_inodes() > 0) {
     used_allowance_bytes_ = 0;
@@ -109,7 +109,7 @@ std::int64_t DiskBudget::get_margin_inodes() const {
 }
 
 std::int64_t DiskBudget::get_usable_inodes() const {
-  return available_inodes_ - get_margin_inodes() - pending_file_count_;
+  return inodes_.available - get_margin_inodes() - inodes_.pending;
 }
 
 Result<void> DiskBudget::check_write(std::uint64_t byte_count, bool frees_space) const {
@@ -123,7 +123,7 @@ Result<void> DiskBudget::check_write(std::uint64_t byte_count, bool frees_space)
   }
   if (get_usable_inodes() + (frees_space ? get_margin_inodes() / 2 : 0) < 0) {
     return make_error(ErrorCode::kNoSpace, "the server's disk is nearly full: available_inodes={}",
-                      available_inodes_.load());
+                      inodes_.available.load());
   }
   return {};
 }

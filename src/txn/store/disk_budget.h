@@ -7,6 +7,7 @@
 #include "base/file_system.h"
 #include "base/result.h"
 #include "base/sync.h"
+#include "changelog/log_set.h"
 #include "txn/store.h"
 #include "wal/wal.h"
 
@@ -50,8 +51,8 @@ class DiskBudget final : public engine::CompactionBudget {
   // For data from elsewhere, which must leave headroom for the commits of the resident accounts.
   Result<std::unique_ptr<DiskReservation>> reserve_for_transfer(std::uint64_t byte_count,
                                                                 std::uint64_t file_count);
-  // Counts the files that the next flushes and the running transfers will create.
-  std::atomic<std::int64_t>& get_pending_file_counter() { return pending_file_count_; }
+  // The pending ones are for the next flushes and the running transfers.
+  changelog::InodeCounters& get_inode_counters() { return inodes_; }
 
  private:
   class Reservation;
@@ -72,8 +73,7 @@ class DiskBudget final : public engine::CompactionBudget {
   std::atomic<std::uint64_t> reserved_bytes_ = 0;
   std::atomic<std::int64_t> compaction_bytes_ = 0;
   std::atomic<std::int64_t> total_inodes_ = 0;
-  std::atomic<std::int64_t> available_inodes_ = 0;
-  std::atomic<std::int64_t> pending_file_count_ = 0;
+  changelog::InodeCounters inodes_;
   SpinLock transfer_lock_;  // Serializes reserve_for_transfer().
 };
 

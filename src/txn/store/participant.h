@@ -54,7 +54,7 @@ class ChangeLogParticipant final : public Participant {
  public:
   ChangeLogParticipant(changelog::LogSet& logs, DiskBudget& disk_budget)
       : logs_(logs), disk_budget_(disk_budget) {
-    logs.report_pending_files_to(disk_budget.get_pending_file_counter());
+    logs.report_files_to(disk_budget.get_inode_counters());
   }
 
   Result<void> prepare(const PrepareRequest& request) override;

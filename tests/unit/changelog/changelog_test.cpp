@@ -154,6 +154,24 @@ class LogSetTest : public testing::Test {
   std::map<DatabaseId, LogPosition> positions_;
 };
 
+TEST_F(LogSetTest, ASegmentCountsAsOneInodeThroughoutItsFlush) {
+  InodeCounters inodes{.available = 100};
+  logs_->report_files_to(inodes);
+  append_commits(3);
+  EXPECT_EQ(inodes.pending, 2);
+
+  file_system_.fail_syncs(".log");  // Ends the flush after it has created the files.
+  ASSERT_FALSE(flush_logs().ok());
+  EXPECT_EQ(inodes.pending, 0);
+  EXPECT_EQ(inodes.available, 98);
+
+  file_system_.fail_syncs("");
+  flush_logs().value();
+  EXPECT_EQ(inodes.pending, 0);
+  EXPECT_EQ(inodes.available, 98);
+  logs_.reset();
+}
+
 TEST_F(LogSetTest, SeeksToEveryPositionInFilesAndInMemory) {
   append_commits(100);
   flush_logs().value();
