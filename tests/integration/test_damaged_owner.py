@@ -7,6 +7,7 @@ import pymysql
 import pytest
 
 from harness import query_rows, wait_until
+from harness.archive import wait_until_archived
 from harness.directory_loss import wait_until_healthy
 
 ROW_COUNT = 100
@@ -47,15 +48,14 @@ def test_returned_standby_replaces_a_damaged_owner(make_cluster):
 
 @pytest.mark.parametrize("fault", ["damaged", "unreadable", "missing_shared_file"])
 def test_first_login_to_a_closed_damaged_account_reaches_the_standby(make_cluster, tmp_path, fault):
-    # The archiver could reopen the account between the check below and the damage.
     cluster = make_cluster(server_count=2, settings={
-        "storage.open_accounts_memory": "0B", "storage.checkpoint_interval": "100ms",
-        "archive.url": ""})
+        "storage.open_accounts_memory": "0B", "storage.checkpoint_interval": "100ms"})
     account, owner = cluster.create_account(server="s0"), cluster.servers[0]
     account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
     wait_until_healthy(cluster)
     cluster.run("snapshot", "create", account.name, "--output", tmp_path / "snapshot")
     account.execute("INSERT d.t VALUES (1)")
+    wait_until_archived(cluster)  # Until then the archiver could open the account again.
 
     def is_closed_and_checkpointed():
         metrics = owner.read_metrics()
