@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kBatchBytes = 256 << 10;
 // A larger batch ends with a large row, which may just fit in max_allowed_packet.
 constexpr std::size_t kMaxCompoundBatchBytes = 2 * kBatchBytes;
+// Heartbeats accumulate while the stream is not read.
+constexpr Duration kVerificationInterval = 500ms;
 
 std::string format_foreign_key_setting(bool checks_foreign_keys) {
   return fmt::format("SET foreign_key_checks = {:d}", checks_foreign_keys);
@@ -34,6 +36,7 @@ bool has_stored_expression(const Table& table) {
 }  // namespace
 
 Result<void> BinlogApplier::advance_to(const BinlogPosition& target) {
+  TDB_TRY(verify_continuity());
   while (context_.state.get_applied_position() < target) {
     Result<void> result = apply_events(target);
     const bool is_unreadable = result.has_error(ErrorCode::kCorruption);
@@ -52,6 +55,11 @@ Result<void> BinlogApplier::advance_to(const BinlogPosition& target) {
     }
   }
   return {};
+}
+
+Result<void> BinlogApplier::verify_continuity() {
+  verification_time_ = std::chrono::steady_clock::now();
+  return continuity_.verify(context_.source_endpoint, control_);
 }
 
 Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
@@ -74,8 +82,12 @@ Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
       map_table(*map);
     } else if (const auto* rows = std::get_if<RowsEvent>(&event)) {
       TDB_TRY(apply_rows(*rows));
+    } else if (std::holds_alternative<HeartbeatEvent>(event) &&
+               std::chrono::steady_clock::now() > verification_time_ + kVerificationInterval) {
+      TDB_TRY(verify_continuity());  // After a reset, `target` may never be reached.
     }
   }
+  TDB_TRY(verify_continuity());
   return commit_batch(stream_->get_position());
 }
 
@@ -92,6 +104,9 @@ Result<void> BinlogApplier::apply_statement(const StatementEvent& statement) {
     return {};
   }
   const BinlogPosition& position = stream_->get_position();
+  if (effect.kind == Kind::kObjects && statement.connection_id == control_.get_id()) {
+    return {};
+  }
   const std::string reason = fmt::format(
       "the source logged the statement {} before position={}{}", effect.verb, position.to_string(),
       effect.kind == Kind::kAnyTable ? "; its session may predate binlog_format=ROW" : "");

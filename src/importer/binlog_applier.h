@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+#include "importer/binlog/continuity.h"
 #include "importer/binlog/row_decoder.h"
 #include "importer/binlog/stream.h"
 #include "importer/context.h"
@@ -17,14 +19,19 @@ namespace tenantdb::importer {
 // so that they are copied again.
 class BinlogApplier {
  public:
-  // `schema_position` precedes the reading of `schema`.
-  BinlogApplier(ImportContext& context, const Schema& schema, BinlogPosition schema_position)
+  // `continuity` precedes `schema_position`, and that the reading of `schema`. The statements of
+  // `control` are the import's own, and are ignored.
+  BinlogApplier(ImportContext& context, const Schema& schema, BinlogPosition schema_position,
+                BinlogContinuity continuity, Connection& control)
       : context_(context),
         destination_(context.destination.front()),
         schema_(schema),
-        schema_position_(std::move(schema_position)) {}
+        schema_position_(std::move(schema_position)),
+        continuity_(std::move(continuity)),
+        control_(control) {}
 
   // Applies and commits all events up to `target`, which must lie between two transactions.
+  // Fails with kAborted if the binlog may have been reset.
   Result<void> advance_to(const BinlogPosition& target);
   // Whether an applied event may have changed any definition since `schema_position`.
   bool is_schema_outdated() const { return is_schema_outdated_; }
@@ -37,6 +44,7 @@ class BinlogApplier {
     std::size_t end_offset = 0;  // Of the statement in `batch_`.
   };
 
+  Result<void> verify_continuity();
   Result<void> apply_events(const BinlogPosition& target);
   Result<void> apply_statement(const StatementEvent& statement);
   void map_table(const TableMapEvent& map);
@@ -60,6 +68,9 @@ class BinlogApplier {
   Connection& destination_;
   const Schema& schema_;
   const BinlogPosition schema_position_;
+  const BinlogContinuity continuity_;
+  TimePoint verification_time_{};
+  Connection& control_;
   bool is_schema_outdated_ = false;
   std::optional<BinlogStream> stream_;
   std::set<const Table*> rejected_tables_;

@@ -140,6 +140,10 @@ Result<Connection> Connection::open(const Endpoint& endpoint, std::string_view s
   return connection;
 }
 
+std::uint32_t Connection::get_id() const {
+  return static_cast<std::uint32_t>(mysql_thread_id(get_handle()));
+}
+
 Error Connection::get_last_error() const {
   const unsigned number = mysql_errno(get_handle());
   return make_error(

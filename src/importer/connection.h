@@ -72,6 +72,7 @@ class Connection {
   // One for each statement of the last text that succeeded without a result set.
   const std::vector<WriteOutcome>& get_outcomes() const { return outcomes_; }
   st_mysql* get_handle() const { return handle_.get(); }
+  std::uint32_t get_id() const;
   Error get_last_error() const;
 
  private:

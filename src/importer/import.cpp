@@ -34,16 +34,6 @@ bool is_transient(const Error& error) {
   }
 }
 
-// An event may have been dropped since its statement was recorded.
-Result<void> change_events(Connection& source, const std::vector<std::string>& statements) {
-  for (const std::string& statement : statements) {
-    if (Result<void> result = source.execute(statement); !result.has_error(ErrorCode::kNotFound)) {
-      TDB_TRY(result);
-    }
-  }
-  return source.execute(kSourceSettings);
-}
-
 class Import {
  public:
   Import(Runtime& runtime, const ImportOptions& options, AccountAdmin& admin,
@@ -100,6 +90,7 @@ class Import {
     }
     if (record_.phase == Phase::kCopying) {
       record_.fenced_logins.clear();
+      record_.event_enabling_statements.clear();
     }
     if (has_record) {
       TDB_TRY(target_.store_record(Phase::kCancelled));
@@ -111,8 +102,8 @@ class Import {
     }
     if (!std::exchange(record_.switch_position, {}).empty() || !has_record) {
       TDB_TRY(unseal_databases(control_, databases_));
-      TDB_TRY(change_events(control_, record_.event_enabling_statements));
     }
+    TDB_TRY(change_events(control_, std::exchange(record_.event_enabling_statements, {})));
     TDB_TRY(set_logins_locked(control_, std::exchange(record_.fenced_logins, {}), false));
     TDB_TRY(has_record ? target_.store_record(Phase::kCancelled) : Result<void>());
     return make_report();
@@ -185,24 +176,26 @@ class Import {
       case Phase::kFencing:
         // The new revision voids a commit of kSwitched that is still in flight.
         TDB_TRY(target_.store_record(Phase::kFencing));
-        TDB_TRY(set_logins_locked(control_, record_.fenced_logins, false));
-        TDB_TRY(target_.store_record(Phase::kCopying));
+        TDB_TRY(unfence_source(target_, control_));
         return copy_and_switch();
       case Phase::kCopying:
         return copy_and_switch();
       case Phase::kSwitched: {
         progress_.begin_phase("opening", 0);
         TDB_ASSIGN(ConnectionPool destination, target_.take_over_account(1));
-        TDB_TRY(open_destination(target_, destination.front()));
+        TDB_ASSIGN(const auto warnings, open_destination(target_, destination.front()));
+        warnings_.insert(warnings_.end(), warnings.begin(), warnings.end());
         return run_attempt();
       }
       case Phase::kSealing:
+        TDB_TRY(record_.fenced_logins.empty() ? Result<void>() : require_fence());
         return seal_source(nullptr);
       case Phase::kCompleted: {
         TDB_ASSIGN(const bool is_sealed, are_databases_sealed(control_, databases_));
         if (is_sealed) {
           return {};
         }
+        TDB_TRY(require_fence());
         TDB_TRY(target_.store_record(Phase::kSealing));
         return seal_source(nullptr);
       }
@@ -211,6 +204,19 @@ class Import {
     }
     return make_error(ErrorCode::kFailedPrecondition,
                       "the import of account={} was cancelled; drop the account to start again",
+                      options_.scope.name);
+  }
+
+  // Servers from one template have equal identities, but only one has been fenced by this import.
+  Result<void> require_fence() {
+    TDB_ASSIGN(const bool is_fenced, has_fence(control_, databases_, record_.fenced_logins));
+    if (is_fenced || options_.accepts_data_loss) {
+      return {};
+    }
+    return make_error(ErrorCode::kAlreadyExists,
+                      "account={} has an import from another server: this one has neither its "
+                      "locked logins nor its seal. Choose another account name or, if this is the "
+                      "same server, seal it again with --accept-data-loss",
                       options_.scope.name);
   }
 
@@ -290,7 +296,8 @@ class Import {
   // written.
   Result<void> check_for_late_writes() {
     TDB_ASSIGN(const BinlogPosition start, BinlogPosition::parse(record_.switch_position));
-    const auto writes = find_late_writes(options_.source, control_, databases_, start);
+    const auto writes =
+        find_late_writes(options_.source, control_, databases_, start, record_.switch_time);
     if (!writes) {
       return make_error(writes.error().code, "cannot check the source for late writes: {}",
                         writes.error().message);

@@ -36,10 +36,12 @@ Result<void> drop_outdated_objects(ImportContext& context, const Schema& schema,
                                    const BinlogPosition& schema_position) {
   Connection& destination = context.destination.front();
   TDB_ASSIGN(const BinlogPosition end, read_end_position(context.source.front()));
+  // A reset that has left all stored positions in the past is found by the comparison.
   const bool is_binlog_reset = context.state.get_applied_position() > end;
   TDB_TRY(context.state.remove_tables(destination, schema, [&](const Table& table) {
     const CopiedTable* copy = context.state.find_table(table.name);
-    return is_binlog_reset || copy == nullptr || copy->definition_hash != table.definition_hash;
+    return is_binlog_reset || copy == nullptr || copy->has_position_after(end) ||
+           copy->definition_hash != table.definition_hash;
   }));
   if (!context.state.has_tables()) {
     TDB_TRY(context.state.commit_position(destination, schema_position));
@@ -86,6 +88,7 @@ Result<bool> run_round(const ImportOptions& options, ImportContext& context, Imp
                        Connection& control, TableLock& lock, CopyTotals& totals) {
   Connection& destination = context.destination.front();
   context.progress.begin_phase("defining", 0);
+  TDB_ASSIGN(const BinlogContinuity continuity, BinlogContinuity::start(control));
   TDB_ASSIGN(const BinlogPosition schema_position, read_snapshot_position(control));
   TDB_ASSIGN(const GrantTables grants, GrantTables::read(control));
   TDB_ASSIGN(const SourceAccount account,
@@ -99,7 +102,7 @@ Result<bool> run_round(const ImportOptions& options, ImportContext& context, Imp
   totals.copied_bytes += copied_bytes;
   totals.copied_table_count += tables.size();
 
-  BinlogApplier applier(context, account.schema, schema_position);
+  BinlogApplier applier(context, account.schema, schema_position, continuity, control);
   TDB_ASSIGN(const std::uint64_t row_count, compare_tables(context, account.schema, applier));
   totals.compared_row_count += row_count;
 
@@ -110,8 +113,7 @@ Result<bool> run_round(const ImportOptions& options, ImportContext& context, Imp
   // Events may need the default time zone.
   TDB_ASSIGN(const std::string defaults, read_session_defaults(control, options.system_time_zone));
   TDB_TRY(destination.execute(defaults));
-  if (const std::vector<Error> failures =
-          create_stored_objects(make_runner(destination), account.objects);
+  if (const std::vector<Error> failures = create_stored_objects(make_runner(destination), account);
       !failures.empty()) {
     return failures.front();
   }

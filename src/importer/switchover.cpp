@@ -4,18 +4,20 @@
 #include <csignal>
 #include <thread>
 
-#include "sql/parser/printer.h"
+#include "sql/parser/lexer.h"
 
 namespace tenantdb::importer {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// The switch starts once a pass over the binlog's backlog takes less than this.
+// The switch starts once a pass over the binlog's backlog takes less than this, apart from
+// its round trips.
 constexpr Duration kMaxFinalPass = 100ms;
 // The import fails if no pass has been the shortest for this long.
 constexpr Duration kConvergenceTimeout = 60s;
 constexpr Duration kLockRetryInterval = 1s;
+constexpr std::string_view kLoginChangeMessage = "the account's logins have changed at the source";
 // Which of the account's sessions are closed before each attempt to lock its tables.
 constexpr std::optional<SessionSelection> kLockAttempts[] = {
     std::nullopt, std::nullopt, SessionSelection::kLongRunning, SessionSelection::kLongRunning,
@@ -40,11 +42,19 @@ class SignalShield {
   std::map<int, sighandler_t> handlers_{{SIGINT, {}}, {SIGTERM, {}}, {SIGHUP, {}}};
 };
 
-// ALTER EVENT stores the session's sql_mode in the event.
-std::string format_event_change(const std::string& definer, const StoredObject& event,
-                                std::string_view status) {
-  return fmt::format("SET sql_mode = {}; ALTER DEFINER = {} EVENT {} {}",
-                     sql::quote_string(event.sql_mode), definer, event.name.to_quoted(), status);
+// Requires: `text` has no compound statement.
+std::vector<std::string_view> split_statements(std::string_view text) {
+  std::vector<std::string_view> statements;
+  sql::Lexer lexer(text, {});
+  const char* start = text.begin();
+  for (sql::Token token = lexer.read_token(); token.type > sql::TokenType::kInvalid;
+       token = lexer.read_token()) {
+    if (token.matches(";")) {
+      statements.emplace_back(std::exchange(start, token.text.end()), token.text.begin());
+    }
+  }
+  statements.emplace_back(start, text.end());
+  return statements;
 }
 
 }  // namespace
@@ -70,8 +80,11 @@ Result<bool> Switchover::catch_up() {
           to_seconds(shortest_pass));
     }
     TDB_ASSIGN(const BinlogPosition position, read_snapshot_position(parts_.control));
+    const TimePoint read_time = Clock::now();
     TDB_TRY(parts_.applier.advance_to(position));
-    if (const Duration pass = Clock::now() - start; pass < shortest_pass) {
+    // Even without a backlog, advance_to() can need as many round trips as reading the position.
+    if (const Duration pass = (Clock::now() - read_time) - (read_time - start);
+        pass < shortest_pass) {
       shortest_pass = pass;
       deadline = Clock::now() + kConvergenceTimeout;
     }
@@ -112,23 +125,22 @@ Result<bool> Switchover::run(TableLock& lock) {
 Result<bool> Switchover::switch_under_lock(TableLock& lock) {
   TDB_ASSIGN(const BinlogPosition end, read_end_position(parts_.control));
   TDB_TRY(parts_.applier.advance_to(end));
-  TDB_ASSIGN(const GrantTables grants, GrantTables::read(parts_.control));
-  if (Findings ignored; grants.select_logins(parts_.scope, ignored) != parts_.account.logins ||
-                        !ignored.blockers.empty()) {
-    parts_.context.progress.report_retry("the account's logins have changed at the source");
+  TDB_TRY(lock.renew_if_due());
+  TDB_ASSIGN(const bool has_other_logins, have_logins_changed({}));
+  if (has_other_logins) {
+    parts_.context.progress.report_retry(kLoginChangeMessage);
     return false;
   }
   if (!is_copy_complete()) {
     return false;
   }
   TDB_TRY(copy_counters(&lock));
-  fill_record(end);
+  TDB_TRY(record_fence(end));
   const SignalShield shield;
   TDB_TRY(parts_.target.store_record(Phase::kFencing));
   TDB_TRY(lock.renew());
-  if (const Result<void> fenced = fence_logins(lock); !fenced) {
-    TDB_TRY(set_logins_locked(parts_.control, parts_.account.logins.unlocked_logins, false));
-    TDB_TRY(parts_.target.store_record(Phase::kCopying));
+  if (const Result<void> fenced = fence_source(lock); !fenced) {
+    TDB_TRY(unfence_source(parts_.target, parts_.control));
     return fenced.error();
   }
   // After a failure of this commit its outcome is unknown, so the source must stay fenced.
@@ -139,9 +151,27 @@ Result<bool> Switchover::switch_under_lock(TableLock& lock) {
   return true;
 }
 
-Result<void> Switchover::fence_logins(TableLock& lock) {
-  TDB_TRY(set_logins_locked(parts_.control, parts_.account.logins.unlocked_logins, true));
-  TDB_TRY(close_sessions(parts_.control, parts_.account.logins.names, SessionSelection::kAll));
+Result<bool> Switchover::have_logins_changed(std::span<const std::string> fenced_logins) {
+  TDB_ASSIGN(const GrantTables grants, GrantTables::read(parts_.control, fenced_logins));
+  Findings findings;
+  return grants.select_logins(parts_.scope, findings) != parts_.account.logins ||
+         !findings.blockers.empty();
+}
+
+Result<void> Switchover::fence_source(TableLock& lock) {
+  const ImportRecord& record = parts_.target.get_record();
+  TDB_TRY(set_logins_locked(parts_.control, record.fenced_logins, true));
+  for (const std::string& statement : record.event_disabling_statements) {
+    TDB_TRY(change_events(parts_.control, {&statement, 1}));
+    TDB_TRY(lock.renew_if_due());
+  }
+  TDB_TRY(close_all_sessions(parts_.control, parts_.account, lock));
+  TDB_ASSIGN(const bool has_other_logins, have_logins_changed(record.fenced_logins));
+  if (has_other_logins) {
+    return make_error(ErrorCode::kAborted, "{}", kLoginChangeMessage);
+  }
+  TDB_TRY(lock.renew_if_due());
+  TDB_TRY(record_opening());
   // The table locks do not prevent the creation of a table or a routine.
   TDB_ASSIGN(const BinlogPosition end, read_end_position(parts_.control));
   TDB_TRY(parts_.applier.advance_to(end));
@@ -172,11 +202,28 @@ Result<void> Switchover::copy_counters(TableLock* lock) {
   return run_on_workers(context.destination.size(), context.databases.size(), copy_database);
 }
 
-void Switchover::fill_record(const BinlogPosition& position) {
+Result<void> Switchover::record_fence(const BinlogPosition& position) {
+  ImportRecord& record = parts_.target.get_record();
+  record.switch_position = position.to_string();
+  TDB_ASSIGN(record.switch_time, read_source_time(parts_.control));
+  record.fenced_logins = parts_.account.logins.unlocked_logins;
+  record.event_disabling_statements.clear();
+  record.event_enabling_statements.clear();
+  TDB_ASSIGN(events_before_fence_, read_event_states(parts_.control, parts_.context.databases));
+  for (const StoredObject& event : parts_.account.objects) {
+    if (event.kind == "EVENT" && events_before_fence_[event.name].is_enabled) {
+      record.event_disabling_statements.push_back(
+          format_event_change(event.source_definer, event, "DISABLE"));
+      record.event_enabling_statements.push_back(
+          format_event_change(event.source_definer, event, "ENABLE"));
+    }
+  }
+  return {};
+}
+
+Result<void> Switchover::record_opening() {
   ImportRecord& record = parts_.target.get_record();
   const AccountLogins& logins = parts_.account.logins;
-  record.switch_position = position.to_string();
-  record.fenced_logins = logins.unlocked_logins;
   if (logins.main_password_hash) {
     record.main_password_hash = *logins.main_password_hash;
     record.main_requires_tls = logins.main_requires_tls;
@@ -193,23 +240,49 @@ void Switchover::fill_record(const BinlogPosition& position) {
     record.opening_statements +=
         fmt::format("; ALTER USER IF EXISTS {} ACCOUNT UNLOCK", fmt::join(unlocked_logins, ", "));
   }
-  record.event_disabling_statements.clear();
-  record.event_enabling_statements.clear();
+  TDB_ASSIGN(EventStates states, read_event_states(parts_.control, parts_.context.databases));
   for (const StoredObject& event : parts_.account.objects) {
+    const EventState& state = states[event.name];
+    if (event.kind != "EVENT" || !events_before_fence_[event.name].is_enabled ||
+        state.has_completed) {
+      continue;
+    }
+    if (event.is_enabled_event == state.is_dormant) {
+      return make_error(ErrorCode::kAborted, "event {} has been started or stopped at the source",
+                        event.name.to_quoted());
+    }
     if (event.is_enabled_event) {
-      record.opening_statements +=
-          "; " + format_event_change(event.destination_definer, event, "ENABLE");
-      record.event_disabling_statements.push_back(
-          format_event_change(event.source_definer, event, "DISABLE"));
-      record.event_enabling_statements.push_back(
-          format_event_change(event.source_definer, event, "ENABLE"));
+      // A recurring event continues with its first time from the statement's timestamp on.
+      record.opening_statements += fmt::format(
+          "; SET timestamp = GREATEST(UNIX_TIMESTAMP(), {}); {}; SET timestamp = DEFAULT",
+          state.last_execution_time + 1,
+          format_event_change(event.destination_definer, event, "ENABLE"));
     }
   }
+  return {};
 }
 
-Result<void> open_destination(ImportTarget& target, Connection& destination) {
-  TDB_TRY(destination.execute(target.get_record().opening_statements));
-  return target.store_record_and_open_account();
+Result<void> unfence_source(ImportTarget& target, Connection& control) {
+  TDB_TRY(set_logins_locked(control, target.get_record().fenced_logins, false));
+  TDB_TRY(change_events(control, target.get_record().event_enabling_statements));
+  return target.store_record(Phase::kCopying);
+}
+
+Result<std::vector<std::string>> open_destination(ImportTarget& target, Connection& destination) {
+  std::vector<std::string> warnings;
+  for (const std::string_view statement :
+       split_statements(target.get_record().opening_statements)) {
+    // An event that an interrupted opening has enabled can have completed since. A record of
+    // release 0.4.0 can also name one that had expired before the import.
+    const Result<void> result = destination.execute(statement);
+    if (result.has_error(ErrorCode::kNotFound)) {
+      warnings.push_back("an event has completed or expired: " + result.error().message);
+    } else {
+      TDB_TRY(result);
+    }
+  }
+  TDB_TRY(target.store_record_and_open_account());
+  return warnings;
 }
 
 }  // namespace tenantdb::importer

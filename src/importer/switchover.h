@@ -3,6 +3,7 @@
 #include "importer/binlog_applier.h"
 #include "importer/destination/import_record.h"
 #include "importer/source/account.h"
+#include "importer/source/events.h"
 #include "importer/source/fence.h"
 
 namespace tenantdb::importer {
@@ -33,13 +34,20 @@ class Switchover {
   bool is_copy_complete() const;
   Result<bool> switch_under_lock(TableLock& lock);
   Result<void> copy_counters(TableLock* lock);
-  void fill_record(const BinlogPosition& position);
-  Result<void> fence_logins(TableLock& lock);
+  Result<bool> have_logins_changed(std::span<const std::string> fenced_logins);
+  // Puts into the record what fence_source() will change.
+  Result<void> record_fence(const BinlogPosition& position);
+  // Stops every writer, and then verifies that the copy has the source's final state.
+  Result<void> fence_source(TableLock& lock);
+  Result<void> record_opening();
 
   const Dependencies parts_;
+  EventStates events_before_fence_;
 };
 
-// Lets the customer in at the destination. Requires: the phase is kSwitched.
-Result<void> open_destination(ImportTarget& target, Connection& destination);
+// Lets the source serve again. Requires: the phase is kFencing.
+Result<void> unfence_source(ImportTarget& target, Connection& control);
+// Lets the customer in at the destination, and returns warnings. Requires: the phase is kSwitched.
+Result<std::vector<std::string>> open_destination(ImportTarget& target, Connection& destination);
 
 }  // namespace tenantdb::importer

@@ -24,7 +24,10 @@ class HostedAccount:
         self.name = f"c{uuid.uuid4().hex[:8]}"
         self.login = f"{self.name}_web"
         self.databases = [f"{self.name}_{index}" for index in range(database_count)]
-        with source.connect() as connection:
+        self.create_login_and_databases()
+
+    def create_login_and_databases(self) -> None:
+        with self.source.connect() as connection:
             query_rows(connection, f"CREATE USER {self.login} IDENTIFIED BY '{self.password}'")
             query_rows(connection, f"GRANT ALL ON `{self.name}\\_%`.* TO {self.login}")
             for database in self.databases:

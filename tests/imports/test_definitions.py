@@ -54,11 +54,24 @@ def test_logins_grants_and_definers(customer, cluster):
     assert_same_contents(customer, cluster)
 
 
-def test_password_changed_just_before_the_switch(customer, cluster, proxy):
+@pytest.mark.parametrize("step", ["` WRITE", "ACCOUNT LOCK"])
+def test_password_changed_just_before_the_switch(customer, cluster, proxy, step):
     customer.execute("CREATE TABLE t (n INT)")
-    proxy.intercept_statement("` WRITE", lambda: customer.execute("SET PASSWORD = PASSWORD('new')"))
+    proxy.intercept_statement(step, lambda: customer.execute("SET PASSWORD = PASSWORD('new')"))
     customer.run_import(cluster, port=proxy.port)
     open_connection(cluster.servers[0].sql_port, customer.login, "new").close()
+
+
+def test_programs_keep_the_collation_of_their_creation(customer, cluster):
+    query = "SELECT is_code('abc'), get_charset('a'), @@collation_database"
+    expected = customer.execute(
+        "ALTER DATABASE COLLATE utf8mb3_bin",
+        "CREATE FUNCTION is_code(s VARCHAR(9)) RETURNS INT DETERMINISTIC RETURN s = 'ABC'",
+        "ALTER DATABASE COLLATE latin1_german1_ci",
+        "CREATE FUNCTION get_charset(s TEXT) RETURNS TEXT DETERMINISTIC RETURN CHARSET(s)",
+        "ALTER DATABASE COLLATE utf8mb4_general_ci", query)
+    customer.run_import(cluster)
+    assert customer.execute(query, port=cluster.servers[0].sql_port) == expected
 
 
 def test_existing_account_must_be_empty(customer, cluster):
@@ -73,7 +86,11 @@ def test_existing_account_must_be_empty(customer, cluster):
 def test_documented_privileges_suffice(customer, cluster, source):
     user = f"importer_{customer.name}"
     arguments = ["--cluster", cluster.directory, customer.name, "--databases", *customer.databases]
-    customer.execute("CREATE TABLE t SELECT 1", "CREATE TABLE u ENGINE=MEMORY SELECT 1")
+    customer.execute(
+        "CREATE TABLE t SELECT 1", "CREATE TABLE u ENGINE=MEMORY SELECT 1",
+        "CREATE FUNCTION twice(n INT) RETURNS INT DETERMINISTIC RETURN 2 * n",
+        "CREATE VIEW v AS SELECT twice(`1`) AS n FROM t", "CREATE VIEW w AS SELECT * FROM v",
+        "CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1")
     customer.execute_as_administrator(f"CREATE USER {user} IDENTIFIED BY '{source.password}'")
     message = read_import_result(start_import_command(source, *arguments, user=user), 1)
     assert f"GRANT {DOCUMENTED_PRIVILEGES} ON *.*" in message

@@ -161,6 +161,32 @@ def test_ddl_during_each_step(customer, cluster, proxy, source, step):
     assert_same_contents(customer, cluster)
 
 
+@pytest.mark.parametrize("padding_bytes", [0, 100_000], ids=["shorter", "longer"])
+@pytest.mark.parametrize("step", ["` WRITE", "HANDLER FOR 1094"])
+def test_reset_of_the_binlog_after_the_comparison(
+    customer, cluster, proxy, source, step, padding_bytes
+):
+    def reset_binlog():
+        customer.execute_as_administrator(
+            "CREATE TABLE u SELECT 1 AS n", "RESET MASTER",
+            f"INSERT {neighbour.databases[0]}.padding VALUES (SPACE({padding_bytes}))")
+
+    neighbour = HostedAccount(source)
+    neighbour.execute_as_administrator("RESET MASTER", "CREATE TABLE padding (s LONGTEXT)")
+    customer.execute("CREATE TABLE t SELECT SPACE(10000) AS s")
+    proxy.intercept_statement(step, reset_binlog)
+    assert "reset its binlog" in str(customer.run_import(cluster, port=proxy.port)["retries"])
+    assert_same_contents(customer, cluster)
+
+
+def test_other_reset_statement_causes_no_retry(customer, cluster, proxy):
+    customer.execute_as_administrator("CREATE TABLE t SELECT 1 AS n", "DO SLEEP(1)")
+    proxy.intercept_statement(
+        "` WRITE", lambda: customer.execute_as_administrator("RESET QUERY CACHE"))
+    assert "binlog" not in str(customer.run_import(cluster, port=proxy.port)["retries"])
+    assert_same_contents(customer, cluster)
+
+
 def test_table_created_under_the_lock(customer, cluster, proxy):
     customer.execute("CREATE TABLE t (n INT)")
     proxy.intercept_statement("ACCOUNT LOCK", lambda: customer.execute("CREATE TABLE u SELECT 1"))

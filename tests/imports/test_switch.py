@@ -1,8 +1,11 @@
 """No acknowledged write is lost at the switch, whichever process dies."""
 
 import copy
+import shutil
 import signal
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pymysql
@@ -86,6 +89,49 @@ def test_late_write_of_an_administrator_is_reported(customer, cluster, proxy, so
         message = read_import_result(customer.start_import(cluster), 1)
         assert "took writes after the switch" in message and "`t`" in message
     assert customer.run_import(cluster, "--accept-data-loss")["state"] == "completed"
+
+
+def test_session_in_a_routine_of_another_definer_is_closed(customer, cluster, source):
+    customer.execute_as_administrator(
+        "CREATE TABLE t SELECT 1 AS n", "CREATE PROCEDURE pause() DO SLEEP(60)")
+    with customer.connect() as connection, source.connect(customer.databases[0]) as administrator, \
+            ThreadPoolExecutor() as executor:
+        call = executor.submit(get_error_number, connection, "CALL pause()")
+        wait_until(lambda: query_rows(
+            administrator, "SELECT 1 FROM information_schema.processlist "
+            f"WHERE id = {connection.thread_id()} AND user = '{source.user}'"), "the call runs")
+        customer.run_import(cluster)
+        assert query_rows(administrator, "SELECT id FROM information_schema.processlist "
+                          f"WHERE id = {connection.thread_id()}") == []
+        assert call.result() in (1927, 2013)
+    assert_same_contents(customer, cluster)
+
+
+def test_other_server_of_the_same_identity_is_left_unchanged(cluster, tmp_path):
+    with closing(MariaDb(tmp_path / "source", *BINLOG_OPTIONS)) as first_source:
+        customer = HostedAccount(first_source)
+        customer.execute("CREATE TABLE t SELECT 1 AS n")
+        for _ in range(2):  # The repetition waits for the seal.
+            customer.run_import(cluster)
+    shutil.rmtree(tmp_path / "source")
+    with closing(MariaDb(tmp_path / "source", *BINLOG_OPTIONS)) as customer.source:
+        customer.create_login_and_databases()
+        customer.execute("CREATE TABLE t SELECT 2 AS n")
+        command = customer.start_import(cluster, f"--on-switch=touch {tmp_path}/switched")
+        assert "another server" in read_import_result(command, 1)
+        assert customer.execute("INSERT t VALUES (3)", "SELECT * FROM t") == [(2,), (3,)]
+    assert not (tmp_path / "switched").exists()
+
+
+def test_switch_over_a_slow_link(customer, cluster, proxy):
+    def delay_position_query():
+        time.sleep(0.06)
+        proxy.intercept_statement("binlog_snapshot", delay_position_query)
+
+    customer.execute("CREATE TABLE t SELECT 1 AS n")
+    delay_position_query()
+    customer.run_import(cluster, "--parallel=1", port=proxy.port)
+    assert_same_contents(customer, cluster)
 
 
 def test_idle_transaction_of_the_account_is_closed(customer, cluster):

@@ -72,12 +72,14 @@ BinlogEvent convert_event(const MARIADB_RPL_EVENT& event) {
     return convert_rows_event(body.rows);
   }
   switch (event.event_type) {
+    case HEARTBEAT_LOG_EVENT:
+      return HeartbeatEvent();
     case GTID_EVENT:
       return GroupStartEvent();
     case QUERY_EVENT:
     case QUERY_COMPRESSED_EVENT:
       return StatementEvent{make_view(body.query.database), make_view(body.query.statement),
-                            read_dialect(make_view(body.query.status))};
+                            read_dialect(make_view(body.query.status)), body.query.thread_id};
     case EXECUTE_LOAD_QUERY_EVENT:
       return StatementEvent{make_view(body.execute_load_query.schema),
                             make_view(body.execute_load_query.statement),
@@ -140,6 +142,10 @@ Error BinlogStream::describe_failure() const {
   }
   return make_error(ErrorCode::kCorruption, "the binlog is unreadable at position={}: {}",
                     position_.to_string(), error.message);
+}
+
+std::int64_t BinlogStream::get_event_time() const {
+  return event_->timestamp;
 }
 
 Result<BinlogEvent> BinlogStream::read_event(const BinlogPosition& target) {

@@ -21,6 +21,7 @@ struct StatementEvent {
   std::string_view default_database;
   std::string_view text;
   sql::Dialect dialect;
+  std::uint32_t connection_id = 0;
 };
 
 // Defines `table_id` for the rest of the group.
@@ -44,9 +45,12 @@ struct RowsEvent {
   std::string_view images;
 };
 
+// The source has had nothing to send for a second.
+struct HeartbeatEvent {};
+
 // std::monostate stands for an event that changes no data.
-using BinlogEvent =
-    std::variant<std::monostate, GroupStartEvent, StatementEvent, TableMapEvent, RowsEvent>;
+using BinlogEvent = std::variant<std::monostate, HeartbeatEvent, GroupStartEvent, StatementEvent,
+                                 TableMapEvent, RowsEvent>;
 
 // Reads a MariaDB server's binlog as a replica does, across files, and decompresses its events.
 // Fails with kCorruption if the binlog cannot be read from the position, for example after a purge.
@@ -58,6 +62,8 @@ class BinlogStream {
   Result<BinlogEvent> read_event(const BinlogPosition& target);
   // The end of the last event.
   const BinlogPosition& get_position() const { return position_; }
+  // That of the last event, in Unix seconds.
+  std::int64_t get_event_time() const;
 
  private:
   struct Deleter {

@@ -1,5 +1,6 @@
 #include "importer/destination/copy_state.h"
 
+#include <algorithm>
 #include <set>
 
 #include "importer/row_text.h"
@@ -18,6 +19,11 @@ constexpr std::string_view kCreateStatements = R"(
       PRIMARY KEY (database_name, table_name, first_key)))";
 
 }  // namespace
+
+bool CopiedTable::has_position_after(const BinlogPosition& end) const {
+  return std::ranges::any_of(range_positions,
+                             [&end](const auto& entry) { return entry.second > end; });
+}
 
 Result<CopyState> CopyState::load(Connection& destination) {
   TDB_TRY(destination.execute(fmt::format(kCreateStatements, kStateDatabase)));

@@ -18,6 +18,8 @@ struct CopiedTable {
   std::map<RangeKey, BinlogPosition> range_positions;
   // This is not stored: a source that has restarted may have lost commits that its binlog has.
   bool is_compared = false;
+
+  bool has_position_after(const BinlogPosition& end) const;
 };
 
 using CopiedTables = std::map<ObjectName, CopiedTable>;

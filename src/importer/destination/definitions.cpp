@@ -2,7 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+
 #include "importer/row_text.h"
+#include "importer/source/events.h"
 #include "sql/parser/printer.h"
 
 namespace tenantdb::importer {
@@ -28,9 +31,24 @@ std::string format_preparation(const ObjectName& name, std::string_view settings
   return fmt::format("USE {}; {}", sql::quote_identifier(name.database), settings);
 }
 
-Result<void> create_object(StatementRunner run, const StoredObject& object) {
-  return run_definition(run, absl::AsciiStrToLower(object.kind) + ' ' + object.name.to_quoted(),
-                        format_preparation(object.name, object.settings), object.definition);
+Result<void> create_object(StatementRunner run, const Schema& schema, const StoredObject& object) {
+  const Database& database =
+      *std::ranges::find(schema.databases, object.name.database, &Database::name);
+  const bool has_other_collation =
+      !object.database_collation.empty() && object.database_collation != database.collation;
+  TDB_TRY(has_other_collation ? create_database(run, {database.name, object.database_collation})
+                              : Result<void>());
+  const std::string description =
+      absl::AsciiStrToLower(object.kind) + ' ' + object.name.to_quoted();
+  Result<void> created = run_definition(
+      run, description, format_preparation(object.name, object.settings), object.definition);
+  TDB_TRY(has_other_collation ? create_database(run, database) : Result<void>());
+  if (!created || !object.is_dropped_on_completion) {
+    return created;
+  }
+  return run_definition(
+      run, description, kDefinitionSettings,
+      format_event_change(object.destination_definer, object, "ON COMPLETION NOT PRESERVE"));
 }
 
 }  // namespace
@@ -52,17 +70,16 @@ Result<void> create_login(StatementRunner run, const Login& login) {
   return run_definition(run, "login " + login.quoted_name, kDefinitionSettings, login.definition);
 }
 
-std::vector<Error> create_stored_objects(StatementRunner run,
-                                         std::span<const StoredObject> objects) {
+std::vector<Error> create_stored_objects(StatementRunner run, const SourceAccount& account) {
   std::vector<const StoredObject*> pending;
-  for (const StoredObject& object : objects) {
+  for (const StoredObject& object : account.objects) {
     pending.push_back(&object);
   }
   std::vector<Error> failures;
   std::vector<Error> view_failures;
   // Only views are tried again: a repeated trigger would lose its position in the firing order.
   const auto try_to_create = [&](const StoredObject* object) {
-    const Result<void> result = create_object(run, *object);
+    const Result<void> result = create_object(run, account.schema, *object);
     if (!result) {
       (object->kind == "VIEW" ? view_failures : failures).push_back(result.error());
     }

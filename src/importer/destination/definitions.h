@@ -18,7 +18,6 @@ Result<void> create_database(StatementRunner run, const Database& database);
 Result<void> create_table(StatementRunner run, const Table& table);
 Result<void> create_login(StatementRunner run, const Login& login);
 // Creates views after the objects that they use. Returns the failures.
-std::vector<Error> create_stored_objects(StatementRunner run,
-                                         std::span<const StoredObject> objects);
+std::vector<Error> create_stored_objects(StatementRunner run, const SourceAccount& account);
 
 }  // namespace tenantdb::importer

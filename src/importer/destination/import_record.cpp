@@ -15,7 +15,7 @@ BOOST_DESCRIBE_STRUCT(ImportRecord, (),
                       (revision, phase, source_identity, databases, created_logins, fenced_logins,
                        main_password_hash, main_requires_tls, is_main_password_known,
                        opening_statements, event_disabling_statements, event_enabling_statements,
-                       switch_position, write_pause_ms))
+                       switch_position, switch_time, write_pause_ms))
 
 namespace {
 
@@ -53,7 +53,9 @@ Result<void> ImportTarget::load_record() {
     record_.main_requires_tls = response->at("requires_tls").as_bool();
     record_.is_main_password_known = true;
   } else if (stored.at("format_version") == kFormatVersion) {
-    record_ = json::value_to<ImportRecord>(stored.at("contents"));
+    json::value contents = stored.at("contents");
+    contents.as_object().emplace("switch_time", 0);
+    record_ = json::value_to<ImportRecord>(contents);
   } else {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the import record has the unknown format_version={}",

@@ -42,7 +42,8 @@ struct ImportRecord {
   std::vector<std::string> event_disabling_statements;
   std::vector<std::string> event_enabling_statements;
   std::string switch_position;
-  double write_pause_ms = 0;  // It is 0 if the switch was interrupted.
+  std::int64_t switch_time = 0;  // In Unix seconds of the source's clock. Release 0.4.0 has none.
+  double write_pause_ms = 0;     // It is 0 if the switch was interrupted.
 };
 
 // The destination account and its import record. Each write of the record fails with kAborted if

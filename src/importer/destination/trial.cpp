@@ -9,6 +9,7 @@
 #include "base/task_group.h"
 #include "importer/destination/definitions.h"
 #include "importer/row_text.h"
+#include "importer/source/events.h"
 #include "sql/inspect.h"
 #include "sql/internal_session.h"
 
@@ -37,8 +38,14 @@ void create_definitions(sql::InternalSession& session, SourceAccount& account) {
   for (const auto& [name, table] : account.schema.tables) {
     record_failure(create_table(run, table));
   }
-  for (const Error& error : create_stored_objects(run, account.objects)) {
+  for (const Error& error : create_stored_objects(run, account)) {
     record_failure(error);
+  }
+  // The import does this after the switch, where it must not fail. The trial has no scheduler.
+  for (const StoredObject& event : account.objects) {
+    if (event.is_enabled_event && account.findings.blockers.empty()) {
+      record_failure(run(format_event_change(event.destination_definer, event, "ENABLE")));
+    }
   }
 }
 

@@ -1,10 +1,11 @@
 #include "importer/source/fence.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/hash.h"
+#include "importer/binlog/continuity.h"
 #include "importer/binlog/statement_effect.h"
-#include "importer/source/account.h"
 #include "sql/parser/printer.h"
 
 namespace tenantdb::importer {
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kLockTimeout = 400ms;
 constexpr Duration kRenewalInterval = 50ms;
+constexpr Duration kSessionExitTimeout = 5s;
 
 // The connection of a TableLock holds this named lock.
 std::string format_lock_name(std::span<const std::string> databases) {
@@ -51,11 +53,11 @@ std::string format_sealing(std::span<const std::string> databases) {
                      fmt::join(names, ","), kFenceTriggerPrefix);
 }
 
-// Rows of id, login and age in seconds, the oldest first. An idle session counts as new unless it
-// has a transaction.
+// Rows of id and login. Those of kAll add the database and the command. The others add the age in
+// seconds, and start with the oldest. An idle session counts as new unless it has a transaction.
 Result<std::vector<Row>> list_sessions(Connection& source, SessionSelection selection) {
   if (selection == SessionSelection::kAll) {
-    return source.query_rows("SELECT id, user FROM information_schema.processlist");
+    return source.query_rows("SELECT id, user, db, command FROM information_schema.processlist");
   }
   // trx_started is in the time zone of the server's machine.
   return source.query_rows(R"(
@@ -65,6 +67,27 @@ Result<std::vector<Row>> list_sessions(Connection& source, SessionSelection sele
       FROM information_schema.processlist
       LEFT JOIN information_schema.innodb_trx ON trx_mysql_thread_id = id
       HAVING age > 1 ORDER BY age DESC)");
+}
+
+Result<void> kill_sessions(Connection& source, std::span<const Row> sessions) {
+  std::string statements;
+  for (const Row& session : sessions) {
+    statements += fmt::format("KILL CONNECTION {};", session[0]);
+  }
+  // Error 1094 tells that the session has ended by itself.
+  return source.execute(fmt::format(
+      "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 BEGIN END; {} END", statements));
+}
+
+// While a session runs a stored program, the process list shows the program's definer and database
+// instead of the session's own. The definer's own statements in that database look the same.
+bool may_belong_to_account(const Row& session, const SourceAccount& account) {
+  return account.logins.names.contains(session[1]) ||
+         (session[3] != "Sleep" &&
+          std::ranges::any_of(account.objects, [&session](const StoredObject& object) {
+            return object.kind != "VIEW" && object.definer_name == session[1] &&
+                   object.name.database == session[2];
+          }));
 }
 
 }  // namespace
@@ -118,16 +141,35 @@ Result<void> set_logins_locked(Connection& source, std::span<const std::string> 
 
 Result<void> close_sessions(Connection& source, const std::set<std::string>& login_names,
                             SessionSelection selection) {
-  TDB_ASSIGN(const auto sessions, list_sessions(source, selection));
-  std::string statements;
-  for (const Row& session : sessions) {
-    if (login_names.contains(session[1])) {
-      statements += fmt::format("KILL CONNECTION {};", session[0]);
+  TDB_ASSIGN(auto sessions, list_sessions(source, selection));
+  std::erase_if(sessions, [&](const Row& session) { return !login_names.contains(session[1]); });
+  return kill_sessions(source, sessions);
+}
+
+Result<void> close_all_sessions(Connection& source, const SourceAccount& account, TableLock& lock) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kSessionExitTimeout;
+  std::set<std::string> killed_ids;
+  // One listing can miss a session that is just logging in, or entering or leaving a program.
+  for (int pass_index = 0, empty_pass_count = 0; empty_pass_count < 2; ++pass_index) {
+    TDB_ASSIGN(auto sessions, list_sessions(source, SessionSelection::kAll));
+    std::erase_if(sessions, [&](const Row& session) {
+      return !killed_ids.contains(session[0]) && !may_belong_to_account(session, account);
+    });
+    empty_pass_count = sessions.empty() ? empty_pass_count + 1 : 0;
+    if (!sessions.empty() && std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kLockTimeout, "a session at the source does not end: id={}",
+                        sessions[0][0]);
     }
+    std::erase_if(sessions,
+                  [&](const Row& session) { return !killed_ids.insert(session[0]).second; });
+    if (pass_index == 0 || !sessions.empty()) {
+      TDB_TRY(kill_sessions(source, sessions));
+    } else {
+      std::this_thread::sleep_for(1ms);
+    }
+    TDB_TRY(lock.renew_if_due());
   }
-  // Error 1094 tells that the session has ended by itself.
-  return source.execute(fmt::format(
-      "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 BEGIN END; {} END", statements));
+  return {};
 }
 
 Result<std::string> describe_long_running_sessions(Connection& source) {
@@ -167,10 +209,28 @@ Result<void> unseal_databases(Connection& source, std::span<const std::string> d
   return {};
 }
 
+Result<bool> has_fence(Connection& source, std::span<const std::string> databases,
+                       std::span<const std::string> logins) {
+  TDB_ASSIGN(const auto objects, list_stored_objects(source, databases));
+  TDB_ASSIGN(const auto locked_logins,
+             source.query_rows("SELECT User, Host FROM mysql.global_priv "
+                               "WHERE JSON_EXTRACT(Priv, '$.account_locked') = 'true'"));
+  return std::ranges::any_of(objects, &StoredObject::is_fence_trigger) ||
+         std::ranges::any_of(locked_logins, [logins](const Row& row) {
+           return std::ranges::count(logins, quote_login(row[0], row[1])) > 0;
+         });
+}
+
 Result<std::set<std::string>> find_late_writes(const Endpoint& endpoint, Connection& source,
                                                std::span<const std::string> databases,
-                                               const BinlogPosition& start) {
+                                               const BinlogPosition& start,
+                                               std::int64_t start_time) {
   TDB_ASSIGN(const BinlogPosition end, read_end_position(source));
+  TDB_ASSIGN(const std::int64_t creation_time, read_creation_time(endpoint, start.file));
+  if (end < start || (start_time != 0 && creation_time > start_time)) {
+    return make_error(ErrorCode::kCorruption, "the binlog was reset after position={}",
+                      start.to_string());
+  }
   TDB_ASSIGN(BinlogStream stream, BinlogStream::open(endpoint, start));
   std::set<std::string> targets;
   while (stream.get_position() < end) {

@@ -7,7 +7,7 @@
 
 #include "base/time.h"
 #include "importer/binlog/position.h"
-#include "importer/source/schema.h"
+#include "importer/source/account.h"
 
 // Three means stop an account's writes at the source, and none affects another account:
 //
@@ -51,6 +51,9 @@ enum class SessionSelection : std::uint8_t { kLongRunning, kAll };
 
 Result<void> close_sessions(Connection& source, const std::set<std::string>& login_names,
                             SessionSelection selection);
+// Closes each session that may belong to the account, including its running events, and waits until
+// all have ended. Requires: its logins are locked and its events disabled.
+Result<void> close_all_sessions(Connection& source, const SourceAccount& account, TableLock& lock);
 // Names the oldest sessions of the whole server that may keep a table from being locked.
 Result<std::string> describe_long_running_sessions(Connection& source);
 
@@ -60,9 +63,15 @@ Result<void> seal_databases(Connection& source, std::span<const std::string> dat
 Result<bool> are_databases_sealed(Connection& source, std::span<const std::string> databases);
 Result<void> unseal_databases(Connection& source, std::span<const std::string> databases);
 
-// Names what has been written in `databases` between `start` and the end of the binlog.
+// Whether there is a part of a seal in `databases`, or one of the quoted `logins` is locked.
+Result<bool> has_fence(Connection& source, std::span<const std::string> databases,
+                       std::span<const std::string> logins);
+
+// Names what has been written in `databases` between `start` and the end of the binlog. Unless
+// `start_time` is 0, the file of `start` existed at that time.
 Result<std::set<std::string>> find_late_writes(const Endpoint& endpoint, Connection& source,
                                                std::span<const std::string> databases,
-                                               const BinlogPosition& start);
+                                               const BinlogPosition& start,
+                                               std::int64_t start_time);
 
 }  // namespace tenantdb::importer

@@ -139,12 +139,17 @@ bool is_system_database(std::string_view name) {
 
 }  // namespace
 
+std::string quote_login(std::string_view name, std::string_view host) {
+  return quote_identifier(name) + '@' + quote_identifier(host);
+}
+
 bool GrantTables::User::can_use(const std::string& database) const {
   return std::ranges::any_of(
       grants, [&](const Grant& grant) { return sql::matches_pattern(database, grant.pattern); });
 }
 
-Result<GrantTables> GrantTables::read(Connection& source) {
+Result<GrantTables> GrantTables::read(Connection& source,
+                                      std::span<const std::string> fenced_logins) {
   GrantTables tables;
   TDB_ASSIGN(const auto databases, source.query_rows("SHOW DATABASES"));
   for (const Row& row : databases) {
@@ -155,11 +160,13 @@ Result<GrantTables> GrantTables::read(Connection& source) {
   // The low four bits of `access` are SELECT, INSERT, UPDATE and DELETE.
   TDB_ASSIGN(const auto logins,
              source.query_rows("SELECT User, Host, Priv, "
-                               "CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & 15 > 0 "
+                               "CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & 15 > 0, "
+                               "JSON_REMOVE(Priv, '$.account_locked') "
                                "FROM mysql.global_priv WHERE User <> '' AND Host <> ''"));
   for (const Row& row : logins) {
     User& user = tables.users_[row[0]];
-    user.attributes_by_host[row[1]] = row[2];
+    const bool is_fenced = std::ranges::count(fenced_logins, quote_login(row[0], row[1])) > 0;
+    user.attributes_by_host[row[1]] = is_fenced ? row[4] : row[2];
     user.is_administrator |= row[3] == "1";
   }
   std::string flags = "''";
@@ -206,7 +213,7 @@ void GrantTables::add_user(const std::string& name, const User& user, bool is_ma
   }
   for (const auto& [host, text] : user.attributes_by_host) {
     const LoginAttributes attributes(text);
-    const std::string login = quote_identifier(name) + '@' + quote_identifier(host);
+    const std::string login = quote_login(name, host);
     check_attributes(login, attributes, findings);
     if (!user.is_administrator) {
       logins.names.insert(name);

@@ -39,10 +39,14 @@ struct AccountLogins {
   bool operator==(const AccountLogins&) const = default;
 };
 
+std::string quote_login(std::string_view name, std::string_view host);
+
 // A server's databases, and the logins that can use each.
 class GrantTables {
  public:
-  static Result<GrantTables> read(Connection& source);
+  // The quoted `fenced_logins`, which the import has locked, count as unlocked.
+  static Result<GrantTables> read(Connection& source,
+                                  std::span<const std::string> fenced_logins = {});
 
   // The system databases are left out.
   const std::vector<std::string>& get_databases() const { return databases_; }

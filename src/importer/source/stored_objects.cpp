@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "importer/source/events.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/printer.h"
 
@@ -20,6 +21,8 @@ constexpr std::string_view kObjectQueries =
     "WHERE event_object_schema = {0} ORDER BY action_order;"
     "SELECT 'EVENT', event_schema, event_name FROM information_schema.events "
     "WHERE event_schema = {0} AND BINARY event_schema = {0}";
+
+constexpr std::string_view kInvalidViewError = "1356";
 
 // SHOW CREATE quotes names with double quotes if the object's sql_mode has ANSI_QUOTES.
 constexpr sql::Dialect kHeaderDialect{.ansi_quotes = true};
@@ -50,6 +53,7 @@ void assign_definer(StoredObject& object, const std::set<std::string>& imported_
   const std::string_view definer(user.text.begin(), (has_host ? next : user).text.end());
   sql::Arena arena;
   const std::string name(sql::decode_token(user, kHeaderDialect, arena));
+  object.definer_name = name;
   object.source_definer = sql::quote_identifier(name);
   if (has_host) {
     object.source_definer +=
@@ -74,19 +78,27 @@ Result<bool> is_valid_view(Connection& source, const ObjectName& name) {
              source.query_rows(fmt::format("SELECT 1 FROM information_schema.columns "
                                            "WHERE table_schema = {} AND table_name = {}",
                                            quote_string(name.database), quote_string(name.name))));
-  return !columns.empty();
+  if (!columns.empty()) {
+    return true;
+  }
+  // The columns are also hidden if the view calls a function that this login cannot execute.
+  // SHOW CREATE VIEW ignores that error.
+  TDB_TRY(source.execute("SHOW CREATE VIEW " + name.to_quoted()));
+  TDB_ASSIGN(const auto warnings, source.query_rows("SHOW WARNINGS"));
+  return std::ranges::none_of(warnings, [](const Row& row) { return row[1] == kInvalidViewError; });
 }
 
 Result<void> read_definition(Connection& source, StoredObject& object, Findings& findings) {
   TDB_ASSIGN(const Row row, source.query_row(fmt::format("SHOW CREATE {} {}", object.kind,
                                                          object.name.to_quoted())));
   // The columns are the name, the sql_mode except for a view, an event's time zone, the definition,
-  // its character set and its collation.
+  // its character set, its collation and, except for a view, the database's collation.
   const bool is_view = object.kind == "VIEW";
   const bool is_event = object.kind == "EVENT";
   const std::size_t index = is_view ? 1 : is_event ? 3 : 2;
   object.definition = row.at(index);
   object.sql_mode = is_view ? "" : row[1];
+  object.database_collation = is_view ? "" : row.at(index + 3);
   // The account's default zone stands for the source's system zone; see read_session_defaults().
   const bool has_system_zone = is_event && row[2] == "SYSTEM";
   const std::string zone = is_event && !has_system_zone ? quote_string(row[2]) : "DEFAULT";
@@ -104,13 +116,28 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
       quote_string(object.sql_mode), zone, quote_string(row.at(index + 1)),
       quote_string(row.at(index + 2)));
   if (is_event) {
-    const sql::Token status = skip_past(object.definition, "PRESERVE").read_token();
-    object.is_enabled_event = status.matches("ENABLE");
-    if (object.is_enabled_event) {
+    if (const sql::Token status = skip_past(object.definition, "PRESERVE").read_token();
+        status.matches("ENABLE")) {
       replace_part(object.definition, status.text, "DISABLE");
+    }
+    // Otherwise CREATE EVENT would store nothing once the last time has passed.
+    const sql::Token negation = skip_past(object.definition, "COMPLETION").read_token();
+    object.is_dropped_on_completion = negation.matches("NOT");
+    if (object.is_dropped_on_completion) {
+      replace_part(object.definition, negation.text, "");
     }
   }
   return {};
+}
+
+void assign_event_status(StoredObject& event, const EventState& state, Findings& findings) {
+  event.is_enabled_event = state.is_enabled && !state.is_dormant;
+  if (state.is_enabled && state.is_dormant) {
+    findings.add_warning(
+        "event {} is imported disabled: it does not run at the source, where event_scheduler is "
+        "not ON or its definer does not exist",
+        event.name.to_quoted());
+  }
 }
 
 }  // namespace
@@ -130,6 +157,7 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                                                       const std::set<std::string>& imported_logins,
                                                       Findings& findings) {
   TDB_ASSIGN(std::vector<StoredObject> listed, list_stored_objects(source, databases));
+  TDB_ASSIGN(EventStates event_states, read_event_states(source, databases));
   std::vector<StoredObject> objects;
   std::set<std::string> fenced_databases;
   for (StoredObject& object : listed) {
@@ -147,6 +175,9 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
     }
     TDB_TRY(read_definition(source, object, findings));
     assign_definer(object, imported_logins, findings);
+    if (object.kind == "EVENT") {
+      assign_event_status(object, event_states[object.name], findings);
+    }
     objects.push_back(std::move(object));
   }
   for (const std::string& database : fenced_databases) {

@@ -19,11 +19,15 @@ struct StoredObject {
   ObjectName name;
   std::string sql_mode;
   std::string settings;    // The SET statement for the session that creates it.
-  std::string definition;  // It creates an event disabled.
+  std::string definition;  // It creates an event disabled, and with ON COMPLETION PRESERVE.
+  // That of its database when it was created, which its variables have. Empty for a view.
+  std::string database_collation;
   // Quoted. They differ if the definer is not imported, and so becomes the main login.
   std::string source_definer;
   std::string destination_definer;
-  bool is_enabled_event = false;
+  std::string definer_name;       // Of `source_definer`, unquoted and without the host.
+  bool is_enabled_event = false;  // It is enabled, and the source runs it.
+  bool is_dropped_on_completion = false;
 
   bool is_fence_trigger() const {
     return kind == "TRIGGER" && name.name.starts_with(kFenceTriggerPrefix);

@@ -1,0 +1,114 @@
+"""An event runs on one side only, once for each time, and only if the source ran it."""
+
+import json
+
+import pytest
+
+from harness import wait_until
+from harness.hosted_account import read_import_result
+from imports.contents import assert_same_contents, override_globals
+from integration.test_server_process import call_admin_api
+
+STATUS_QUERY = ("SELECT event_name, status, on_completion FROM information_schema.events "
+                "WHERE event_schema = DATABASE() ORDER BY 1")
+TICK_EVENT = "CREATE EVENT tick ON SCHEDULE EVERY 1 SECOND DO INSERT ticks VALUES (UUID())"
+
+
+def kill_import_at(proxy, step, customer, cluster, source_port):
+    proxy.intercept_statement(step, lambda: (command.kill(), command.wait()))
+    command = customer.start_import(cluster, "--server=s0", port=source_port)
+    command.communicate()
+    assert not proxy.has_pending_callbacks()
+
+
+def test_events_of_a_source_without_scheduler_stay_disabled(customer, cluster, source):
+    with override_globals(source, event_scheduler="OFF"):
+        customer.execute(
+            "CREATE TABLE t SELECT 1 AS n",
+            "CREATE EVENT dormant ON SCHEDULE EVERY 1 SECOND DO DELETE FROM t",
+            "SET timestamp = UNIX_TIMESTAMP() - 1000",
+            "CREATE EVENT ended ON SCHEDULE EVERY 1 SECOND ENDS NOW() + INTERVAL 9 SECOND DO DO 1",
+            "CREATE EVENT overdue ON SCHEDULE AT NOW() + INTERVAL 9 SECOND DO DELETE FROM t")
+        warnings = customer.run_import(cluster)["warnings"]
+    assert sum("is imported disabled" in warning for warning in warnings) == 3
+    assert customer.execute(STATUS_QUERY, port=cluster.servers[0].sql_port) == [
+        (name, "DISABLED", "NOT PRESERVE") for name in ["dormant", "ended", "overdue"]]
+    assert_same_contents(customer, cluster)
+
+
+def test_event_of_a_missing_definer_stays_disabled(customer, cluster):
+    customer.execute_as_administrator(
+        "CREATE TABLE t SELECT 1 AS n",
+        "CREATE DEFINER = absent EVENT e ON SCHEDULE EVERY 1 SECOND DO DELETE FROM t")
+    customer.run_import(cluster)
+    assert customer.execute(STATUS_QUERY, port=cluster.servers[0].sql_port)[0][1] == "DISABLED"
+    assert_same_contents(customer, cluster)
+
+
+def test_event_that_completes_during_the_import_does_not_run_again(customer, cluster, proxy):
+    # The scheduler records a run without an entry in the binlog.
+    def run_event():
+        customer.execute_as_administrator(
+            "SET sql_log_bin = 0", "ALTER EVENT charge ON SCHEDULE AT NOW() + INTERVAL 1 SECOND")
+        wait_until(lambda: customer.execute("SELECT * FROM charges"), "the event has run")
+
+    customer.execute(
+        "CREATE TABLE charges (n INT)", "CREATE EVENT charge ON SCHEDULE AT NOW() + INTERVAL 1 DAY "
+        "ON COMPLETION PRESERVE DO INSERT charges VALUES (1)")
+    proxy.intercept_statement("` WRITE", run_event)
+    customer.run_import(cluster, port=proxy.port)
+    assert customer.execute(STATUS_QUERY, port=cluster.servers[0].sql_port)[0][1] == "DISABLED"
+    assert_same_contents(customer, cluster)
+
+
+def test_recurring_event_continues_after_its_last_run(customer, cluster):
+    # A source whose clock is ahead has already run `tick` for times that are yet to come.
+    customer.execute_as_administrator(
+        "CREATE TABLE ticks (token UUID)", "CREATE TABLE marks (n INT)",
+        "CREATE EVENT mark ON SCHEDULE EVERY 1 SECOND DO INSERT marks VALUES (1)",
+        "SET timestamp = UNIX_TIMESTAMP() + 1000", TICK_EVENT,
+        "UPDATE mysql.event SET starts = '2020-01-01', last_executed = UTC_TIMESTAMP() "
+        "WHERE db = DATABASE() AND name = 'tick'")
+    customer.run_import(cluster)
+    port, query = cluster.servers[0].sql_port, "SELECT COUNT(*) FROM marks"
+    initial_count = customer.execute(query, port=port)[0][0]
+    wait_until(lambda: customer.execute(query, port=port)[0][0] > initial_count + 1, "two runs")
+    assert customer.execute("SELECT * FROM ticks", port=port) == []
+
+
+def test_events_are_disabled_before_the_switch_commits(customer, proxies):
+    cluster, query = proxies.cluster, "SELECT * FROM ticks"
+    customer.execute("CREATE TABLE ticks (token CHAR(36))", TICK_EVENT)
+    kill_import_at(proxies.destination, "DROP DATABASE", customer, cluster, proxies.source.port)
+    assert customer.execute_as_administrator(STATUS_QUERY)[0][1] == "DISABLED"
+    customer.run_import(cluster)
+    assert set(customer.execute_as_administrator(query)) <= set(
+        customer.execute(query, port=cluster.servers[0].sql_port))
+
+
+@pytest.mark.parametrize("option", ["--cancel", "--no-switch"])
+def test_events_of_an_interrupted_fence_are_enabled_again(customer, cluster, proxy, option):
+    customer.execute("CREATE TABLE ticks (token CHAR(36))", TICK_EVENT)
+    kill_import_at(proxy, "HANDLER FOR 1094", customer, cluster, proxy.port)
+    assert customer.execute_as_administrator(STATUS_QUERY)[0][1] == "DISABLED"
+    customer.run_import(cluster, option)
+    assert customer.execute(STATUS_QUERY)[0][1] == "ENABLED"
+    customer.execute("DROP EVENT tick")
+
+
+def test_switched_record_of_the_previous_release_resumes(customer, proxies):
+    cluster = proxies.cluster
+    customer.execute("CREATE TABLE t SELECT 1 AS n")
+    kill_import_at(proxies.destination, "DROP DATABASE", customer, cluster, proxies.source.port)
+    request = {"account": customer.name}
+    record = json.loads(
+        call_admin_api(cluster, "/v1/account/import", json.dumps(request))[1])["record"]
+    del record["contents"]["switch_time"]
+    record["revision"] = record["contents"]["revision"] = record["revision"] + 1
+    record["contents"]["opening_statements"] += (
+        f"; SET sql_mode = ''; ALTER DEFINER = CURRENT_USER EVENT {customer.databases[0]}.`a;b` "
+        "ENABLE")
+    request["record"] = json.dumps(record)
+    assert call_admin_api(cluster, "/v1/account/import", json.dumps(request))[0] == 200
+    assert "a;b" in str(read_import_result(customer.start_import(cluster))["warnings"])
+    assert_same_contents(customer, cluster)
