@@ -46,6 +46,31 @@ because they need an exclusive lock on each table while the account serves, and 
 The account's own triggers were first created under the lock, because the binlog already has their rows. 200 of them
 made the pause 1.5 s at a load average of 100. They are now created earlier, and the import's sessions do not run them.
 
+## The state after the fence
+
+Invariant: before `kSwitched` commits, every writer of the source has stopped, the copy has the state that was read after
+that, and no statement of the opening can fail for a reason in the data.
+
+Under `kFencing` the import locks the logins, disables the events, and closes sessions until two listings in a row have none.
+Then it reads the grants, each event's last run and the rest of the binlog. Every path out of `kFencing` enables the events again.
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| The process list shows a routine's definer | Close the definer's active sessions in the routine's database | All of the definer's sessions: those of `root` everywhere. `performance_schema` is off by default. |
+| The fence's `ALTER EVENT` is in the binlog | Ignore it by its connection id | `sql_log_bin = 0` hides it from the source's replicas |
+| An event's last run | Enable it under `SET timestamp` after that run | Waiting for a second fails if the clocks differ |
+| An expired event is dropped on creation | Create it with `PRESERVE`, and then alter that | Only ignoring error 1539 loses the definition |
+
+## A continuous binlog
+
+Invariant: from a table's comparison to the switch, the binlog has not been reset. Each attempt compares every table again, so
+the proof need not be stored; stored positions only have to precede the binlog's end.
+
+The proof is that `Com_reset` is unchanged, which costs one query. That counter includes `RESET QUERY CACHE`, so after a change the proof is
+that the round's first file is older than the round. `BINLOG_GTID_POS` scans a whole file, too slow for the pause, and
+a binlog that has grown again can repeat both a position and a GTID. The check for late writes compares the file's time with the record's
+new `switch_time`, which is 0 in older records.
+
 ## One repair for everything
 
 DDL, statement-format writes, partial row images, XA, `ROLLBACK TO` in the binlog, a purged binlog, a missing row and a

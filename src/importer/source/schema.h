@@ -28,6 +28,7 @@ enum class ValueFormat : std::uint8_t {
   kOrdinal,
   kTemporal,
   kUuid,
+  kAddress,
   kText,
   kBinary
 };
