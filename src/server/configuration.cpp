@@ -342,6 +342,7 @@ void apply_memory_limit(Configuration& configuration) {
                configuration.store.transactions.account_memory_bytes);
   txn::TransactionLimits& transactions = configuration.store.transactions;
   transactions.lock_escalation_bytes = std::min(transactions.account_memory_bytes / 8, limit / 64);
+  configuration.store.queue_memory_bytes = limit / 16;
   using Options = engine::EnvironmentOptions;
   for (const auto cache :
        {&Options::block_cache_bytes, &Options::row_cache_bytes, &Options::range_cache_bytes}) {

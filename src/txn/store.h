@@ -51,6 +51,9 @@ struct StoreOptions {
   std::uint64_t account_min_flush_bytes = std::uint64_t{256} << 10;
   // An account's unapplied records beyond this size overflow to disk.
   std::uint64_t account_queue_bytes = std::uint64_t{16} << 20;
+  // Likewise for those of all accounts, from the largest queues. The applied records that stay in
+  // memory for lagging streams have a budget of the same size.
+  std::uint64_t queue_memory_bytes = std::uint64_t{1} << 30;
   // A transaction of this size is staged ahead of its commit, as is every spilled one.
   std::uint64_t min_staged_bytes = std::uint64_t{4} << 20;
   // The largest payload of a fragment; at most changelog::kPartBytes.
@@ -125,6 +128,7 @@ struct StoreStatistics {
   std::uint64_t wal_bytes_since_checkpoint = 0;
   std::uint64_t checkpoint_count = 0;
   std::uint64_t shared_checkpoint_bytes = 0;  // Unflushed records in shared files.
+  std::uint64_t queue_memory_bytes = 0;       // Unapplied records; see StoreOptions.
   std::uint64_t eviction_count = 0;
   std::uint64_t write_error_count = 0;  // Flushes and checkpoints that an I/O error has failed.
   std::uint64_t log_bytes = 0;

@@ -78,6 +78,7 @@ txn::StoreOptions draw_store_options(Random& random) {
   options.engine.sst_file_bytes = random.draw_scale(16 << 10, 1 << 20);
   options.transactions.write_set_memory_bytes = random.draw_scale(16 << 10, 256 << 10);
   options.min_staged_bytes = options.account_queue_bytes;
+  options.queue_memory_bytes = 2 * options.account_flush_bytes;
   options.fragment_bytes = options.log_segment_bytes / 4;
   options.transactions.snapshot_memory_bytes = random.draw_scale(1 << 10, 1 << 20);
   options.transactions.lock_escalation_count = random.draw_scale(20, 2000);

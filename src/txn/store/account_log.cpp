@@ -15,6 +15,8 @@ constexpr Duration kHungWriteDelay = 5s;
 constexpr Duration kHungWritePollInterval = 100ms;
 // Applied records stay in memory up to this size, for streams that lag.
 constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{4} << 20;
+// The limit instead, while all copies together exceed their budget.
+constexpr std::uint64_t kMinRetainedBytes = std::uint64_t{64} << 10;
 
 // A standby receives a few commits at a time. Replaying many together costs less CPU for each.
 constexpr std::uint64_t kReplayBatchBytes = std::uint64_t{32} << 10;
@@ -194,6 +196,7 @@ Result<void> AccountLog::append(std::string records, const LogEnd& new_end, cons
   progress_.sequenced_bytes += chunk.size;
   write_entry(EntryType::kRecords, *chunk.bytes);
   queue_.push(std::move(chunk));
+  charge_queue();
   if (queue_.get_unapplied_bytes() >= kReplayBatchBytes) {
     batch_waiter_.wake_one();
   }
@@ -545,7 +548,19 @@ void AccountLog::trim_queue() {
       last_unneeded = std::min(last_unneeded, pin->after);
     }
   }
-  queue_.trim(RecordIndex::get_first_after(last_unneeded), kMaxRetainedBytes, get_first_kept());
+  const bool is_over_budget =
+      queue_.get_applied_bytes() > kMinRetainedBytes && context_.applied_budget.is_exceeded();
+  queue_.trim(RecordIndex::get_first_after(last_unneeded),
+              is_over_budget ? kMinRetainedBytes : kMaxRetainedBytes, get_first_kept());
+  charge_queue();
+}
+
+// The tail does not count, since it must stay and checkpoints bound it.
+void AccountLog::charge_queue() {
+  const std::uint64_t applied_bytes = queue_.get_applied_bytes();
+  const std::uint64_t tail_bytes = tail_start_ ? context_.get_max_tail_bytes() : 0;
+  unapplied_charge_.set_bytes(queue_.get_unapplied_memory_bytes());
+  applied_charge_.set_bytes(applied_bytes - std::min(applied_bytes, tail_bytes));
 }
 
 bool AccountLog::copy_chunks(RecordIndex first, Sequence last, ChunkList& output) const {
@@ -570,10 +585,10 @@ std::uint64_t AccountLog::get_queue_memory_bytes() const {
   return queue_.get_unapplied_memory_bytes();
 }
 
-Result<void> AccountLog::spill_queue() {
+Result<void> AccountLog::spill_queue(std::uint64_t max_memory_bytes) {
   const std::lock_guard spill_guard(spill_mutex_);
   std::unique_lock lock(lock_);
-  if (queue_.get_unapplied_memory_bytes() <= context_.options.account_queue_bytes) {
+  if (queue_.get_unapplied_memory_bytes() <= max_memory_bytes) {
     return {};
   }
   const std::uint64_t discard_count = discard_count_;
@@ -583,6 +598,9 @@ Result<void> AccountLog::spill_queue() {
   const auto last_on_disk = std::find_if(chunks.rbegin(), chunks.rend(),
                                          [](const Chunk& chunk) { return chunk.bytes == nullptr; });
   chunks.erase(chunks.begin(), last_on_disk.base());
+  if (chunks.empty()) {
+    return {};
+  }
   TDB_ASSIGN(const std::vector<Chunk> backlog, context_.runtime.run_blocking([&] {
     return write_backlog_file(context_.file_system, context_.scratch, chunks);
   }));
@@ -591,6 +609,7 @@ Result<void> AccountLog::spill_queue() {
     for (const Chunk& chunk : backlog) {
       queue_.replace_chunks(chunk, get_first_kept());
     }
+    charge_queue();
   }
   return {};
 }
@@ -599,6 +618,7 @@ void AccountLog::replace_chunks(const Capture& capture, const Chunk& replacement
   const std::lock_guard guard(lock_);
   if (capture.discard_count == discard_count_) {
     queue_.replace_chunks(replacement, get_first_kept());
+    charge_queue();
   }
 }
 

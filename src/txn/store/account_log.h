@@ -155,8 +155,9 @@ class AccountLog final : private wal::DurabilityListener {
 
   std::uint64_t get_unapplied_bytes() const;
   std::uint64_t get_queue_memory_bytes() const;
-  // Moves the unapplied records to a backlog file if they exceed the queue's limit. Suspends.
-  Result<void> spill_queue();
+  // Moves the unapplied records to a backlog file if more than `max_memory_bytes` of them are in
+  // memory. Suspends.
+  Result<void> spill_queue(std::uint64_t max_memory_bytes);
   // Replaces queued records with a copy on disk, unless a discard has followed `capture`.
   void replace_chunks(const Capture& capture, const Chunk& replacement);
 
@@ -183,6 +184,8 @@ class AccountLog final : private wal::DurabilityListener {
   void set_flushed(Sequence flushed) TDB_REQUIRES(lock_);
   RecordIndex get_first_kept() const TDB_REQUIRES(lock_);
   void trim_queue() TDB_REQUIRES(lock_);
+  // Call it after each change of `queue_`.
+  void charge_queue() TDB_REQUIRES(lock_);
   void end_batch_wait() TDB_REQUIRES(lock_);
   void publish_progress() TDB_REQUIRES(lock_);
 
@@ -194,6 +197,8 @@ class AccountLog final : private wal::DurabilityListener {
 
   mutable SpinLock lock_;
   RecordQueue queue_ TDB_GUARDED_BY(lock_);
+  QueueBudget::Charge unapplied_charge_ TDB_GUARDED_BY(lock_){context_.unapplied_budget};
+  QueueBudget::Charge applied_charge_ TDB_GUARDED_BY(lock_){context_.applied_budget};
   LogEnd end_ TDB_GUARDED_BY(lock_);
   Progress progress_ TDB_GUARDED_BY(lock_);
   std::uint64_t applied_hash_ TDB_GUARDED_BY(lock_);

@@ -17,6 +17,8 @@ constexpr std::uint64_t kOwnThreadBytes = std::uint64_t{256} << 10;
 // Fragments are synced in the background at this fraction of the size at which an account flushes.
 constexpr std::uint64_t kFragmentSyncsPerFlush = 16;
 constexpr std::uint64_t kSmallCommitBytes = std::uint64_t{16} << 10;
+// A shorter queue is not worth the syncs for which its link would wait.
+constexpr std::uint64_t kMinForcedSpillBytes = std::uint64_t{128} << 10;
 constexpr Duration kRetryInterval = 200ms;
 
 // Committed records are in the queue until they are applied, so a missing one is damage.
@@ -186,10 +188,16 @@ Result<void> CommitApplier::limit_queue() {
   const std::uint64_t limit = context_.options.account_queue_bytes;
   const std::uint64_t memory_bytes = log_.get_queue_memory_bytes();
   if (memory_bytes > 4 * limit) {
-    return log_.spill_queue();
+    return log_.spill_queue(limit);
+  }
+  // Records arrive faster than spill_largest_queues() writes them.
+  if (const QueueBudget& budget = context_.unapplied_budget;
+      memory_bytes > kMinForcedSpillBytes &&
+      budget.get_used_bytes() > 2 * budget.get_limit_bytes()) {
+    return log_.spill_queue(kMinForcedSpillBytes);
   }
   if (memory_bytes > limit) {
-    start_once(is_spilling_, "spill", [this] { return log_.spill_queue(); });
+    start_once(is_spilling_, "spill", [this, limit] { return log_.spill_queue(limit); });
   }
   return {};
 }

@@ -91,9 +91,20 @@ Result<CopyImage> CopyCheckpointer::run(bool tolerates_full_disk) {
     return chunk.end <= RecordIndex::get_first_after(flushed);
   });
   const auto is_on_disk = [](const Chunk& chunk) { return chunk.bytes == nullptr; };
+  // Records that are about to be applied stay in memory. A witness's would be written again and
+  // again.
+  const bool releases_memory = log_.get_applied_head().sequence == capture.applied &&
+                               flushed >= capture.applied &&
+                               count_chunk_bytes(queued) > context_.get_max_tail_bytes();
   for (auto chunk = queued.begin(); chunk != queued.end();) {
     const auto first_on_disk = std::find_if(chunk, queued.end(), is_on_disk);
+    const std::size_t first_written = image.chunks.size();
     TDB_TRY(append_backlog({chunk, first_on_disk}, image.chunks));
+    if (releases_memory) {
+      for (const Chunk& written : std::span(image.chunks).subspan(first_written)) {
+        log_.replace_chunks(capture, written);
+      }
+    }
     chunk = std::find_if_not(first_on_disk, queued.end(), is_on_disk);
     image.chunks.insert(image.chunks.end(), first_on_disk, chunk);
   }

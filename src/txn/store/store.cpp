@@ -12,6 +12,7 @@
 #include "txn/store/copy_evictor.h"
 #include "txn/store/copy_table.h"
 #include "txn/store/quarantine_file.h"
+#include "txn/store/queue_spiller.h"
 #include "txn/store/recovery.h"
 #include "txn/store/reserve_file.h"
 #include "txn/store/scratch_replay.h"
@@ -134,6 +135,7 @@ class LocalStore final : public Store {
         .wal_bytes_since_checkpoint = disk_budget_->get_wal_bytes_since_checkpoint(),
         .checkpoint_count = checkpointer_->get_checkpoint_count(),
         .shared_checkpoint_bytes = checkpointer_->get_shared_bytes(),
+        .queue_memory_bytes = context_->unapplied_budget.get_used_bytes(),
         .eviction_count = evictor_->get_eviction_count(),
         .write_error_count = context_->write_error_count,
         .log_bytes_removed_early = context_->log_bytes_removed_early,
@@ -351,6 +353,8 @@ class LocalStore final : public Store {
     });
     repeat("checkpoint", kMaintenanceInterval, Placement::kBulkLoop,
            [this] { checkpointer_->run_if_due(); });
+    repeat("spill-queues", kMaintenanceInterval, Placement::kBulkLoop,
+           [this] { spill_largest_queues(*context_, copies_); });
     repeat("remove-files", kMaintenanceInterval, Placement::kBulkLoop, [this] {
       copies_.release_deleted(scratch_);
       if (scratch_.has_queued_removals()) {

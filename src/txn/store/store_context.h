@@ -16,6 +16,7 @@
 #include "txn/store.h"
 #include "txn/store/disk_budget.h"
 #include "txn/store/large_commit_pacer.h"
+#include "txn/store/queue_budget.h"
 #include "txn/store/reserve_file.h"
 #include "txn/store/scratch_space.h"
 #include "wal/wal.h"
@@ -48,6 +49,8 @@ struct StoreContext {
   // The last commit of an account that has made no large one recently.
   std::atomic<TimePoint> small_commit_time{};
   LargeCommitPacer large_commit_pacer{options.large_commit_rate};
+  QueueBudget unapplied_budget{options.queue_memory_bytes};
+  QueueBudget applied_budget{options.queue_memory_bytes};
   // Limits the blocking threads that redo and replay occupy, so that clients' reads get some.
   Semaphore apply_thread_permits{64};
   // A drain prepares hundreds of accounts at once. These limit the threads of warm_caches() and
