@@ -68,9 +68,13 @@ std::uint64_t AccountController::update_commit_rate(Duration elapsed) {
 }
 
 void AccountController::observe_record(AccountRecord record) {
-  post([this, record = std::move(record)] {
-    executor_.dispatch([&](RoleMachine& machine) { machine.handle_record(record); });
-  });
+  // A hand-over may follow at once, and the source waits for its answer behind a fence.
+  const Urgency urgency = record.move ? Urgency::kInUse : Urgency::kIdle;
+  post(
+      [this, record = std::move(record)] {
+        executor_.dispatch([&](RoleMachine& machine) { machine.handle_record(record); });
+      },
+      urgency);
 }
 
 void AccountController::handle_rewrite_request(AccountRecord record) {
@@ -122,12 +126,14 @@ void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link,
 
 void AccountController::handle_handover(std::shared_ptr<IncomingFeed> feed,
                                         wire::Handover handover) {
-  post([this, feed = std::move(feed), handover = std::move(handover),
-        arrival_time = context_.now()]() mutable {
-    if (const Result<AccountRecord> record = from_wire(handover.record()); record.ok()) {
-      executor_.receive_handover(*feed, *record, std::move(handover), arrival_time);
-    }
-  });
+  post(
+      [this, feed = std::move(feed), handover = std::move(handover),
+       arrival_time = context_.now()]() mutable {
+        if (const Result<AccountRecord> record = from_wire(handover.record()); record.ok()) {
+          executor_.receive_handover(*feed, *record, std::move(handover), arrival_time);
+        }
+      },
+      Urgency::kInUse);
 }
 
 void AccountController::handle_cutover_end(Duration delay) {

@@ -120,5 +120,20 @@ TEST(DensityTest, BacklogOfARestartedOwnerCausesNoTakeover) {
   });
 }
 
+TEST(DensityTest, HandoverOfAnIdleAccountOvertakesOtherIdleAccounts) {
+  ScriptedCluster::run(make_dense_scenario(3), [](ScriptedCluster& cluster) {
+    std::string name;
+    do {
+      cluster.create_account(name += "a", "s2");
+    } while (cluster.get_record(name).standbys.at(0).server != "s1");
+    create_idle_accounts(cluster);
+    cluster.get_machine("s0").kill(std::nullopt);
+    cluster.root.sleep_for(100ms);
+    const cluster::MoveStatus status = cluster.move_account(name, "s1").value();
+    EXPECT_EQ(status.phase, cluster::MovePhase::kCompleted) << status.detail;
+    EXPECT_LT(status.write_pause, 100ms);
+  });
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator
