@@ -17,6 +17,7 @@
 #include "changelog/record.h"
 #include "engine/snapshot.h"
 #include "txn/ownership_confirmer.h"
+#include "txn/replication_window.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::changelog {
@@ -164,7 +165,8 @@ struct OwnerOptions {
   // If true, commits wait for acknowledge(), those in doubt included. If false, every complete
   // commit that the copy holds is committed.
   bool requires_acknowledgement = false;
-  std::shared_ptr<OwnershipConfirmer> confirmer;  // nullptr if no other copy can take over.
+  std::shared_ptr<OwnershipConfirmer> confirmer;          // nullptr if no other copy can take over.
+  std::shared_ptr<ReplicationWindow> replication_window;  // May be nullptr.
   // From TransactionManager::export_transactions() on the previous owner.
   std::string_view carried_transactions;
   Duration carried_age{};  // The time since they arrived.

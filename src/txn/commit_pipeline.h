@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "txn/ownership_confirmer.h"
+#include "txn/replication_window.h"
 #include "txn/space.h"
 #include "txn/transaction.h"
 
@@ -95,6 +96,11 @@ class CommitPipeline {
   // only for one fragment. The request's receipt may be set afterwards.
   virtual Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest& request,
                                                                Gate& gate) = 0;
+  // See ReplicationWindow::reserve_bytes(). A fence does not wait for it.
+  virtual std::unique_ptr<ReplicationWindow::Reservation> reserve_replication(
+      std::uint64_t /*byte_count*/) {
+    return nullptr;
+  }
   // Prepares and sequences the commit, after which locking reads see it. After an error it has not
   // been sequenced. A fence waits for this call.
   virtual Result<Sequence> sequence_commit(const CommitRequest& request) = 0;

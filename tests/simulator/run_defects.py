@@ -87,6 +87,12 @@ DEFECTS = [
     Defect(
         "commit_without_candidate", MACHINE_OWNER,
         "  if (ownership_->promoted_candidate) {", "  if (false) {"),
+    Defect(
+        "take_backlog_for_failure", "src/cluster/replication/outgoing_feed.cpp",
+        "stall_time_ = std::max(stall_time_, link.time);", ""),
+    Defect(
+        "commit_without_window", "src/cluster/replication/link_window.h",
+        "return is_open_ && is_required_ && !has_cancelled_waits_;", "return false;"),
     Defect("fence_during_write", MACHINE_CUTOVER, "!has_unanswered_write()", "true"),
     Defect(
         "commit_without_second_disk", "src/cluster/replication/quorum.h",

@@ -8,6 +8,8 @@
 #include "base/probe.h"
 #include "simulator/damage_phase.h"
 #include "simulator/fault_injector.h"
+#include "simulator/overload_phase.h"
+#include "simulator/role_check.h"
 #include "simulator/workload/archive.h"
 #include "simulator/workload/clients.h"
 #include "simulator/workload/final_state.h"
@@ -97,6 +99,7 @@ void run_phases(World& world) {
 
   const TimePoint end = world.root.now() + world.scenario.duration;
   std::optional<Archiver> archiver(world);
+  const RoleCheck role_check;
   Clients clients(world);
   clients.start(end);
   FaultInjector(world, clients).run(end);
@@ -105,6 +108,9 @@ void run_phases(World& world) {
   require_converged(world);
   clients.check_recovery();
   archiver.reset();
+  if (world.scenario.faults.empty()) {
+    role_check.require_no_changes();
+  }
 
   if (world.random.draw_chance(0.5)) {
     for (Machine& machine : world.machines) {
@@ -117,6 +123,9 @@ void run_phases(World& world) {
   }
   check_routes(world);
   world.gateway.reset();
+  if (world.scenario.faults.empty() && world.scenario.cluster.copy_count > 1) {
+    run_overload_phase(world);
+  }
   if (world.scenario.cluster.copy_count > 1 && world.random.draw_chance(0.3)) {
     run_damage_phase(world);
   }

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kInitialBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
+constexpr Duration kCongestedProbeInterval = 200ms;
 // The backoff after a lifted fence grows to at most this multiple of its pause.
 constexpr int kMaxBackoffPerPause = 100;
 // A lag counts as shorter once it has fallen by this fraction, so that its noise is no progress.
@@ -48,7 +49,7 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
     // No fence can follow a probe yet, so rare ones only keep the destination prepared.
     wake_time_ = progress_time_ + options_.probe_timeout;
   } else {
-    step = choose_probe_step(now, *destination.following_feed, destination.feed);
+    step = choose_probe_step(now, *destination.following_feed, destination.feed, is_published);
     wake_time_ = probed_feed_ == destination.following_feed ? kNoDeadline : next_probe_time_;
   }
   if (destination.feed.phase == FeedPhase::kQueued ||
@@ -146,9 +147,11 @@ std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& 
   return std::nullopt;
 }
 
-Move::Step Move::choose_probe_step(TimePoint now, FeedId feed_id, const FeedStatus& feed) {
+Move::Step Move::choose_probe_step(TimePoint now, FeedId feed_id, const FeedStatus& feed,
+                                   bool is_published) {
   if (probed_feed_ == feed_id) {
-    return feed.probe_latency || feed.refusal ? evaluate_probe(now, feed) : Step::kWait;
+    return feed.probe_latency || feed.refusal ? evaluate_probe(now, feed, is_published)
+                                              : Step::kWait;
   }
   if (now < next_probe_time_) {
     return Step::kWait;
@@ -159,7 +162,17 @@ Move::Step Move::choose_probe_step(TimePoint now, FeedId feed_id, const FeedStat
                                                            : Step::kSendFirstProbe;
 }
 
-Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
+// On a full link a hand-over can time out, which costs the account its standby. The wait is
+// bounded, since the move may be what relieves the link.
+bool Move::yields_to_commits(TimePoint now, const FeedStatus& feed) {
+  if (!feed.are_links_congested) {
+    return false;
+  }
+  first_yield_time_ = first_yield_time_.value_or(now);
+  return now - *first_yield_time_ < options_.move_stall_timeout / 2;
+}
+
+Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed, bool is_published) {
   probed_feed_.reset();
   has_converged_ = false;
   if (feed.refusal) {
@@ -190,6 +203,13 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
     return Step::kWait;
   }
   partial_probe_count_ = max_partial_probe_count_ = 0;
+  if (!is_published && yields_to_commits(now, feed)) {
+    progress_time_ = now;
+    slow_probe_time_ = kNoDeadline;
+    delay_reason_ = "waiting for commits, which fill a link";
+    next_probe_time_ = now + kCongestedProbeInterval;
+    return Step::kWait;
+  }
   has_converged_ = fence_timer_.add_probe(now, *feed.probe_latency, feed.round_trip);
   if (has_converged_) {
     progress_time_ = now;

@@ -56,8 +56,9 @@ class Move {
   void track_lag(TimePoint now, const ReplicaView& destination);
   void reset_lag();
   void track_feed_losses(TimePoint now, const ReplicaView& destination);
-  Step choose_probe_step(TimePoint now, FeedId feed_id, const FeedStatus& feed);
-  Step evaluate_probe(TimePoint now, const FeedStatus& feed);
+  Step choose_probe_step(TimePoint now, FeedId feed_id, const FeedStatus& feed, bool is_published);
+  Step evaluate_probe(TimePoint now, const FeedStatus& feed, bool is_published);
+  bool yields_to_commits(TimePoint now, const FeedStatus& feed);
   void update_status(TimePoint now, const ReplicaView& destination);
 
   const ClusterOptions& options_;
@@ -96,6 +97,7 @@ class Move {
   Duration backoff_;
   std::string delay_reason_;
   std::optional<TimePoint> first_fence_time_;
+  std::optional<TimePoint> first_yield_time_;
 };
 
 }  // namespace tenantdb::cluster

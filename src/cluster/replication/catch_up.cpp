@@ -108,7 +108,8 @@ Result<void> CatchUp::create_copy() {
     return snapshot.error();
   }
   request.set_file_count((*snapshot)->get_files().size());
-  const SnapshotTransfer& transfer = progress_.transfer.emplace(context_, std::move(*snapshot));
+  const SnapshotTransfer& transfer =
+      progress_.transfer.emplace(context_, std::move(*snapshot), progress_.purpose);
   TDB_TRY(start_records(transfer.get_head().sequence));
   *request.mutable_create_snapshot_copy() = to_wire(transfer.get_head());
   TDB_TRY(call_replica(request, kRequestTimeout));
@@ -259,6 +260,9 @@ Result<bool> CatchUp::send_records() {
              records_->read_records(*request.mutable_records(), chunk_bytes_));
   if (byte_count == 0) {
     return true;
+  }
+  if (progress_.purpose == TransferPurpose::kPlacement && !is_standby(record_, replica_)) {
+    context_.transfers.yield_to_commits(byte_count);
   }
   const TimePoint start_time = context_.runtime.now();
   TDB_TRY(call_replica(request, kRequestTimeout));

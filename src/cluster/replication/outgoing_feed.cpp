@@ -28,7 +28,12 @@ OutgoingFeed::OutgoingFeed(ReplicationContext& context, OutgoingLinks& links, Pa
       streams_(context, parameters_.replica.server, link_->get_id(), get_id()) {}
 
 void OutgoingFeed::start() {
-  parameters_.quorum->begin_feed(parameters_.replica.copy_id, get_id());
+  share_ = std::make_shared<LinkWindow::Share>(link_->window, [reference = weak_from_this()] {
+    if (const auto self = reference.lock()) {
+      self->link_->request_fill(*self);
+    }
+  });
+  parameters_.quorum->begin_feed(parameters_.replica.copy_id, get_id(), share_);
   account_.add_observer(*this);
   if (const Result<void> result = link_->add_endpoint(shared_from_this()); !result.ok()) {
     fail(result.error());
@@ -103,6 +108,7 @@ void OutgoingFeed::fail(Error error) {
     status_.error = std::move(error);
     is_following_ = false;
   }
+  share_->close();
   streams_.cancel();
   parameters_.quorum->record_failure(parameters_.replica.copy_id, get_id());
   parameters_.notify_owner();
@@ -181,7 +187,10 @@ bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
     return false;
   }
   const Sequence committed = account_.get_progress().committed;
-  const auto byte_count = records_->read_records(*message.mutable_records(), kMaxMessageBytes);
+  const bool is_admitted = share_->admit_records();
+  const Result<std::size_t> byte_count =
+      is_admitted ? records_->read_records(*message.mutable_records(), kMaxMessageBytes)
+                  : std::size_t{0};
   if (!byte_count.ok()) {
     fail(byte_count.error());
     return false;
@@ -190,6 +199,9 @@ bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
     link_->request_fill(*this);
   }
   const Sequence sent = records_->get_sequence();
+  if (is_admitted) {
+    share_->record_send(sent, *byte_count, /*is_at_end=*/*byte_count < kMaxMessageBytes);
+  }
   const std::lock_guard guard(lock_);
   if (*byte_count > 0 && sent == status_.durable) {
     stall_time_ = context_.runtime.now();  // A commit in many parts is acknowledged at its end.
@@ -321,6 +333,8 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
   status_.is_peer_draining = heartbeat.is_peer_draining;
   status_.is_peer_disk_confirmed = heartbeat.is_peer_disk_confirmed;
   status_.has_replay_backlog = has_backlog;
+  status_.are_links_congested =
+      context_.transfers.get_commit_pressure()->is_congested(context_.runtime.now());
   const bool is_stalled = is_following_ && check_stall(progress.durable, context_.runtime.now());
   const bool has_unsent_watermark = is_following_ && progress.committed > sent_committed_;
   const bool is_idle = is_following_ ? !is_eager_ && !has_backlog && !has_unsent_watermark &&
@@ -332,6 +346,7 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   if (is_stalled) {
     TDB_PROBE("cluster.replica_too_slow");
+    share_->report_stall();
     fail(make_error(ErrorCode::kTimeout, "no acknowledgement: server={} timeout_ms={:.0f}",
                     parameters_.replica.server,
                     to_milliseconds(context_.options.get_feed_timeout())));
@@ -348,8 +363,18 @@ bool OutgoingFeed::check_stall(Sequence durable, TimePoint now) {
     stall_sequence_ = durable;
     stall_time_ = now;
   }
+  const LinkWindow::Share::Progress link = share_->get_progress();
+  if (link.is_link_stalled && status_.durable < durable) {
+    return true;
+  }
+  stall_time_ = std::max(stall_time_, link.time);
+  // A commit is acknowledged only as a whole, and a link that this server fills drops packets of
+  // all its connections.
+  const Duration timeout = context_.options.get_feed_timeout();
+  const Duration transfer_time =
+      link.has_large_commit || status_.are_links_congested ? timeout * 3 / 4 : Duration::zero();
   // If all disks are slow, the replica may need a few of this server's syncs to acknowledge.
-  const Duration excess = now - stall_time_ - context_.options.get_feed_timeout();
+  const Duration excess = now - stall_time_ - timeout - transfer_time;
   return excess > Duration::zero() && excess > 4 * context_.disks.get_peak_sync_time();
 }
 
@@ -369,6 +394,7 @@ void OutgoingFeed::report_phase(FeedPhase phase, std::string detail) {
 void OutgoingFeed::report_replica(Sequence durable, Sequence applied,
                                   std::uint64_t unapplied_bytes) {
   parameters_.quorum->record_durable(parameters_.replica.copy_id, get_id(), durable);
+  share_->record_durable(durable);
   std::unique_lock lock(lock_);
   status_.durable = std::max(status_.durable, durable);
   // A witness applies nothing, so it has no backlog.
@@ -432,6 +458,7 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::AttachReply& attach_repl
 
 void OutgoingFeed::start_following(std::unique_ptr<txn::CommitStream> records) {
   records_ = std::move(records);
+  share_->open(records_->get_sequence());
   const Sequence sequenced = account_.get_progress().sequenced.sequence;
   {
     const std::lock_guard guard(lock_);

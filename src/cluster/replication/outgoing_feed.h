@@ -27,6 +27,7 @@ struct FeedStatus {
   bool is_peer_disk_confirmed = false;        // False until the first heartbeat.
   std::optional<bool> supports_member_lists;  // See ServerRecord; once the replica has answered.
   bool has_replay_backlog = false;            // So long that it would delay a failover.
+  bool are_links_congested = false;           // See CommitPressure::is_congested().
   // Of the latest probe; both are empty while it is unanswered.
   std::optional<Duration> probe_latency;
   std::optional<Error> refusal;
@@ -95,7 +96,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   Result<void> continue_witness_log(const wire::AttachReply& attach_reply);
   bool feeds_witness() const { return is_witness(parameters_.record, parameters_.replica); }
   void start_following(std::unique_ptr<txn::CommitStream> records);
-  // Whether the replica has left a commit unacknowledged for too long.
+  // Whether the replica has left a commit unacknowledged for too long, while its link has made no
+  // progress towards it.
   bool check_stall(Sequence durable, TimePoint now) TDB_REQUIRES(lock_);
   void fail(Error error);
 
@@ -104,6 +106,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   txn::Account& account_;
   const std::shared_ptr<OutgoingLink> link_;
   FeedStreams streams_;
+  std::shared_ptr<LinkWindow::Share> share_;  // Set by start().
   std::atomic<bool> is_following_ = false;
   std::atomic<bool> is_eager_ = false;
   std::atomic<bool> is_heartbeat_requested_ = false;

@@ -45,6 +45,8 @@ std::optional<Duration> OutgoingLink::Confirmation::wait_for_lease() {
 OutgoingLink::OutgoingLink(ReplicationContext& context, std::string server)
     : Link(context.runtime, LinkId{context.runtime.generate_random()}),
       open_time(context.runtime.now()),
+      window(std::make_shared<LinkWindow>(context.runtime, get_id(),
+                                          context.transfers.get_commit_pressure())),
       context_(context),
       server_(std::move(server)),
       channels_(context.runtime.get_loop_count()),

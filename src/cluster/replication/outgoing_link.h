@@ -7,6 +7,7 @@
 
 #include "cluster/replication/confirmation_channel.h"
 #include "cluster/replication/link.h"
+#include "cluster/replication/link_window.h"
 
 namespace tenantdb::cluster {
 
@@ -45,6 +46,7 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
   std::vector<FeedId> take_heartbeat_requests();
 
   const TimePoint open_time;
+  const std::shared_ptr<LinkWindow> window;
   // Of the process at the other end, from its first heartbeat on.
   std::atomic<Incarnation> peer_incarnation{};
 

@@ -16,6 +16,9 @@ constexpr Duration kProbationDuration = 5s;
 // An exclusion that follows another within the maximum lasts twice as long.
 constexpr Duration kMinExclusionDuration = 15s;
 constexpr Duration kMaxExclusionDuration = 10min;
+// Each exclusion makes copies, which slow further peers. This many may begin within
+// kMinExclusionDuration.
+constexpr std::size_t kMaxNewExclusionCount = 2;
 
 }  // namespace
 
@@ -47,8 +50,8 @@ void PeerClassifier::measure_delay(Peer& peer, Duration own_sync_time) {
     const Duration sync_time = peer.last_sample.sync_time;
     const bool has_slow_disk =
         own_sync_time > Duration::zero() && sync_time >= kSlowdownFactor * own_sync_time;
-    peer.delay = samples[3 * samples.size() / 4] +
-                 (has_slow_disk ? sync_time - own_sync_time : Duration::zero());
+    peer.disk_delay = has_slow_disk ? sync_time - own_sync_time : Duration::zero();
+    peer.delay = samples[3 * samples.size() / 4] + peer.disk_delay;
   }
   samples.clear();
 }
@@ -65,10 +68,15 @@ std::optional<Duration> PeerClassifier::compute_baseline(const Peer& peer) const
   return delays.empty() ? std::nullopt : std::optional(delays[delays.size() / 2]);
 }
 
-// A peer that has always been distant was chosen for its zone.
+// A peer that has always been distant was chosen for its zone. The queue of a busy link would
+// follow its accounts to any other peer.
 bool PeerClassifier::is_slower_than_before(const Peer& peer) const {
-  return peer.delay && *peer.delay >= slow_delay_ &&
-         *peer.delay >= kSlowdownFactor * peer.best_round_trip;
+  if (!peer.delay) {
+    return false;
+  }
+  const Duration delay =
+      peer.last_sample.is_link_busy ? peer.best_round_trip + peer.disk_delay : *peer.delay;
+  return delay >= slow_delay_ && delay >= kSlowdownFactor * peer.best_round_trip;
 }
 
 std::string PeerClassifier::find_problem(const Peer& peer, Duration baseline) const {
@@ -91,6 +99,8 @@ PeerClassifier::Verdict PeerClassifier::classify_peers(TimePoint now, Duration o
     measure_delay(peer, own_sync_time);
     std::erase_if(peer.silence_times, [&](TimePoint time) { return time + kSilenceWindow < now; });
   }
+  std::erase_if(exclusion_times_,
+                [&](TimePoint time) { return time + kMinExclusionDuration <= now; });
   for (auto& [server, peer] : peers_) {
     if (now < peer.exclusion_end) {
       // A slow copy is better than none.
@@ -110,8 +120,12 @@ PeerClassifier::Verdict PeerClassifier::classify_peers(TimePoint now, Duration o
     if (is_suspected && !baseline) {
       verdict.unverified_servers.push_back(server);
     }
-    peer.exclusion_reason = baseline ? find_problem(peer, *baseline) : "";
+    const bool may_exclude = was_excluded || exclusion_times_.size() < kMaxNewExclusionCount;
+    peer.exclusion_reason = baseline && may_exclude ? find_problem(peer, *baseline) : "";
     if (!peer.exclusion_reason.empty()) {
+      if (!was_excluded) {
+        exclusion_times_.push_back(now);
+      }
       peer.exclusion_duration = now < peer.exclusion_end + kMaxExclusionDuration
                                     ? std::min(2 * peer.exclusion_duration, kMaxExclusionDuration)
                                     : kMinExclusionDuration;

@@ -19,8 +19,9 @@ class PeerClassifier {
 
   struct Sample {
     Duration round_trip{};
-    Duration sync_time{};   // The peer's latest; 0 without writes.
-    bool is_usable = true;  // It accepts copies.
+    Duration sync_time{};       // The peer's latest; 0 without writes.
+    bool is_usable = true;      // It accepts copies.
+    bool is_link_busy = false;  // This server's records may have delayed the heartbeat.
   };
   struct Exclusion {
     std::string server;
@@ -55,6 +56,7 @@ class PeerClassifier {
     Duration best_round_trip = Duration::max();
     // What it added to a commit in the last interval, if it was measured then.
     std::optional<Duration> delay;
+    Duration disk_delay{};      // The part of `delay` that its syncs cause.
     int slow_count = 0;         // Consecutive intervals.
     int no_baseline_count = 0;  // Consecutive intervals of its exclusion.
     bool has_answered = false;  // Since its last silence.
@@ -73,6 +75,7 @@ class PeerClassifier {
 
   const Duration slow_delay_;
   mutable SpinLock lock_;
+  std::vector<TimePoint> exclusion_times_ TDB_GUARDED_BY(lock_);  // Of the recent new ones.
   std::map<std::string, Peer> peers_ TDB_GUARDED_BY(lock_);
 };
 

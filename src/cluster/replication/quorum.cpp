@@ -10,6 +10,7 @@ Result<void> Quorum::start_serving(Epoch epoch, std::string_view carried_transac
   const txn::OwnerOptions options{.epoch = epoch,
                                   .requires_acknowledgement = requires_acknowledgement(),
                                   .confirmer = confirmer_,
+                                  .replication_window = window_,
                                   .carried_transactions = carried_transactions,
                                   .carried_age = carried_age};
   // Replay may take long, and the tasks that report to this quorum serve other accounts too.
@@ -28,6 +29,7 @@ void Quorum::stop_serving(TimePoint decision_deadline) {
     lock.unlock();
     account_->become_replica(decision_deadline);
     confirmer_->stop();
+    window_->stop();
     lock.lock();
   }
   is_deciding_tail_ = decision_deadline != TimePoint::min();
@@ -41,6 +43,7 @@ Sequence Quorum::set_required_copies(std::vector<CopyId> copies, bool holds_comm
   if (copies != required_copies_) {
     required_copies_ = std::move(copies);
     update_confirmer();
+    update_window();
   }
   if (is_serving_) {
     if (required_acknowledgement != requires_acknowledgement()) {
@@ -63,13 +66,15 @@ Sequence Quorum::get_acknowledged() {
   return is_serving_ ? acknowledged_ : Sequence{};
 }
 
-void Quorum::begin_feed(CopyId copy, FeedId feed) {
+void Quorum::begin_feed(CopyId copy, FeedId feed, std::shared_ptr<LinkWindow::Share> share) {
   const std::lock_guard guard(mutex_);
   Member& member = members_[copy];
   member.feed = feed;
   member.link = nullptr;
   member.durable = Sequence{};
+  member.share = std::move(share);
   update_confirmer();
+  update_window();
 }
 
 void Quorum::remove_copy(CopyId copy) {
@@ -114,6 +119,16 @@ void Quorum::update_confirmer() {
     replicas.push_back(members_[copy]);
   }
   confirmer_->set_replicas(std::move(replicas));
+}
+
+void Quorum::update_window() {
+  QuorumWindow::Shares shares;
+  for (const CopyId copy : required_copies_) {
+    if (const auto& share = members_[copy].share) {
+      shares.push_back(share);
+    }
+  }
+  window_->set_shares(std::move(shares));
 }
 
 void Quorum::publish_watermark() {

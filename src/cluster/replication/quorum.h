@@ -6,6 +6,7 @@
 
 #include "base/sync.h"
 #include "cluster/replication/context.h"
+#include "cluster/replication/quorum_window.h"
 #include "cluster/replication/read_confirmer.h"
 #include "txn/account.h"
 
@@ -20,7 +21,8 @@ class Quorum {
   Quorum(ReplicationContext& context, const ServerLease& lease,
          std::shared_ptr<txn::Account> account, std::function<void()> on_wait)
       : account_(std::move(account)),
-        confirmer_(std::make_shared<ReadConfirmer>(context, lease, std::move(on_wait))) {}
+        confirmer_(std::make_shared<ReadConfirmer>(context, lease, std::move(on_wait))),
+        window_(std::make_shared<QuorumWindow>(context.transfers.get_commit_pressure())) {}
 
   const std::shared_ptr<ReadConfirmer>& get_confirmer() const { return confirmer_; }
 
@@ -40,7 +42,7 @@ class Quorum {
   Sequence get_acknowledged();
 
   // Forgets what earlier feeds acknowledged, since the replica may have restarted from an old disk.
-  void begin_feed(CopyId copy, FeedId feed);
+  void begin_feed(CopyId copy, FeedId feed, std::shared_ptr<LinkWindow::Share> share);
   void remove_copy(CopyId copy);
   // These ignore all but the copy's latest feed.
   void record_durable(CopyId copy, FeedId feed, Sequence sequence);
@@ -50,6 +52,7 @@ class Quorum {
  private:
   struct Member : ReadConfirmer::Replica {
     Sequence durable{};
+    std::shared_ptr<LinkWindow::Share> share;
   };
 
   Member* find_member(CopyId copy, FeedId feed) TDB_REQUIRES(mutex_);
@@ -57,10 +60,12 @@ class Quorum {
     return holds_commits_ || !required_copies_.empty();
   }
   void update_confirmer() TDB_REQUIRES(mutex_);
+  void update_window() TDB_REQUIRES(mutex_);
   void publish_watermark() TDB_REQUIRES(mutex_);
 
   const std::shared_ptr<txn::Account> account_;
   const std::shared_ptr<ReadConfirmer> confirmer_;
+  const std::shared_ptr<QuorumWindow> window_;
   Mutex mutex_;
   std::map<CopyId, Member> members_ TDB_GUARDED_BY(mutex_);
   std::vector<CopyId> required_copies_ TDB_GUARDED_BY(mutex_);

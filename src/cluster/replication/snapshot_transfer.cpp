@@ -73,8 +73,9 @@ Result<void> send_to_replica(net::RpcStream& stream, std::string_view message, T
 }  // namespace
 
 SnapshotTransfer::SnapshotTransfer(ReplicationContext& context,
-                                   std::unique_ptr<txn::FileSnapshot> snapshot)
-    : context_(context), snapshot_(std::move(snapshot)) {
+                                   std::unique_ptr<txn::FileSnapshot> snapshot,
+                                   const std::atomic<TransferPurpose>& purpose)
+    : context_(context), snapshot_(std::move(snapshot)), purpose_(purpose) {
   for (const txn::SnapshotFile& file : snapshot_->get_files()) {
     total_bytes_ += file.size;
     files_.push_back({file});
@@ -191,6 +192,9 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::Fi
                         range.offset() + sent_bytes + read_bytes, range.offset() + range.size());
     }
     encoder.encode_chunk(chunk, stream.get_link_bytes_per_second());
+    if (purpose_ == TransferPurpose::kPlacement) {
+      context_.transfers.yield_to_commits(chunk.size());
+    }
     TDB_TRY(send_to_replica(stream, chunk, runtime.now() + kChunkTimeout));
     sent_bytes += read_bytes;
     copied_bytes += read_bytes;

@@ -20,7 +20,9 @@ namespace tenantdb::cluster {
 // resumes after an interruption, also after the replica's restart. Used by one task at a time.
 class SnapshotTransfer {
  public:
-  SnapshotTransfer(ReplicationContext& context, std::unique_ptr<txn::FileSnapshot> snapshot);
+  // `purpose` may change, and must outlive this object.
+  SnapshotTransfer(ReplicationContext& context, std::unique_ptr<txn::FileSnapshot> snapshot,
+                   const std::atomic<TransferPurpose>& purpose);
 
   changelog::Head get_head() const { return snapshot_->get_contents().head; }
   std::uint64_t get_total_bytes() const { return total_bytes_; }
@@ -47,6 +49,7 @@ class SnapshotTransfer {
 
   ReplicationContext& context_;
   const std::unique_ptr<txn::FileSnapshot> snapshot_;
+  const std::atomic<TransferPurpose>& purpose_;
   std::vector<FileProgress> files_;
   std::uint64_t total_bytes_ = 0;
 };

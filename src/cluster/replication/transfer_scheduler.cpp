@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+
 namespace tenantdb::cluster {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr double kThrottleShare = 0.8;
 // A repair that does not fit is charged at most kRepairShare, and admitted up to the second share.
 constexpr double kRepairShare = 0.1;
 constexpr double kRepairAdmissionShare = 0.75;
+// While placements yield to commits, one starts only alone, or this long after the previous one.
+constexpr Duration kYieldingAdmissionInterval = 10s;
 
 }  // namespace
 
@@ -52,6 +56,12 @@ Result<void> TransferScheduler::admit_snapshot(TransferPurpose purpose, std::uin
   // In this order, since a snapshot counts as released before it stops counting as pinned.
   std::uint64_t other_bytes = pinned_bytes_ - pinned.get_size();
   other_bytes += store_.get_released_snapshot_bytes();
+  const TimePoint now = runtime_.now();
+  const bool is_placement = purpose == TransferPurpose::kPlacement;
+  if (is_placement && other_bytes > 0 && now < next_admission_time_ &&
+      commit_pressure_->get_placement_rate(now)) {
+    return Error{ErrorCode::kResourceExhausted, "waiting for commits, which fill a link"};
+  }
   if (other_bytes + charge > limit && purpose == TransferPurpose::kRepair) {
     limit = get_share_bytes(kRepairAdmissionShare);
     charge = std::min(charge, get_share_bytes(kRepairShare));
@@ -63,6 +73,9 @@ Result<void> TransferScheduler::admit_snapshot(TransferPurpose purpose, std::uin
                       other_bytes, byte_count, budget_bytes_);
   }
   pinned.set_size(charge);
+  if (is_placement) {
+    next_admission_time_ = now + kYieldingAdmissionInterval;
+  }
   return {};
 }
 
@@ -77,14 +90,25 @@ DiskPressure TransferScheduler::get_disk_pressure() const {
 }
 
 void TransferScheduler::pace_transfer(std::size_t byte_count) {
-  if (max_rate_ == 0) {
-    return;
+  if (max_rate_ > 0) {
+    wait_for_turn(&TransferScheduler::next_send_time_, byte_count, max_rate_);
   }
+}
+
+void TransferScheduler::yield_to_commits(std::size_t byte_count) {
+  if (const std::optional<double> rate = commit_pressure_->get_placement_rate(runtime_.now())) {
+    TDB_PROBE("cluster.transfer_yielded_to_commits");
+    wait_for_turn(&TransferScheduler::next_yielding_send_time_, byte_count, *rate);
+  }
+}
+
+void TransferScheduler::wait_for_turn(TimePoint TransferScheduler::*next_time,
+                                      std::size_t byte_count, double bytes_per_second) {
   std::unique_lock lock(mutex_);
   const TimePoint now = runtime_.now();
-  const TimePoint send_time = std::max(now, next_send_time_);
-  next_send_time_ = send_time + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
-                                    static_cast<double>(byte_count) / max_rate_));
+  const TimePoint send_time = std::max(now, this->*next_time);
+  this->*next_time = send_time + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+                                     static_cast<double>(byte_count) / bytes_per_second));
   lock.unlock();
   if (send_time > now) {
     runtime_.sleep_until(send_time);

@@ -11,6 +11,7 @@
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "cluster/options.h"
+#include "cluster/replication/commit_pressure.h"
 #include "cluster/replication/ranked_slots.h"
 #include "txn/store.h"
 
@@ -57,8 +58,15 @@ class TransferScheduler {
 
   // Delays the caller so that all transfers keep to ClusterOptions::transfer_bytes_per_second.
   void pace_transfer(std::size_t byte_count);
+  // Delays the sender of a placement's bytes; see CommitPressure::get_placement_rate().
+  void yield_to_commits(std::size_t byte_count);
+  const std::shared_ptr<CommitPressure>& get_commit_pressure() const { return commit_pressure_; }
 
  private:
+  // Sleeps until `next_time`, which it advances by the time of `byte_count` bytes.
+  void wait_for_turn(TimePoint TransferScheduler::*next_time, std::size_t byte_count,
+                     double bytes_per_second);
+
   Runtime& runtime_;
   txn::Store& store_;
   const std::uint64_t budget_bytes_;
@@ -66,9 +74,13 @@ class TransferScheduler {
   std::array<RankedSlots, 2> send_slots_;  // Both are indexed by TransferPurpose.
   std::array<RankedSlots, 2> receive_slots_;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
+  const std::shared_ptr<CommitPressure> commit_pressure_ = std::make_shared<CommitPressure>();
 
   Mutex mutex_;  // Also orders admissions.
   TimePoint next_send_time_ TDB_GUARDED_BY(mutex_);
+  // Both apply to placements, while commits wait for a link.
+  TimePoint next_yielding_send_time_ TDB_GUARDED_BY(mutex_);
+  TimePoint next_admission_time_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

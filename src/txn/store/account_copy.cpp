@@ -266,6 +266,7 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
   first_owner_epoch_ = options.epoch;
   policy_.set_epoch(options.epoch);
   policy_.set_confirmer(options.confirmer);
+  policy_.set_replication_window(options.replication_window);
   policy_.set_write_rate_limit(0);
 
   std::shared_ptr<Sequencer> sequencer;

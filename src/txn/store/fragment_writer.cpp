@@ -91,6 +91,7 @@ Result<void> FragmentWriter::write_fragment(FragmentKind kind, std::string_view 
   yield_if_due();
   TDB_TRY(wait_for_window());
   TDB_TRY(parameters_.log.admit_fragment(byte_count));
+  const auto reservation = parameters_.log.reserve_replication(byte_count);
 
   TDB_ASSIGN(const Gate::Entry entry, parameters_.gate.enter());
   TDB_ASSIGN(last_sequence_, parameters_.log.sequence_fragment(std::move(fragment), !staging_));

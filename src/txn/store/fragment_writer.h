@@ -23,6 +23,9 @@ class FragmentWriter final : public StagedChanges {
    public:
     // Waits until the WAL has capacity for a fragment. May suspend for long.
     virtual Result<void> admit_fragment(std::size_t byte_count) = 0;
+    // See CommitPipeline.
+    virtual std::unique_ptr<ReplicationWindow::Reservation> reserve_replication(
+        std::uint64_t byte_count) = 0;
     // Sequences a record of changelog::build_fragment(). With `is_first`, its sequence becomes its
     // staging identifier.
     virtual Result<Sequence> sequence_fragment(std::string fragment, bool is_first) = 0;

@@ -48,6 +48,16 @@ void OwnerPolicy::set_confirmer(std::shared_ptr<OwnershipConfirmer> confirmer) {
   confirmer_.swap(confirmer);
 }
 
+std::shared_ptr<ReplicationWindow> OwnerPolicy::get_replication_window() {
+  const std::lock_guard guard(lock_);
+  return replication_window_;
+}
+
+void OwnerPolicy::set_replication_window(std::shared_ptr<ReplicationWindow> window) {
+  const std::lock_guard guard(lock_);
+  replication_window_.swap(window);
+}
+
 void OwnerPolicy::set_write_rate_limit(std::uint64_t bytes_per_second) {
   bytes_per_second_ = bytes_per_second;
   if (bytes_per_second == 0) {

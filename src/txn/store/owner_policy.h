@@ -22,6 +22,8 @@ class OwnerPolicy {
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
   std::shared_ptr<OwnershipConfirmer> get_confirmer();
   void set_confirmer(std::shared_ptr<OwnershipConfirmer> confirmer);
+  std::shared_ptr<ReplicationWindow> get_replication_window();
+  void set_replication_window(std::shared_ptr<ReplicationWindow> window);
   void set_write_rate_limit(std::uint64_t bytes_per_second);
   bool has_write_rate_limit() const { return bytes_per_second_ != 0; }
   // Call it after a term has ended.
@@ -52,6 +54,7 @@ class OwnerPolicy {
   SpinLock lock_;
   ConditionVariable changed_;
   std::shared_ptr<OwnershipConfirmer> confirmer_ TDB_GUARDED_BY(lock_);
+  std::shared_ptr<ReplicationWindow> replication_window_ TDB_GUARDED_BY(lock_);
   TimePoint next_small_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint next_staged_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint next_commit_time_ TDB_GUARDED_BY(lock_);

@@ -84,6 +84,7 @@ Sequencer::Sequencer(Dependencies dependencies)
 Result<void> Sequencer::begin_term(std::shared_ptr<const Term> term) {
   term_ = std::move(term);
   confirmer_ = policy_.get_confirmer();
+  replication_window_ = policy_.get_replication_window();
   end_ = storage_->get_end();
   transactions_->reset_catalog_version();
   const changelog::LogSet& logs = storage_->get_logs();

@@ -50,6 +50,10 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
                             std::uint64_t max_commits_per_second) override;
   Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest& request,
                                                        Gate& gate) override;
+  std::unique_ptr<ReplicationWindow::Reservation> reserve_replication(
+      std::uint64_t byte_count) override {
+    return replication_window_ ? replication_window_->reserve_bytes(byte_count) : nullptr;
+  }
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
   Result<void> wait_until_applied(Sequence sequence) override;
   void throttle_writer(std::uint64_t byte_count, absl::FunctionRef<bool()> blocks_others) override;
@@ -101,7 +105,8 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
   Mutex& order_mutex_;
   const std::shared_ptr<AccountStorage> storage_;
   std::shared_ptr<const Term> term_;
-  std::shared_ptr<OwnershipConfirmer> confirmer_;  // Of `term_`. May be nullptr.
+  std::shared_ptr<OwnershipConfirmer> confirmer_;          // Of `term_`. May be nullptr.
+  std::shared_ptr<ReplicationWindow> replication_window_;  // Likewise.
   Combiner<QueuedCommit> combiner_;
   Mutex staged_commit_mutex_;  // Held from a staged transaction's last flush until it is applied.
 

@@ -149,6 +149,9 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
     TDB_TRY(store_aborts());  // The fragments have fixed the commit's databases.
   }
 
+  const auto reservation =
+      shared_.pipeline.reserve_replication(staged != nullptr ? 0 : request.byte_count);
+
   TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
   const absl::Cleanup unregister = [this] { unregister_transaction(); };
   const ReplayValidator::Evidence evidence =

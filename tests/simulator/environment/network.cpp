@@ -8,6 +8,11 @@ namespace tenantdb::simulator {
 namespace {
 
 constexpr std::size_t kWindowBytes = std::size_t{256} << 10;
+// TCP keeps most of a busy connection's window in its socket, and only this much in the link's
+// queue. A connection with few unread bytes, such as that of the heartbeats, waits only for the
+// latter.
+constexpr Duration kMaxQueueDelay = 10ms;
+constexpr std::size_t kSparseConnectionBytes = std::size_t{4} << 10;
 
 std::string get_host(const std::string& address) {
   return address.substr(0, address.find(':'));
@@ -25,7 +30,6 @@ struct Endpoint {
   std::string host;
   std::deque<Segment> incoming;
   std::size_t incoming_bytes = 0;
-  TimePoint link_free_time{};  // Until then, earlier segments occupy the link to this endpoint.
   bool is_closed = false;
   bool is_read_interrupted = false;
 };
@@ -146,10 +150,15 @@ class SimulatedStream final : public net::Stream {
   }
 
   void send_segment(std::string_view bytes) {
-    remote_.link_free_time = std::max(remote_.link_free_time, scheduler_.now()) +
-                             Duration(1s) * bytes.size() / fabric_.options_.bytes_per_second;
+    const TimePoint now = scheduler_.now();
+    const Duration send_time = Duration(1s) * bytes.size() / fabric_.options_.bytes_per_second;
+    TimePoint& link_free_time = fabric_.link_free_times_[local_.host];
+    link_free_time = std::max(link_free_time, now) + send_time;
+    const TimePoint departure = remote_.incoming_bytes + bytes.size() <= kSparseConnectionBytes
+                                    ? std::min(link_free_time, now + kMaxQueueDelay + send_time)
+                                    : link_free_time;
     remote_.incoming.push_back(
-        {remote_.link_free_time + fabric_.draw_latency() + fabric_.send_delays_[local_.host],
+        {departure + fabric_.draw_latency() + fabric_.send_delays_[local_.host],
          std::string(bytes)});
     remote_.incoming_bytes += bytes.size();
     connection_->changed.notify_all();

@@ -20,11 +20,12 @@ struct ListenQueue;
 struct NetworkOptions {
   Duration min_latency = 20us;
   Duration max_latency = 500us;
-  std::uint64_t bytes_per_second = 100'000'000;  // Of each connection, in each direction.
+  std::uint64_t bytes_per_second = 100'000'000;  // For all that one host sends.
 };
 
-// TCP between named hosts. Each connection delivers in order; connections overtake each other. A
-// blocked link holds data back until it is unblocked, as retransmission does.
+// TCP between named hosts. Each connection delivers in order; connections overtake each other. All
+// that a host sends shares one link. A blocked link holds data back until it is unblocked, as
+// retransmission does.
 class Fabric {
  public:
   Fabric(Scheduler& scheduler, const NetworkOptions& options);
@@ -41,6 +42,9 @@ class Fabric {
   void unblock_all_links();
   // Adds `delay` to all data that `host` sends from now on.
   void set_send_delay(const std::string& host, Duration delay) { send_delays_[host] = delay; }
+  void set_link_rate(std::uint64_t bytes_per_second) {
+    options_.bytes_per_second = bytes_per_second;
+  }
   void reset_random_connection();
   // Both ends fail at once, and all data in flight is lost.
   void reset_connections(const std::string& host, const std::string& other_host);
@@ -61,11 +65,13 @@ class Fabric {
   void notify_link_change();
 
   Scheduler& scheduler_;
-  const NetworkOptions options_;
+  NetworkOptions options_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::pair<std::string, std::string>> blocked_connects_;
   std::set<std::string> silent_hosts_;
   std::map<std::string, Duration> send_delays_;
+  // By host. Until then, earlier segments occupy its link.
+  std::map<std::string, TimePoint> link_free_times_;
   std::map<std::string, std::shared_ptr<ListenQueue>> listeners_;  // By address.
   std::vector<std::weak_ptr<Connection>> connections_;
   Signal link_changed_;

@@ -43,6 +43,21 @@ TEST(MoveStepTest, FailsIfEveryFeedEndsAfterItHasPassedAProbe) {
   EXPECT_THAT(move.get_failure().value_or(""), testing::HasSubstr("has lost its feed"));
 }
 
+TEST(MoveStepTest, YieldsToWaitingCommitsForHalfTheStallTimeout) {
+  const ClusterOptions options;
+  const ReplicaView view{
+      .feed = {.phase = FeedPhase::kFollowing, .are_links_congested = true, .probe_latency = 1ms},
+      .following_feed = FeedId{1}};
+  for (const bool is_published : {false, true}) {
+    TimePoint now;
+    Move move(options, {.move = MoveRequest{MoveId{1}, "s1"}}, now);
+    while (move.choose_step(now += 100ms, view, is_published) != Move::Step::kCutOver) {
+      ASSERT_FALSE(move.get_failure());
+    }
+    EXPECT_EQ(now - TimePoint() >= options.move_stall_timeout / 2, !is_published);
+  }
+}
+
 TEST(MoveStepTest, FailsIfTheDestinationNeverCatchesUp) {
   const ClusterOptions options;
   Move move(options, {.move = MoveRequest{MoveId{1}, "s1"}}, {});

@@ -1,0 +1,201 @@
+#include <gtest/gtest.h>
+
+#include "simulator/role_check.h"
+#include "simulator/tests/scripted_cluster.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+constexpr std::uint64_t kLinkBytesPerSecond = 4'000'000;
+
+Scenario make_scenario(std::size_t server_count = 3, int copy_count = 2) {
+  Scenario scenario = make_scripted_scenario(server_count, copy_count);
+  scenario.network.bytes_per_second = kLinkBytesPerSecond;
+  return scenario;
+}
+
+// Connections that each insert again as soon as their last insert has ended.
+class Connections {
+ public:
+  Connections(ScriptedCluster& cluster, std::string account, int count, std::size_t value_bytes)
+      : cluster_(cluster), account_(std::move(account)), tasks_(cluster.root) {
+    for (int index = 0; index < count; ++index) {
+      tasks_.spawn("connection", [this, value_bytes] {
+        while (!is_stopped_) {
+          const std::string key = cluster_.generate_bytes(8);
+          const TimePoint start_time = cluster_.root.now();
+          if (cluster_.insert_key(account_, key, value_bytes).ok()) {
+            keys.push_back(key);
+          } else {
+            ++error_count;
+          }
+          max_latency = std::max(max_latency, cluster_.root.now() - start_time);
+        }
+      });
+    }
+  }
+  ~Connections() { stop(); }
+
+  void stop() {
+    is_stopped_ = true;
+    tasks_.join();
+  }
+
+  std::vector<std::string> keys;  // The acknowledged ones.
+  int error_count = 0;
+  Duration max_latency{};
+
+ private:
+  ScriptedCluster& cluster_;
+  const std::string account_;
+  bool is_stopped_ = false;
+  TaskGroup tasks_;
+};
+
+// Creates accounts on s0 whose standbys are all on s1. Requires: three servers.
+std::vector<std::string> create_accounts(ScriptedCluster& cluster, int count,
+                                         std::size_t byte_count = 0) {
+  std::vector<std::string> names;
+  for (int index = 0; std::ssize(names) < count; ++index) {
+    const std::string name = fmt::format("shop{}", index);
+    cluster.create_account(name, "s0");
+    if (cluster.get_record(name).standbys.at(0).server == "s1") {
+      names.push_back(name);
+      if (byte_count > 0) {
+        cluster.insert_key(name, "contents", byte_count).value();
+      }
+    }
+  }
+  cluster.root.sleep_for(2s);
+  return names;
+}
+
+TEST(OverloadTest, BurstKeepsTheStandbysAndFillsTheLink) {
+  for (const int copy_count : {2, 3}) {
+    for (const std::size_t value_bytes : {4'000, 200'000}) {
+      ScriptedCluster::run(make_scenario(3, copy_count), [&](ScriptedCluster& cluster) {
+        cluster.create_account("shop", "s0");
+        ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
+        const RoleCheck role_check;
+        Connections writers(cluster, "shop", static_cast<int>(6'000'000 / value_bytes),
+                            value_bytes);
+        cluster.root.sleep_for(4s);
+        EXPECT_GT(writers.keys.size() * value_bytes * (copy_count - 1), 3 * kLinkBytesPerSecond);
+        writers.stop();
+        EXPECT_EQ(role_check.describe_changes(), "");
+        EXPECT_EQ(writers.error_count, 0);
+      });
+    }
+  }
+}
+
+TEST(OverloadTest, OwnerThatDiesAtThePeakLosesNothing) {
+  ScriptedCluster::run(make_scenario(), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Connections writers(cluster, "shop", 60, 200'000);
+    cluster.root.sleep_for(4s);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    writers.stop();
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.insert_key("shop", "last").ok(); }));
+    EXPECT_EQ(cluster.count_missing_keys("shop", writers.keys), 0);
+  });
+}
+
+TEST(OverloadTest, AccountsShareTheLinkAndSmallCommitsPass) {
+  ScriptedCluster::run(make_scenario(), [](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts(cluster, 3);
+    const Connections heavy(cluster, names[0], 100, 100'000);
+    cluster.root.sleep_for(1s);
+    const std::size_t initial_count = heavy.keys.size();
+    const Connections light(cluster, names[1], 10, 100'000);
+    const Connections neighbour(cluster, names[2], 1, 100);
+    const Connections own_small(cluster, names[0], 1, 100);
+    cluster.root.sleep_for(4s);
+    EXPECT_GT(3 * light.keys.size(), 2 * (heavy.keys.size() - initial_count));
+    EXPECT_LT(neighbour.max_latency, 400ms);
+    EXPECT_LT(own_small.max_latency, 400ms);
+  });
+}
+
+TEST(OverloadTest, CommitThatTakesLongerThanTheFeedTimeoutKeepsTheStandby) {
+  Scenario scenario = make_scenario();
+  scenario.network.bytes_per_second = 2'500'000;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const RoleCheck role_check;
+    EXPECT_TRUE(cluster.insert_key("shop", "in memory", 3'800'000).ok());
+    EXPECT_TRUE(cluster.insert_key("shop", "staged", 8'000'000).ok());
+    EXPECT_EQ(role_check.describe_changes(), "");
+  });
+}
+
+TEST(OverloadTest, MovesOnAFullLinkChangeNoRoleAndComplete) {
+  ScriptedCluster::run(make_scenario(), [](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts(cluster, 8, 1'100'000);
+    const RoleCheck role_check;
+    std::deque<Connections> writers;
+    for (const std::string& name : names) {
+      writers.emplace_back(cluster, name, 8, 100'000);
+    }
+    const auto count_commits = [&] {
+      std::size_t count = 0;
+      for (const Connections& connections : writers) {
+        count += connections.keys.size();
+      }
+      return count;
+    };
+    cluster.root.sleep_for(1s);
+    for (const std::string& name : names) {
+      ASSERT_TRUE(cluster.start_move(name, "s2").ok());
+    }
+    const std::size_t initial_count = count_commits();
+    cluster.root.sleep_for(4s);
+    EXPECT_GT((count_commits() - initial_count) * 100'000, 2 * kLinkBytesPerSecond);
+    writers.clear();
+    for (const std::string& name : names) {
+      const auto status = cluster.call_node("s0", [&](cluster::Node& node, TimePoint deadline) {
+        return node.wait_for_move(name, deadline);
+      });
+      EXPECT_EQ(status->phase, cluster::MovePhase::kCompleted) << status->detail;
+      EXPECT_LT(status->write_pause, 2s);
+    }
+    EXPECT_EQ(role_check.describe_changes(), "");
+  });
+}
+
+TEST(OverloadTest, StandbyWithAHungDiskIsRemovedForAllWaitingAccountsAtOnce) {
+  ScriptedCluster::run(make_scenario(), [](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts(cluster, 16);
+    cluster.get_machine("s1").get_disk().set_sync_time_factor(20'000);
+    std::deque<Connections> writers;
+    for (const std::string& name : names) {
+      writers.emplace_back(cluster, name, 1, 200'000);
+    }
+    const auto has_lost_standby = [&](const std::string& name) {
+      const cluster::AccountRecord record = cluster.get_record(name);
+      return record.standbys.empty() || record.standbys[0].server != "s1";
+    };
+    EXPECT_TRUE(
+        cluster.wait_until([&] { return std::ranges::all_of(names, has_lost_standby); }, 2s));
+    cluster.get_machine("s1").get_disk().set_sync_time_factor(1);
+  });
+}
+
+TEST(OverloadTest, WitnessReceivesABacklogOfSeveralSeconds) {
+  Scenario scenario = make_scenario();
+  scenario.cluster.rebuild_delay = 60s;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    const std::string name = create_accounts(cluster, 1).front();
+    Connections writers(cluster, name, 60, 200'000);
+    cluster.root.sleep_for(500ms);
+    cluster.get_machine("s1").kill(std::nullopt);
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_record(name).witness.has_value(); }));
+    const cluster::AccountRecord record = cluster.get_record(name);
+    EXPECT_FALSE(cluster.wait_until([&] { return cluster.get_record(name) != record; }, 4s));
+    writers.stop();
+    EXPECT_EQ(writers.error_count, 0);
+  });
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator
