@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/prefetch.h"
 #include "base/resources/process_memory.h"
+#include "base/stack_limit.h"
 #include "base/sync.h"
 
 // Sanitizers must be told of stack switches. These symbols are null unless one is linked.
@@ -34,6 +35,7 @@ namespace {
 
 namespace fcontext = boost::context::detail;
 
+constexpr std::size_t kTotalStackBytes = kFiberStackBytes + kStackReserveBytes;
 // For libraries, the heap, threads, and the fibers that admitted work starts.
 constexpr std::size_t kReservedMappingCount = 12'000;
 
@@ -50,7 +52,7 @@ class StackPool {
       unused_count_ = std::min(unused_count_, stacks_.size());
       return stack;
     }
-    void* mapping = mmap(nullptr, kGuardBytes + kFiberStackBytes, PROT_READ | PROT_WRITE,
+    void* mapping = mmap(nullptr, kGuardBytes + kTotalStackBytes, PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
     TDB_CHECK(mapping != MAP_FAILED && mprotect(mapping, kGuardBytes, PROT_NONE) == 0,
               "cannot map a fiber stack (see vm.max_map_count): {}", std::strerror(errno));
@@ -59,7 +61,7 @@ class StackPool {
 
   void release_stack(char* stack) {
     if (__asan_unpoison_memory_region != nullptr) {
-      __asan_unpoison_memory_region(stack, kFiberStackBytes);
+      __asan_unpoison_memory_region(stack, kTotalStackBytes);
     }
     const std::lock_guard guard(lock_);
     stacks_.push_back(stack);
@@ -72,7 +74,7 @@ class StackPool {
     unused_count_ = stacks_.size();
     lock.unlock();
     for (char* stack : unused) {
-      munmap(stack - kGuardBytes, kGuardBytes + kFiberStackBytes);
+      munmap(stack - kGuardBytes, kGuardBytes + kTotalStackBytes);
     }
   }
 
@@ -150,8 +152,8 @@ Fiber::Fiber(TaskFunction function) : context_(new Context{std::move(function)})
   ++live_fiber_count;
   Endpoint& fiber = context_->fiber;
   fiber.stack_bottom = context_->stack;
-  fiber.stack_bytes = kFiberStackBytes;
-  fiber.registers = fcontext::make_fcontext(context_->stack + kFiberStackBytes, kFiberStackBytes,
+  fiber.stack_bytes = kTotalStackBytes;
+  fiber.registers = fcontext::make_fcontext(context_->stack + kTotalStackBytes, kTotalStackBytes,
                                             Context::run_function);
   if (__tsan_create_fiber != nullptr) {
     fiber.thread_sanitizer_state = __tsan_create_fiber(0);
@@ -180,7 +182,10 @@ double Fiber::get_capacity_usage() {
 bool Fiber::resume() {
   auto& thread_exceptions = *reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals());
   std::swap(thread_exceptions, context_->exceptions);
+  const std::uintptr_t thread_stack_limit =
+      exchange_stack_limit(reinterpret_cast<std::uintptr_t>(context_->stack) + kStackReserveBytes);
   switch_stack(context_->scheduler, context_->fiber, context_.get(), /*is_final=*/false);
+  exchange_stack_limit(thread_stack_limit);
   std::swap(thread_exceptions, context_->exceptions);
   return !context_->has_returned;
 }

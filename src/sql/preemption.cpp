@@ -15,6 +15,13 @@ void pass_preemption_point(std::size_t input_bytes) {
   }
 }
 
+void pass_preemption_point_if_due() {
+  if (SessionMeter* meter = SessionMeter::get_current(); meter && meter->is_preemption_point_due())
+      [[unlikely]] {
+    pass_preemption_point();
+  }
+}
+
 void InterruptPoller::check_interrupt() {
   pass_preemption_point();
   if (const SessionMeter* meter = SessionMeter::get_current(); meter && meter->is_interrupted()) {

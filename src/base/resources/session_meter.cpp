@@ -71,6 +71,7 @@ void SessionMeter::begin_request() {
   state_.store(State::kRunning, std::memory_order_release);
   request_cpu_time_ = -unreported_.cpu_time;
   preemption_point_count_ = 0;
+  record_preemption_point();
   start_timer(read_clock());
 }
 
@@ -115,6 +116,7 @@ Result<void> SessionMeter::admit_work(std::size_t input_bytes) {
     yield_if_due();
     TDB_TRY(check_memory_limits(byte_count));
     if (!must_wait_for_memory(byte_count)) {
+      record_preemption_point();
       return {};
     }
     awaited_bytes_ = byte_count;
@@ -122,6 +124,11 @@ Result<void> SessionMeter::admit_work(std::size_t input_bytes) {
     get_current_task().park(read_clock() + kMemoryPollInterval);
     awaited_bytes_ = 0;
   }
+}
+
+void SessionMeter::record_preemption_point() {
+  ticks_ = {};
+  admitted_bytes_ = charge_->get_bytes();
 }
 
 void SessionMeter::defer_statement() {

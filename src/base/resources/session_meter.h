@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/resources/account_usage.h"
 #include "base/resources/allocation_sampler.h"
@@ -93,6 +94,12 @@ class SessionMeter {
   // memory. Fails with kResourceExhausted, but only while limits are set.
   // Requires: no std::mutex or SpinLock is held.
   Result<void> admit_work(std::size_t input_bytes = 0);
+  // Whether the tick has advanced, or the session has grown by kLargeInputBytes, since the request
+  // began or last called admit_work().
+  bool is_preemption_point_due() {
+    return ticks_.has_advanced() ||
+           std::cmp_greater_equal(charge_->get_bytes() - admitted_bytes_, kLargeInputBytes);
+  }
   // As admit_work(), for the storage layers. Its errors start with kOutOfMemoryPrefix.
   Result<void> admit_copy(std::size_t byte_count);
   // Charges `byte_count` until end_reservation(), unless admit_work() would wait for that memory or
@@ -152,6 +159,7 @@ class SessionMeter {
 
   void begin_request();
   void end_request();
+  void record_preemption_point();
   void renew_slot();
   static void defer_statement();
   void restart_timer();
@@ -178,6 +186,8 @@ class SessionMeter {
   std::string_view statement_;
   Duration request_cpu_time_{};  // Excludes `unreported_`.
   std::uint32_t preemption_point_count_ = 0;
+  TickObserver ticks_;
+  std::int64_t admitted_bytes_ = 0;  // The charge at the last preemption point.
   bool is_on_worker_ = false;
   std::optional<TimePoint> slot_deadline_;  // Set while it has a slot.
 };

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/coding.h"
+#include "base/resources/session_meter.h"
 #include "mysql/confirmation_need.h"
 #include "mysql/split_messages.h"
 
@@ -16,6 +17,15 @@ constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kMaxKnownSequenceAge = 2s;
 constexpr Duration kPathRecoveryTimeout = 600ms;
 constexpr std::size_t kMaxDeferredBytes = 4 << 10;
+
+// Waits for the memory to buffer or copy a reply. Returns false if the session is evicted instead.
+bool try_admit_bytes(std::size_t byte_count) {
+  if (byte_count <= kMaxUnsplitMessageBytes) [[likely]] {
+    return true;
+  }
+  SessionMeter* const meter = SessionMeter::get_current();
+  return meter == nullptr || meter->admit_request(byte_count).ok();
+}
 
 }  // namespace
 
@@ -245,6 +255,9 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
   for (bool has_sent_rows = false;; has_sent_rows = true) {
     auto message = receive_message();
     if (const std::size_t byte_count = message ? get_announced_bytes(*message) : 0) [[unlikely]] {
+      if (!try_admit_bytes(byte_count)) {
+        return {.completion = Completion::kClosed};
+      }
       message = receive_message_parts(byte_count, receive_message);
     }
     auto reply = message ? decode_reply(reply_message_ = std::move(*message)) : message.error();
@@ -266,6 +279,11 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
     if (reply_.ticket) [[unlikely]] {
       ticket_ = context_.confirmer.import_ticket(*reply_.ticket);
       account_.set_ticket(ticket_);
+    }
+    // The packets are copied here, and the settings in update_state().
+    if (!try_admit_bytes(reply_.packets.size() + (reply_.settings ? reply_.settings->size() : 0)))
+        [[unlikely]] {
+      return {.completion = Completion::kClosed};
     }
     channel.get_writer().append_packets(reply_.packets, reply_.next_sequence_id);
     channel.set_requested_timeout(reply_.write_timeout);

@@ -2,6 +2,7 @@
 
 #include "sql/binder/binders.h"
 #include "sql/planner/analyzer.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -20,6 +21,7 @@ const ast::Expression* find_binary_constant(const ast::Expression& expression) {
 
 void SelectBinder::add_collated_equalities(const ast::Expression& condition, Scope& scope,
                                            JoinNest& nest) {
+  check_stack();
   const auto* call = condition.try_as<ast::Call>();
   if (call == nullptr) return;
   if (call->name == "and") {

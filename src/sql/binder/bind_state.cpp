@@ -1,5 +1,7 @@
 #include "sql/binder/bind_state.h"
 
+#include "sql/stack_check.h"
+
 namespace tenantdb::sql {
 namespace {
 
@@ -66,6 +68,7 @@ void BindState::count_nodes(std::size_t count) {
 
 ScopedValue<std::size_t> BindState::descend(std::size_t weight) {
   poller.poll_tick();
+  check_stack();
   if (depth + weight > kMaxDepth) {
     throw_error(ErrorNumber::kNestingTooDeep, "The statement and its views nest too deeply");
   }

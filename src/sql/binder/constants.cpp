@@ -1,5 +1,6 @@
 #include "sql/binder/binders.h"
 #include "sql/expression/call.h"
+#include "sql/stack_check.h"
 #include "sql/types/ascii.h"
 
 // Literals, parameters, variables and the types of casts.
@@ -45,6 +46,7 @@ class UserVariableAssignmentNode final : public Expression {
         name_(name) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const Expression& operand = *arguments().front();
     const Value value = operand.evaluate(context);
     get_host(context).set_user_variable(name_, value, assigned_type_);

@@ -5,6 +5,7 @@
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
+#include "sql/stack_check.h"
 
 // Views, common table expressions and subqueries in FROM.
 namespace tenantdb::sql {
@@ -72,6 +73,7 @@ ResultColumn describe_derived_column(const ResultColumn& inner, std::string_view
 bool reads_table(const ast::Query& query, std::string_view name);
 
 bool reads_table(const ast::TableReference& table, std::string_view name) {
+  check_stack();
   if (const auto* named = table.try_as<ast::NamedTable>()) {
     return named->name.database.empty() && are_names_equal(named->name.name, name);
   }
@@ -83,6 +85,7 @@ bool reads_table(const ast::TableReference& table, std::string_view name) {
 
 // Whether a FROM clause of `query` or of its derived tables has the unqualified `name`.
 bool reads_table(const ast::Query& query, std::string_view name) {
+  check_stack();
   if (const auto* select = query.try_as<ast::Select>()) {
     return select->from != nullptr && reads_table(*select->from, name);
   }
@@ -100,6 +103,7 @@ struct RecursiveOperands {
   bool is_distinct = false;
 
   void add_query(const ast::Query& query, std::string_view table_name) {
+    check_stack();
     const auto* operation = query.try_as<ast::SetOperation>();
     if (operation == nullptr || operation->type != ast::SetOperation::Type::kUnion ||
         query.has_clauses()) {
@@ -265,6 +269,7 @@ NamedTable& DerivedTableBinder::bind_common_table_query(const CommonTables& clau
 
 QueryPtr DerivedTableBinder::bind_union_all(std::span<const ast::Query* const> operands,
                                             Scope* outer, std::string_view role) {
+  check_stack();
   if (operands.size() == 1) return binders_.queries.bind_query(*operands.front(), outer, role);
   QueryPtr left = bind_union_all(operands.first(operands.size() / 2), outer, role);
   return binders_.queries.make_set_operation(

@@ -7,6 +7,7 @@
 #include "sql/binder/binders.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
+#include "sql/stack_check.h"
 #include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
@@ -28,6 +29,7 @@ bool may_depend_on_session(const ast::Expression& node) {
 
 // Temporal conversions depend on the time zone, on sql_mode and on the current date.
 bool has_temporal_node(const ExpressionPtr& node) {
+  check_stack();
   return node->type().is_temporal() || std::ranges::any_of(node->arguments(), has_temporal_node);
 }
 
@@ -37,6 +39,7 @@ bool calls_json_function(const ast::Expression& node) {
 }
 
 bool has_non_utf8mb4_input(const ExpressionPtr& node) {
+  check_stack();
   return node->arguments().empty()
              ? node->kind() == ExpressionKind::kColumn && node->type().has_collation() &&
                    node->type().get_charset() != Charset::kUtf8mb4

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binders.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 }
 
 std::size_t count_tree_nodes(const Expression& expression) {
+  check_stack();
   std::size_t count = 1;
   for (const ExpressionPtr& argument : expression.arguments()) count += count_tree_nodes(*argument);
   return count;

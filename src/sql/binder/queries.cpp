@@ -5,6 +5,7 @@
 #include "sql/expression/call.h"
 #include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
+#include "sql/stack_check.h"
 #include "sql/types/ascii.h"
 #include "sql/types/numeric.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr std::size_t kMaxCommonTableCount = 64;
 
 void collect_operands(Query& query, std::vector<Query*>& operands) {
+  check_stack();
   if (query.kind != Query::Kind::kSetOperation) {
     operands.push_back(&query);
     return;
@@ -25,6 +27,7 @@ void collect_operands(Query& query, std::vector<Query*>& operands) {
 
 // For an operand of a distinct UNION, which removes the duplicates of the unions within it too.
 void keep_union_duplicates(Query& query) {
+  check_stack();
   if (query.kind != Query::Kind::kSetOperation) return;
   auto& operation = static_cast<SetOperation&>(query);
   if (operation.type != ast::SetOperation::Type::kUnion) return;
@@ -172,6 +175,7 @@ void QueryBinder::unify_set_operation(Query& root) {
 }
 
 void QueryBinder::convert_columns(Query& query, const std::vector<ResultColumn>& columns) {
+  check_stack();
   const auto convert = [&](ExpressionList& outputs) {
     for (std::size_t column = 0; column < columns.size(); ++column) {
       outputs[column] = factory_.make_result(

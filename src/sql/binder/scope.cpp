@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "sql/functions/aggregate.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -82,6 +83,7 @@ std::string format_column_name(const ast::Column& column) {
 }
 
 bool contains_node(const ast::Expression& expression, bool (*predicate)(const ast::Expression&)) {
+  check_stack();
   const ast::Expression* single = nullptr;
   return predicate(expression) ||
          std::ranges::any_of(get_operands(expression, single), [&](const ast::Expression* operand) {
@@ -118,6 +120,7 @@ bool is_stored_call(const ast::Call& call) {
 }
 
 bool is_same_syntax(const ast::Expression& left, const ast::Expression& right) {
+  check_stack();
   if (left.kind != right.kind) return false;
   if (const auto* column = left.try_as<ast::Column>()) {
     const auto& other = right.as<ast::Column>();

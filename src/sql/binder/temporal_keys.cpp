@@ -7,6 +7,7 @@
 #include "sql/binder/binders.h"
 #include "sql/expression/call.h"
 #include "sql/planner/analyzer.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -22,6 +23,7 @@ bool is_constant(const ast::Expression* expression) {
 // constants, or a column's IS NULL.
 bool collect_equalities(const ast::Expression& condition,
                         std::vector<const ast::Call*>& equalities) {
+  check_stack();
   const auto* call = condition.try_as<ast::Call>();
   if (call == nullptr) return false;
   if (call->name == "or") {
@@ -51,6 +53,7 @@ ExpressionPtr discard_invalid_key(const ExpressionPtr& text, const ExpressionTyp
 }  // namespace
 
 void WriteBinder::exclude_invalid_temporal_keys(const ast::Expression& condition, Scope& scope) {
+  check_stack();
   if (const auto* call = condition.try_as<ast::Call>(); call != nullptr && call->name == "and") {
     for (const ast::Expression* conjunct : call->arguments)
       exclude_invalid_temporal_keys(*conjunct, scope);

@@ -24,7 +24,10 @@ void scan_prefix(txn::Transaction& transaction, DatabaseId database, std::string
   const std::string end = txn::get_prefix_end(prefix);
   const auto cursor = transaction.open_cursor(get_catalog_space(database), {prefix, end},
                                               txn::Direction::kForward, options);
-  while (get_or_throw(cursor->next())) visit(*cursor);
+  while (get_or_throw(cursor->next())) {
+    poll_input(cursor->key().size() + cursor->value().size());
+    visit(*cursor);
+  }
 }
 
 }  // namespace
@@ -199,10 +202,15 @@ ProgramDefinitionPtr CatalogStore::find_program(DatabaseId database, ProgramKind
 std::vector<ProgramDefinitionPtr> CatalogStore::list_programs(DatabaseId database,
                                                               ProgramKind kind) {
   std::vector<ProgramDefinitionPtr> programs;
-  scan_prefix(
-      transaction_, database, make_program_prefix(kind), read_options_,
-      [&](const txn::Cursor& cursor) { programs.push_back(decode_program(cursor.value())); });
+  visit_programs(database, kind,
+                 [&](const ProgramDefinitionPtr& program) { programs.push_back(program); });
   return programs;
+}
+
+void CatalogStore::visit_programs(DatabaseId database, ProgramKind kind,
+                                  absl::FunctionRef<void(const ProgramDefinitionPtr&)> visit) {
+  scan_prefix(transaction_, database, make_program_prefix(kind), read_options_,
+              [&](const txn::Cursor& cursor) { visit(decode_program(cursor.value())); });
 }
 
 void CatalogStore::put_program(DatabaseId database, const ProgramDefinition& program) {

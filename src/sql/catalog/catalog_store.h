@@ -62,6 +62,9 @@ class CatalogStore {
   ProgramDefinitionPtr find_program(DatabaseId database, ProgramKind kind,
                                     std::string_view name);  // Null if absent.
   std::vector<ProgramDefinitionPtr> list_programs(DatabaseId database, ProgramKind kind);
+  // Holds one definition at a time.
+  void visit_programs(DatabaseId database, ProgramKind kind,
+                      absl::FunctionRef<void(const ProgramDefinitionPtr&)> visit);
   void put_program(DatabaseId database, const ProgramDefinition& program);
   void erase_program(DatabaseId database, ProgramKind kind, std::string_view name);
   // Records which table has each of these triggers, as put_table() does.

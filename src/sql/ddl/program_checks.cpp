@@ -40,6 +40,19 @@ void validate_assignment(const ast::VariableAssignment& assignment, bool is_nest
 
 }  // namespace
 
+Type VariableTypeFactory::make_type(const ast::VariableDeclaration& variable) {
+  poller_.poll_tick();
+  const std::string_view* const key = variable.type.members.data();
+  if (const auto entry = member_types_.find(key); entry != member_types_.end()) {
+    return entry->second;
+  }
+  Type type = make_declared_type(variable.type, default_collation_, variable.name);
+  if (!variable.type.members.empty()) {
+    member_types_.emplace(key, type);
+  }
+  return type;
+}
+
 void throw_autocommit_in_function() {
   throw_error(ErrorNumber::kAutocommitInFunction,
               "Not allowed to set autocommit from a stored function or trigger");
@@ -61,11 +74,12 @@ void validate_program(const ProgramDefinition& definition, const TableDefinition
   }
   Arena arena;
   const ast::Program& program = parse_definition(definition, arena);
+  VariableTypeFactory types(*definition.database_collation);
   for (const ast::VariableDeclaration& variable : program.variables) {
     if (variable.role == Role::kNewColumn || variable.role == Role::kOldColumn) {
       validate_row_variable(definition, *table, variable);
     } else if (variable.anchor == nullptr) {
-      make_declared_type(variable.type, *definition.database_collation, variable.name);
+      types.make_type(variable);
     }
   }
   const bool is_nested =

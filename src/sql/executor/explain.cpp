@@ -10,6 +10,7 @@
 #include "sql/executor/block_runner.h"
 #include "sql/executor/grouping.h"
 #include "sql/planner/access_paths.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -117,6 +118,7 @@ std::string format_key_length(const Source& source, const IndexOption& index,
 
 // Whether a leaf of `predicate` restricts `column`, with `is_equality` to one value.
 bool has_leaf_on_column(const Predicate& predicate, std::uint32_t column, bool is_equality) {
+  check_stack();
   if (predicate.is_leaf()) {
     return predicate.column == column && (!is_equality || predicate.is_equality() ||
                                           predicate.kind == Predicate::Kind::kInSubquery);

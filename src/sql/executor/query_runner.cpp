@@ -2,6 +2,7 @@
 
 #include "sql/executor/block_runner.h"
 #include "sql/executor/distinct_filter.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -120,6 +121,7 @@ bool run_recursive(const RecursiveQuery& query, Execution& execution, RowConsume
 }  // namespace
 
 bool run_query(const Query& query, Execution& execution, RowConsumer consume) {
+  check_stack();
   execution.poll();
   switch (query.kind) {
     case Query::Kind::kSetOperation: {

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "sql/planner/predicates.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
 
 // Whether `condition` only compares text, so that a further evaluation raises no warning.
 bool compares_text(const Expression& condition) {
+  check_stack();
   const ExpressionKind kind = condition.kind();
   const auto is_text = [](const ExpressionPtr& operand) {
     return operand->type().is_string() && (get_slot(*operand) || operand->is_statement_constant());

@@ -6,6 +6,7 @@
 
 #include "sql/expression/function_tables.h"
 #include "sql/functions/temporal_arguments.h"
+#include "sql/stack_check.h"
 #include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
@@ -18,6 +19,7 @@ class IntegerExpression final : public Expression {
       : Expression(ExpressionKind::kOther, std::move(type), std::move(operands)), symbol_(symbol) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const Value left = arguments()[0]->evaluate(context);
     const Value right = arguments()[1]->evaluate(context);
     if (left.is_null() || right.is_null()) return {};
@@ -74,6 +76,7 @@ class IntegerNegationExpression final : public Expression {
                    {operand}) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const Value value = arguments()[0]->evaluate(context);
     if (value.is_null()) return value;
     return check_integer(-to_integer(value, arguments()[0]->type(), context), false, "-");

@@ -5,6 +5,7 @@
 
 #include "sql/expression/expression_states.h"
 #include "sql/preemption.h"
+#include "sql/stack_check.h"
 #include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
@@ -25,6 +26,7 @@ class FunctionExpression final : public Expression {
             std::ranges::any_of(this->arguments(), &Expression::has_dynamic_type)) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     std::array<Value, 4> buffer;
     const std::size_t count = arguments().size();
     const std::span<Value> values = count <= buffer.size()
@@ -73,6 +75,7 @@ class CachedExpression final : public Expression {
       : Expression(ExpressionKind::kOther, operand->type(), {operand}) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     State& state = get_state<State>(*this, context);
     // A warning that was tolerated for an index lookup is an error once a row is tested.
     if (!state.value || (state.has_warned && context.are_warnings_errors)) {
@@ -98,6 +101,7 @@ ExpressionType finish_numeric_result(ExpressionType type) {
 }
 
 bool reads_derived_utf8mb4_literal(const ExpressionPtr& operand) {
+  check_stack();
   const ExpressionType& type = operand->type();
   return type.get_charset() == Charset::kUtf8mb4 && type.coercibility == Coercibility::kLiteral &&
          (operand->kind() == ExpressionKind::kColumn ||
@@ -106,6 +110,7 @@ bool reads_derived_utf8mb4_literal(const ExpressionPtr& operand) {
 }
 
 bool has_non_ascii_literal(const ExpressionPtr& operand) {
+  check_stack();
   if (!operand->type().is_string()) return false;
   if (const std::optional<Value> constant = operand->inspect_constant())
     return !constant->is_null() && !is_ascii(constant->as_string());
@@ -155,11 +160,13 @@ Decimal Arguments::get_decimal(std::size_t index) const {
 
 std::string_view Arguments::get_text(std::size_t index) const {
   const auto coerce = node.type().is_string() ? coerce_result_text : coerce_text;
+  poll_input(values[index].get_external_bytes().size());
   return coerce(*node.arguments()[index], get_original(index), get_original_type(index), charset,
                 context);
 }
 
 std::string_view Arguments::get_bytes(std::size_t index) const {
+  poll_input(values[index].get_external_bytes().size());
   return to_text(get_original(index), get_original_type(index), context);
 }
 

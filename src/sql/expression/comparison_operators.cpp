@@ -5,6 +5,7 @@
 #include "sql/expression/comparison_domain.h"
 #include "sql/expression/expression_states.h"
 #include "sql/expression/function_tables.h"
+#include "sql/stack_check.h"
 #include "sql/types/comparison.h"
 
 namespace tenantdb::sql {
@@ -53,6 +54,7 @@ class ComparisonExpression final : public Expression {
         collation_(collation) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const bool accepts_null = kind() == ExpressionKind::kNullSafeEqual;
     const Value left = arguments()[0]->evaluate(context);
     if (left.is_null() && !accepts_null) return {};
@@ -77,6 +79,7 @@ class BetweenExpression final : public Expression {
         collation_(collation) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const Value value = arguments()[0]->evaluate(context);
     if (value.is_null()) return {};
     const Value lower = arguments()[1]->evaluate(context);
@@ -105,6 +108,7 @@ class InExpression final : public Expression {
             })) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     if (uses_sorted_list_) return search_sorted_list(context);
     const EqualityMatcher::Match match = matcher_.find_match(arguments(), context);
     if (match.candidate_index) return Value::from_boolean(true);
@@ -148,6 +152,7 @@ class LikeExpression final : public Expression {
         empty_escape_(empty_escape) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const char32_t escape = get_escape(context);
     const Value text = arguments()[0]->evaluate(context);
     if (text.is_null()) return {};

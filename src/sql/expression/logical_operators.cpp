@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/expression/function_tables.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -25,6 +26,7 @@ class JunctionExpression final : public Expression {
       : Expression(kind, get_result_type(operands), operands) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const bool deciding_truth = kind() == ExpressionKind::kOr;
     Value result = Value::from_boolean(!deciding_truth);
     for (const ExpressionPtr& operand : arguments()) {
@@ -42,6 +44,7 @@ class NotExpression final : public Expression {
       : Expression(ExpressionKind::kNot, get_result_type(operands), operands) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const std::optional<bool> truth = evaluate_truth(*arguments()[0], context);
     return truth ? Value::from_boolean(!*truth) : Value();
   }
@@ -53,6 +56,7 @@ class NullTestExpression final : public Expression {
       : Expression(kind, get_boolean_result(), operands) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     return Value::from_boolean(arguments()[0]->evaluate(context).is_null() ==
                                (kind() == ExpressionKind::kIsNull));
   }

@@ -5,6 +5,7 @@
 
 #include "sql/expression/comparison_domain.h"
 #include "sql/expression/expression_states.h"
+#include "sql/stack_check.h"
 #include "sql/types/comparison.h"
 
 namespace tenantdb::sql {
@@ -50,6 +51,7 @@ RowInExpression::RowInExpression(const ExpressionList& operands,
       collations_(std::move(collations)) {}
 
 Value RowInExpression::evaluate(EvaluationContext& context) const {
+  check_stack_for_tree(get_depth());
   const std::span<Value> operand = context.arena->create_array<Value>(get_column_count());
   for (std::size_t column = 0; column < operand.size(); ++column) {
     operand[column] = arguments()[column]->evaluate(context);

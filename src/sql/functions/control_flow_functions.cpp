@@ -3,6 +3,7 @@
 #include "sql/expression/comparison_domain.h"
 #include "sql/expression/function_tables.h"
 #include "sql/functions/temporal_arguments.h"
+#include "sql/stack_check.h"
 #include "sql/types/comparison.h"
 
 namespace tenantdb::sql {
@@ -30,6 +31,7 @@ class CaseExpression final : public Expression {
         matcher_(std::move(matcher)) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     const std::optional<std::size_t> branch = find_branch(context);
     return (branch ? arguments()[selector_count_ + *branch] : arguments().back())
         ->evaluate(context);
@@ -60,6 +62,7 @@ class CoalesceExpression final : public Expression {
       : Expression(ExpressionKind::kOther, std::move(type), std::move(arguments)) {}
 
   Value evaluate(EvaluationContext& context) const override {
+    check_stack_for_tree(get_depth());
     for (const ExpressionPtr& argument : arguments()) {
       const Value value = argument->evaluate(context);
       if (!value.is_null()) return value;
@@ -303,6 +306,7 @@ ExpressionPtr ExpressionFactory::make_case(ExpressionPtr operand, ExpressionList
 }
 
 ExpressionPtr skip_incomplete_dates(const ExpressionPtr& operand) {
+  check_stack();
   const ExpressionType& type = operand->type();
   if (!type.is_temporal() || type.id == TypeId::kTime ||
       dynamic_cast<const CoalesceExpression*>(operand.get()) == nullptr) {

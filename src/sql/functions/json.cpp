@@ -260,6 +260,7 @@ JsonNode* parse_json(std::string_view text, Arena& arena) {
 }
 
 void append_json(std::string& output, const JsonNode& node, bool is_compact) {
+  poll_input(output.size());
   if (!node.is_container()) {
     output += node.text;
     return;
@@ -317,6 +318,7 @@ std::string unquote_json_string(std::string_view quoted) {
 
 void append_as_json(std::string& output, Value value, const ExpressionType& type,
                     const ConversionContext& context) {
+  poll_input(value.get_external_bytes().size());
   if (value.is_null()) {
     output += "null";
   } else if (type.traits.is_boolean) {

@@ -38,7 +38,7 @@ Value combine_parts(const Arguments& arguments) {
     if (!part || (part_kind != Kind::kAny && part->kind != part_kind) ||
         (result.kind == Kind::kPolygon && (part->points.size() < 2 || !part->is_closed())))
       return {};
-    is_line ? result.points.push_back(part->points[0]) : result.parts.push_back(std::move(*part));
+    is_line ? result.add_point(part->points[0]) : result.add_part(std::move(*part));
   }
   return make_spatial_value(arguments, result, 0);
 }

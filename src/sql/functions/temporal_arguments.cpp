@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/stack_check.h"
 #include "sql/types/ascii.h"
 #include "sql/types/numeric.h"
 
@@ -52,6 +53,7 @@ namespace {
 
 // Whether a string literal in the tree has the separator of a date or time between two digits.
 bool has_temporal_literal(const Expression& node) {
+  check_stack();
   const auto constant = node.type().is_string() ? node.inspect_constant() : std::nullopt;
   const std::string_view text = constant && !constant->is_null() ? constant->as_string() : "";
   for (std::size_t index = 1; index + 1 < text.size(); ++index) {
@@ -65,6 +67,7 @@ bool has_temporal_literal(const Expression& node) {
 }
 
 bool may_have_fraction(const Expression& operand) {
+  check_stack();
   const ExpressionType& type = operand.type();
   if (!type.is_string()) return type.scale != 0;
   if (const std::optional<Value> constant = operand.inspect_constant()) {

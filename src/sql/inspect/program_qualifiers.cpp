@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/parser/lexer.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -13,6 +14,7 @@ class QualifierSearch {
       : database_(database), dialect_(dialect) {}
 
   bool search_tokens(std::string_view text, bool is_string) {
+    check_stack();
     Lexer lexer(text, dialect_);
     Token previous;
     for (Token token = lexer.read_token();

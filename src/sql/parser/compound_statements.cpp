@@ -15,6 +15,7 @@ namespace {
 using ast::Operation;
 using SymbolKind = ProgramBuilder::SymbolKind;
 
+// Methods with large frames are not inlined, so that each level of nesting needs little stack.
 class CompoundParser {
  public:
   explicit CompoundParser(TokenStream& tokens) : tokens_(tokens), program_(*tokens.get_program()) {}
@@ -111,7 +112,7 @@ class CompoundParser {
     labels_.pop_back();
   }
 
-  void parse_jump() {
+  [[gnu::noinline]] void parse_jump() {
     const bool is_leave = tokens_.is_at("LEAVE");
     tokens_.advance();
     const std::string_view name = tokens_.read_identifier();
@@ -146,7 +147,7 @@ class CompoundParser {
     set_destinations(labels_.back().iterations, start);
   }
 
-  void parse_for_loop() {
+  [[gnu::noinline]] void parse_for_loop() {
     const char* const start = tokens_.get_position();
     const std::string_view name = tokens_.read_identifier();
     tokens_.expect("IN");
@@ -202,7 +203,7 @@ class CompoundParser {
   }
 
   // The conditions become one CASE expression, whose value is the index of the branch.
-  void parse_case() {
+  [[gnu::noinline]] void parse_case() {
     const char* const start = tokens_.get_position();
     const std::uint32_t selection = program_.add_instruction({Operation::kSwitch});
     auto& selector = tokens_.create<ast::Call>();
@@ -284,7 +285,7 @@ class CompoundParser {
     return section;
   }
 
-  void parse_variables() {
+  [[gnu::noinline]] void parse_variables() {
     const auto names =
         tokens_.read_list([](TokenStream& stream) { return stream.read_identifier(); });
     ast::VariableDeclaration declaration = parse_variable_type(tokens_);
@@ -299,7 +300,7 @@ class CompoundParser {
                               .targets = tokens_.copy_list(targets)});
   }
 
-  void parse_cursor() {
+  [[gnu::noinline]] void parse_cursor() {
     const std::string_view name = tokens_.read_identifier();
     tokens_.expect("CURSOR");
     ProgramBuilder::Symbol cursor{program_.get_program().cursor_count++};

@@ -3,6 +3,7 @@
 
 #include "sql/error.h"
 #include "sql/parser/tree_printer.h"
+#include "sql/stack_check.h"
 #include "sql/types/ascii.h"
 #include "sql/types/format.h"
 
@@ -85,6 +86,7 @@ std::string_view get_cast_keyword(const ast::DataType& type) {
 }  // namespace
 
 void TreePrinter::write_expression(const ast::Expression& expression, Precedence minimum) {
+  check_stack();
   const ResolvedNames* names = options_.resolved_names;
   if (names != nullptr && names->repeated_expressions.contains(&expression)) {
     return write_expression(*names->repeated_expressions.at(&expression), minimum);

@@ -7,6 +7,7 @@
 #include "sql/catalog/definitions.h"
 #include "sql/error.h"
 #include "sql/parser/tree_printer.h"
+#include "sql/stack_check.h"
 #include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
@@ -220,6 +221,7 @@ void TreePrinter::write_values(const ast::Values& values) {
 }
 
 void TreePrinter::write_query(const ast::Query& query, std::span<const std::string> column_names) {
+  check_stack();
   const std::size_t outer_name_count = common_tables_.size();
   if (!query.common_tables.empty()) {
     text_ += query.is_recursive ? "with recursive " : "with ";
@@ -323,6 +325,7 @@ void TreePrinter::write_join(const ast::Join& join) {
 }
 
 void TreePrinter::write_table(const ast::TableReference& table) {
+  check_stack();
   if (const auto* named = table.try_as<ast::NamedTable>()) {
     return write_named_table(*named);
   }

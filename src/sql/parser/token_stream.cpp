@@ -9,6 +9,7 @@
 #include "sql/error.h"
 #include "sql/parser/parser.h"
 #include "sql/preemption.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql::grammar {
 namespace {
@@ -224,6 +225,7 @@ TokenStream::Level::Level(TokenStream& tokens) : tokens_(tokens), outer_height_(
   if (tokens_.depth_ == kMaxNestingDepth) {
     throw_nesting_error();
   }
+  check_stack();
   ++tokens_.depth_;
   tokens_.height_ = 0;
 }

@@ -5,6 +5,7 @@
 
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -27,6 +28,7 @@ constexpr double kBytesPerScanCost = 250;
 constexpr double kLastResortFactor = 1e3;
 
 bool mentions_column(const Predicate& predicate, std::uint32_t column, Availability availability) {
+  check_stack();
   if (predicate.is_leaf()) return predicate.column == column && availability.includes(predicate);
   return std::ranges::any_of(predicate.children, [&](const Predicate& child) {
     return mentions_column(child, column, availability);
@@ -34,12 +36,14 @@ bool mentions_column(const Predicate& predicate, std::uint32_t column, Availabil
 }
 
 bool is_constant(const Predicate& predicate) {
+  check_stack();
   return predicate.is_constant && std::ranges::all_of(predicate.children, is_constant);
 }
 
 // The number of values that the predicate allows in `column`, unless it allows a range.
 std::optional<double> count_points(const Predicate& predicate, std::uint32_t column,
                                    Availability availability) {
+  check_stack();
   if (predicate.is_leaf()) {
     if (predicate.is_equality() && restricts_column(predicate, column, availability)) return 1;
     return std::nullopt;

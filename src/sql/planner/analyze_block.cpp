@@ -7,6 +7,7 @@
 #include "sql/planner/pushdown.h"
 #include "sql/planner/skip_scans.h"
 #include "sql/preemption.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -184,6 +185,7 @@ SourceSet find_distinct_sources(const QueryBlock& block, const SlotList& result_
 }  // namespace
 
 void analyze_block(QueryBlock& block, const ExpressionFactory& factory, Plan& plan) {
+  check_stack();
   pass_preemption_point();
   // Walks the pipeline backwards, to find what is still needed after each buffering operator.
   SlotUse use;

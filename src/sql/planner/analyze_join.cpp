@@ -6,6 +6,7 @@
 #include "sql/planner/implied_conditions.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -31,11 +32,13 @@ const FulltextSearch* find_required_match(const Expression& condition) {
 }
 
 void disable_zero_date_tests(const Expression& condition) {
+  check_stack();
   if (const auto* zero = dynamic_cast<const ZeroDateNode*>(&condition)) zero->set_null();
   for (const ExpressionPtr& argument : condition.arguments()) disable_zero_date_tests(*argument);
 }
 
 void disable_zero_date_tests(const Join& join, const JoinNest& nest) {
+  check_stack();
   for (const JoinCondition& condition : nest.conditions)
     disable_zero_date_tests(*condition.expression);
   for (const JoinNest& inner : nest.outer_joins) disable_zero_date_tests(join, inner);
@@ -51,6 +54,7 @@ class JoinAnalyzer {
   JoinAnalyzer(Join& join, const ExpressionFactory& factory) : join_(join), factory_(factory) {}
 
   void analyze(const SlotList& result_slots) {
+    check_stack();
     used_slots_ = result_slots;
     for (Source& source : join_.sources) {
       source.predicate = {};
@@ -80,6 +84,7 @@ class JoinAnalyzer {
 
  private:
   static void collect_sources(JoinNest& nest) {
+    check_stack();
     nest.all_sources = 0;
     for (const std::uint32_t source : nest.sources) nest.all_sources |= make_source_set(source);
     for (JoinNest& inner : nest.outer_joins) {
@@ -89,6 +94,7 @@ class JoinAnalyzer {
   }
 
   void simplify_outer_joins(JoinNest& nest) const {
+    check_stack();
     const auto is_inner_join = [&](const JoinNest& inner) {
       return std::ranges::any_of(nest.conditions, [&](const JoinCondition& condition) {
         return is_null_rejecting(*condition.expression, join_, inner.all_sources);
@@ -133,6 +139,7 @@ class JoinAnalyzer {
   }
 
   void analyze_nest(JoinNest& nest) {
+    check_stack();
     nest.required_sources = 0;
     for (JoinCondition& condition : nest.conditions) {
       const Expression& expression = *condition.expression;
@@ -325,6 +332,7 @@ Join copy_join(const Join& join, StateId state) {
 }
 
 void add_conditions(JoinNest& nest, const ExpressionPtr& condition) {
+  check_stack();
   if (condition->kind() != ExpressionKind::kAnd) {
     nest.conditions.push_back({condition});
     return;

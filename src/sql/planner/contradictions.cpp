@@ -4,6 +4,7 @@
 
 #include "sql/planner/key_ranges.h"
 #include "sql/planner/predicates.h"
+#include "sql/stack_check.h"
 #include "sql/types/comparison.h"
 #include "sql/types/encoding.h"
 
@@ -22,6 +23,7 @@ bool has_constant_operand(const Predicate& leaf) {
 // Whether a row with the non-null `value` in `column` can satisfy `predicate`.
 bool admits_value(const Predicate& predicate, std::uint32_t column, Value value, const Type& type,
                   PlanContext& context) {
+  check_stack();
   const auto admits = [&](const Predicate& child) {
     return admits_value(child, column, value, type, context);
   };

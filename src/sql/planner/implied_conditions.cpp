@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/predicates.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -56,6 +57,7 @@ ExpressionPtr make_source_filter(const ExpressionList& disjuncts, const Source& 
 }
 
 void factor_nest(const Join& join, JoinNest& nest, const ExpressionFactory& factory) {
+  check_stack();
   ExpressionList implied;
   for (JoinCondition& condition : nest.conditions) {
     const Expression& expression = *condition.expression;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/scoped_value.h"
+#include "sql/stack_check.h"
 #include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
@@ -77,6 +78,7 @@ class RangeBuilder {
 
   // Returns false if the predicate does not restrict the index; `boxes` is then unspecified.
   bool append_boxes(const Predicate& predicate, Boxes& boxes) {
+    check_stack();
     if (predicate.kind == Predicate::Kind::kAnd) return append_conjunction(predicate, boxes);
     if (predicate.kind == Predicate::Kind::kOr) {
       return std::ranges::all_of(predicate.children, [&](const Predicate& child) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "sql/stack_check.h"
+
 namespace tenantdb::sql {
 namespace {
 
@@ -36,6 +38,7 @@ ExpressionPtr make_quotient_node(const ExpressionPtr& slot, int guard_digit_coun
 }
 
 void visit_slots(const Expression& expression, absl::FunctionRef<void(Slot)> visit) {
+  check_stack();
   switch (expression.kind()) {
     case ExpressionKind::kColumn:
       visit(*get_slot(expression));

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "sql/planner/access_paths.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -44,6 +45,7 @@ bool is_answered_by_key(const AccessPath& path, const Expression& condition) {
 }
 
 bool contains_subquery(const Expression& expression) {
+  check_stack();
   return expression.kind() == ExpressionKind::kSubquery ||
          std::ranges::any_of(expression.arguments(), [](const ExpressionPtr& argument) {
            return contains_subquery(*argument);
@@ -96,6 +98,7 @@ bool follows_first_row_lock(const Join& join, const JoinCondition& condition) {
 // of its sources. Returns the position after the nest's last step.
 std::size_t assign_filters(const Join& join, const JoinNest& nest, std::vector<JoinStep>& steps,
                            std::size_t first, SourceSet available) {
+  check_stack();
   std::vector<bool> is_assigned(nest.conditions.size());
   std::size_t position = first;
   while (true) {
@@ -226,6 +229,7 @@ class JoinOptimizer {
 
   // Appends the remaining members of the nest.
   void complete_nest(const JoinNest& nest, PartialOrder& order) const {
+    check_stack();
     while (!is_subset(nest.all_sources, order.sources)) {
       PartialOrder next =
           choose_extension(nest, {.sources = order.sources, .row_count = order.row_count});
@@ -392,6 +396,7 @@ JoinOrder optimize_join(const Join& join, PlanContext& context) {
 }
 
 QueryEstimate estimate_query(const Query& query, PlanContext& context) {
+  check_stack();
   if (query.kind == Query::Kind::kSetOperation) {
     const auto& operation = static_cast<const SetOperation&>(query);
     const QueryEstimate left = estimate_query(*operation.left, context);

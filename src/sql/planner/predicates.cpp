@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/row_in.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -73,6 +74,7 @@ class PredicateExtractor {
       : join_(join), source_(join.sources[source_index]), self_(make_source_set(source_index)) {}
 
   std::optional<Predicate> extract(const Expression& condition) const {
+    check_stack();
     const ExpressionList& arguments = condition.arguments();
     switch (condition.kind()) {
       case ExpressionKind::kAnd:
@@ -127,6 +129,7 @@ class PredicateExtractor {
 
   // What it implies that `condition` is false, and not NULL.
   std::optional<Predicate> extract_negation(const Expression& condition) const {
+    check_stack();
     const ExpressionList& arguments = condition.arguments();
     switch (condition.kind()) {
       case ExpressionKind::kNot:
@@ -266,6 +269,7 @@ class PredicateExtractor {
 
 // Whether `expression` is NULL when all columns of `sources` are.
 bool propagates_null(const Expression& expression, const Join& join, SourceSet sources) {
+  check_stack();
   const auto is_null = [&](const ExpressionPtr& argument) {
     return propagates_null(*argument, join, sources);
   };
@@ -316,6 +320,7 @@ std::optional<Predicate> extract_predicate(const Expression& condition, const Jo
 }
 
 bool is_null_rejecting(const Expression& condition, const Join& join, SourceSet sources) {
+  check_stack();
   const auto rejects = [&](const ExpressionPtr& argument) {
     return is_null_rejecting(*argument, join, sources);
   };
@@ -336,6 +341,7 @@ bool is_null_rejecting(const Expression& condition, const Join& join, SourceSet 
 }
 
 bool restricts_column(const Predicate& predicate, std::uint32_t column, Availability availability) {
+  check_stack();
   if (predicate.kind == Kind::kConstant) return true;  // Unless it is true.
   if (predicate.is_leaf()) return predicate.column == column && availability.includes(predicate);
   const auto restricts = [&](const Predicate& child) {

@@ -4,6 +4,7 @@
 
 #include "sql/planner/analyzer.h"
 #include "sql/planner/predicates.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -79,6 +80,7 @@ bool can_filter_before(const QueryBlock& block, const Expression& output) {
 
 void push_into_query(Query& query, const std::vector<ColumnCondition>& conditions,
                      const ExpressionFactory& factory, Plan& plan) {
+  check_stack();
   if (query.kind == Query::Kind::kSetOperation) {
     push_into_query(*static_cast<SetOperation&>(query).left, conditions, factory, plan);
     push_into_query(*static_cast<SetOperation&>(query).right, conditions, factory, plan);
@@ -142,6 +144,7 @@ void add_probe_query(Source& source, const ExpressionFactory& factory, Plan& pla
 
 void push_nest_conditions(Join& join, JoinNest& nest, const ExpressionFactory& factory,
                           Plan& plan) {
+  check_stack();
   for (const std::uint32_t index : nest.sources) {
     Source& source = join.sources[index];
     if (!source.query) continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/predicates.h"
+#include "sql/stack_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 // Whether `condition` is the same for rows whose columns have equal keys. Such strings can still
 // differ, which anything but a comparison in their own collation could notice.
 bool depends_only_on_keys(const Expression& condition, const Source& source) {
+  check_stack();
   const auto is_key_only = [&](const ExpressionPtr& operand) {
     return (is_comparison(condition.kind()) && get_slot(*operand)) ||
            depends_only_on_keys(*operand, source);

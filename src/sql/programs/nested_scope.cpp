@@ -1,5 +1,7 @@
 #include "sql/programs/nested_scope.h"
 
+#include "sql/stack_check.h"
+
 namespace tenantdb::sql {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr std::ptrdiff_t kMaxNestingStackBytes = 256 << 10;
 
 NestedScope::NestedScope(SessionContext& context, StatementFrame& frame)
     : context_(context), frame_(frame), outer_counts_(context.get_progress().counts) {
+  check_stack();
   StatementFrame& parent = context.get_frame();
   if (parent.stack_base - static_cast<const char*>(__builtin_frame_address(0)) >
       kMaxNestingStackBytes) {

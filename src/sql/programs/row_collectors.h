@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "sql/preemption.h"
 #include "sql/programs/call_stack.h"
 #include "sql/result_sink.h"
 #include "sql/types/encoding.h"
@@ -44,6 +45,7 @@ class RowCollector final : public ResultSink {
       throw_error(ErrorNumber::kTooManyRows, "Result consisted of more than one row");
     }
     for (std::size_t index = 0; index < row.size(); ++index) {
+      admit_input(row[index].get_external_bytes().size());
       values_.push_back({OwnedValue(row[index]), columns_[index].type});
     }
   }

@@ -13,6 +13,7 @@
 #include "sql/session/commands.h"
 #include "sql/session/crash_guard.h"
 #include "sql/show/show.h"
+#include "sql/stack_check.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -224,6 +225,7 @@ void Dispatcher::describe_statement(const ast::Statement& statement, ResultSink*
 
 // A preparation must have no effect, so it applies only the assignments of literals.
 void Dispatcher::describe_with_variables(const ast::SetStatement& statement, ResultSink* sink) {
+  check_stack();
   const absl::Cleanup restore_variables = [&, variables = context_.get_variables()] {
     context_.change_settings().variables = variables;
     context_.get_prefix_values().clear();
@@ -407,6 +409,7 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
 const ExecutionResult& Dispatcher::run_with_variables(const ast::SetStatement& statement,
                                                       std::span<const Value> parameters,
                                                       ResultSink& sink) {
+  check_stack();
   // As in MariaDB, only the last of consecutive SET STATEMENT clauses applies.
   if (const auto* inner = statement.statement->try_as<ast::SetStatement>()) {
     for (const ast::VariableAssignment& assignment : statement.assignments) {

@@ -41,18 +41,16 @@ CatalogStore get_store(SessionContext& context) {
   return {context.get_catalog_transaction(), txn::LockMode::kNone};
 }
 
-std::vector<ProgramDefinitionPtr> list_visible_routines(SessionContext& context,
-                                                        std::string_view database_name) {
-  std::vector<ProgramDefinitionPtr> routines;
+void visit_visible_routines(SessionContext& context, std::string_view database_name,
+                            ProgramKind kind,
+                            absl::FunctionRef<void(const ProgramDefinitionPtr&)> visit) {
   if (const std::optional<Database> database = get_store(context).find_database(database_name)) {
-    for (const ProgramKind kind : {ProgramKind::kFunction, ProgramKind::kProcedure}) {
-      std::ranges::copy_if(get_store(context).list_programs(database->id, kind),
-                           std::back_inserter(routines), [&](const ProgramDefinitionPtr& routine) {
-                             return can_see_routine(context, database_name, *routine);
-                           });
-    }
+    get_store(context).visit_programs(database->id, kind, [&](const ProgramDefinitionPtr& routine) {
+      if (can_see_routine(context, database_name, *routine)) {
+        visit(routine);
+      }
+    });
   }
-  return routines;
 }
 
 Cell get_body(const ProgramDefinition& program) {
@@ -149,10 +147,7 @@ void add_routine_rows(const RowOutput& output, std::string_view database) {
 
 void add_routine_rows(const RowOutput& output, std::string_view database, ProgramKind kind) {
   SessionContext& context = output.context;
-  for (const ProgramDefinitionPtr& routine : list_visible_routines(context, database)) {
-    if (routine->kind != kind) {
-      continue;
-    }
+  visit_visible_routines(context, database, kind, [&](const ProgramDefinitionPtr& routine) {
     std::vector<Cell> row{routine->name, kCatalogName, database, routine->name,
                           get_keyword(kProgramKeywords, routine->kind)};
     append_cells(row, routine->kind == ProgramKind::kFunction ? describe_type(routine->return_type)
@@ -167,11 +162,11 @@ void add_routine_rows(const RowOutput& output, std::string_view database, Progra
          get_local_time(context, routine->modification_time), format_sql_mode(routine->sql_mode),
          routine->comment, get_definer_name(context, routine->definer)});
     output.consume(append_character_sets(std::move(row), *routine));
-  }
+  });
 }
 
 void add_parameter_rows(const RowOutput& output, std::string_view database) {
-  for (const ProgramDefinitionPtr& routine : list_visible_routines(output.context, database)) {
+  const auto add_rows = [&](const ProgramDefinitionPtr& routine) {
     if (routine->kind == ProgramKind::kFunction) {
       add_parameter_row(output, database, *routine, 0, nullptr);
     }
@@ -180,7 +175,9 @@ void add_parameter_rows(const RowOutput& output, std::string_view database) {
     for (std::size_t index = 0; index < syntax.parameter_count; ++index) {
       add_parameter_row(output, database, *routine, index + 1, &syntax.variables[index]);
     }
-  }
+  };
+  visit_visible_routines(output.context, database, ProgramKind::kFunction, add_rows);
+  visit_visible_routines(output.context, database, ProgramKind::kProcedure, add_rows);
 }
 
 void add_trigger_rows(const RowOutput& output, std::string_view database) {
@@ -227,8 +224,7 @@ void add_event_rows(const RowOutput& output, std::string_view database) {
     return;
   }
   ScheduleStore schedules(context.get_catalog_transaction(), found->id, txn::LockMode::kNone);
-  for (const ProgramDefinitionPtr& event :
-       get_store(context).list_programs(found->id, ProgramKind::kEvent)) {
+  const auto add_row = [&](const ProgramDefinitionPtr& event) {
     const EventSchedule& schedule = event->schedule;
     const bool recurs = schedule.is_recurring();
     const Cell start = get_event_time(schedule, schedule.start_time);
@@ -257,7 +253,8 @@ void add_event_rows(const RowOutput& output, std::string_view database) {
                                event->comment,
                                1},
                               *event));
-  }
+  };
+  get_store(context).visit_programs(found->id, ProgramKind::kEvent, add_row);
 }
 
 ResultTable show_create_program(SessionContext& context, ProgramKind kind,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/preemption.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_schema.h"
 
@@ -35,6 +36,11 @@ std::vector<ColumnDefinition> parse_columns(std::string_view specification) {
     specification.remove_prefix(std::min(entry.size() + 1, specification.size()));
   }
   return columns;
+}
+
+void ResultTable::add_row(std::vector<Cell> row) {
+  pass_preemption_point_if_due();
+  rows_.push_back(std::move(row));
 }
 
 std::vector<ResultColumn> ResultTable::send_columns(SessionContext& context,

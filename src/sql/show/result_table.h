@@ -44,7 +44,7 @@ class ResultTable {
  public:
   explicit ResultTable(std::vector<ColumnDefinition> columns) : columns_(std::move(columns)) {}
 
-  void add_row(std::vector<Cell> row) { rows_.push_back(std::move(row)); }
+  void add_row(std::vector<Cell> row);
   // Keep the result until the last row has been sent.
   std::vector<ResultColumn> send_columns(SessionContext& context, ResultSink& sink) const;
   // Sends the rows that satisfy `where` and `limit`, which may be empty.

@@ -42,7 +42,7 @@ void Arena::add_block(std::size_t minimum_size) {
                 "Out of memory: the statement needs more than its limit of {} bytes",
                 limit_.byte_count);
   }
-  admit_input(minimum_size);
+  admit_input(std::max(minimum_size, kMinBlockSize));
   const std::size_t required_size = minimum_size + sizeof(Block);
   Block* block = nullptr;
   if (spare_block_ != nullptr && spare_block_->size >= required_size) {

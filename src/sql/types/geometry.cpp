@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/coding.h"
+#include "sql/preemption.h"
 #include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
@@ -53,11 +54,10 @@ class WkbReader {
     if (count == 0 && kind != Kind::kCollection) reader_.mark_failed();
     for (; count > 0 && reader_.ok(); --count) {
       if (kind <= Kind::kLineString) {
-        geometry.points.push_back({read_coordinate(), read_coordinate()});
+        geometry.add_point({read_coordinate(), read_coordinate()});
       } else {
-        geometry.parts.push_back(kind == Kind::kPolygon
-                                     ? read_body(Kind::kLineString, depth)
-                                     : read_geometry(get_part_kind(kind), depth + 1));
+        geometry.add_part(kind == Kind::kPolygon ? read_body(Kind::kLineString, depth)
+                                                 : read_geometry(get_part_kind(kind), depth + 1));
       }
     }
     return geometry;
@@ -79,7 +79,21 @@ void append_wkb(std::string& output, const Geometry& geometry, bool is_ring) {
   }
 }
 
+template <typename T>
+void append_element(std::vector<T>& elements, T element) {
+  admit_input((elements.size() == elements.capacity() ? 2 * elements.size() : 2) * sizeof(T));
+  elements.push_back(std::move(element));
+}
+
 }  // namespace
+
+void Geometry::add_point(Point point) {
+  append_element(points, point);
+}
+
+void Geometry::add_part(Geometry part) {
+  append_element(parts, std::move(part));
+}
 
 std::string_view get_geometry_name(Kind kind) {
   return kNames[static_cast<int>(kind)];

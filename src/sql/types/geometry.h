@@ -28,6 +28,9 @@ struct Geometry {
   std::vector<Geometry> parts;  // A polygon's rings as line strings, or a collection's members.
 
   bool is_closed() const { return !points.empty() && points.front() == points.back(); }
+  // Both are preemption points: a geometry takes several times the memory of its encoding.
+  void add_point(Point point);
+  void add_part(Geometry part);
 };
 
 // The lower-case name of the column type, and its inverse, which ignores letter case.

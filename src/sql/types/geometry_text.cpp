@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/preemption.h"
 #include "sql/types/ascii.h"
 #include "sql/types/format.h"
 #include "sql/types/geometry.h"
@@ -64,12 +65,12 @@ class WktReader {
     is_valid_ &= accept_symbol('(');
     do {
       if (kind <= Kind::kLineString) {
-        geometry.points.push_back({read_coordinate(), read_coordinate()});
+        geometry.add_point({read_coordinate(), read_coordinate()});
       } else if (kind == Kind::kMultiPoint) {
-        geometry.parts.push_back({Kind::kPoint, {{read_coordinate(), read_coordinate()}}});
+        geometry.add_part({Kind::kPoint, {{read_coordinate(), read_coordinate()}}});
       } else {
-        geometry.parts.push_back(kind == Kind::kCollection ? read_geometry(Kind::kMultiPolygon)
-                                                           : read_list(get_part_kind(kind)));
+        geometry.add_part(kind == Kind::kCollection ? read_geometry(Kind::kMultiPolygon)
+                                                    : read_list(get_part_kind(kind)));
         is_valid_ &= kind != Kind::kPolygon || geometry.parts.back().is_closed();
       }
     } while (is_valid_ && kind != Kind::kPoint && accept_symbol(','));
@@ -92,6 +93,7 @@ void append_wkt(std::string& output, const Geometry& geometry, Kind parent) {
   }
   output += parent == Kind::kMultiPoint ? "" : "(";
   for (const Point& point : geometry.points) {
+    poll_input(output.size());
     output += format_value(Value::from_double(point.x), kCoordinateType) + ' ' +
               format_value(Value::from_double(point.y), kCoordinateType) + ',';
   }

@@ -1,0 +1,11 @@
+# The variables of suspended calls exceeded a gateway's memory limit
+
+- Status: fixed
+- Kind: promise
+- Reproducer: `guards/call_state_exceeds_gateway_memory.py`
+- Found by: the independent check of `c7f2cd31`
+- Symptom: Twelve calls with 60 MB of variables each took a gateway far beyond its limit of 512 MiB.
+- Cause: `RemoteBackend` buffered a reply at its announced size, and copied its settings, without asking the session's meter.
+- Fix: It waits for the memory before it buffers a large reply, and again before it copies one. An evicted session is closed.
+- Test: `tests/integration/test_divided_allocations.py::test_gateway_admits_the_variables_of_suspended_calls`
+- Cost: Under memory pressure, a reply of over 320 KiB waits in the gateway. The statement of a closed session may have committed.
