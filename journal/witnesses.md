@@ -62,6 +62,11 @@ Three bugs had one cause: the record named a witness's log only while commits wa
 | A predecessor that is copied again | Keep it as the candidate | Rejected. The repair could not use its server, which may be the only one. The retired copy takes over, by one write that names it as the owner. |
 | A recovery while a witness is down | Refuse it | Only with `--lost-server`. The form for one account is the way out when the owner and the witness are both gone. |
 
+A witness whose log a recovery has ended compares its head with the owner's, as a retired copy does, and is set aside if the owner lacks it.
+
+Two mistakes of the first version showed only in seeds. An owner whose search found nobody set no timer for the next one; a candidate's retries had always hidden that.
+And only the last standby became the predecessor: with three copies, the first one to be removed was dropped with a move to it, when the owner then lost its disk.
+
 Release 0.4.0 drops the new fields when it writes the record, and deletes a former witness's log, so these invariants hold once the account's servers are upgraded.
 
 The simulator checks invariant 9 at every write of a record (`CommitHolders`), from the copies' own progress. It checks P6 against the simulated hardware (`Reachability`):

@@ -357,18 +357,21 @@ Result<std::optional<AccountRecord>> Node::Implementation::ask_for_record(const 
 }
 
 std::vector<std::string> Node::Implementation::list_diverged_accounts() const {
-  std::vector<std::string> names;
+  std::vector<std::string> names = witness_service.list_diverged_accounts();
   for (const auto& controller : controllers.list_controllers()) {
     if (CopyStatus status = controller->get_state().status; status.has_diverged_copy) {
       names.push_back(std::move(status.record.name));
     }
   }
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
   return names;
 }
 
 Result<void> Node::Implementation::delete_diverged_copies(const std::string& name) {
-  TDB_ASSIGN(const auto controller, controllers.find_controller(name, ErrorCode::kNotFound));
-  return controller->delete_diverged_copies();
+  TDB_TRY(witness_service.discard_diverged_logs(name));
+  const auto controller = controllers.find_controller(name, ErrorCode::kNotFound);
+  return controller.ok() ? (*controller)->delete_diverged_copies() : Result<void>();
 }
 
 void Node::Implementation::run_membership() {

@@ -141,6 +141,15 @@ bool is_comparison_impossible(World& world, Server& server, const cluster::Accou
 
 void discard_diverged_copies(World& world, Machine& machine, bool allows_any_difference) {
   machine.call("discard", [&](Server& server) {
+    // A witness's log may end in commits in doubt. The history shows if one was acknowledged.
+    for (const auto& copy : server.node->get_membership().list_unexplained_copies()) {
+      const auto status = server.node->get_copy_status(copy.account_name);
+      if (copy.reason == "it has commits that the owner lacks" &&
+          !(status.ok() && status->has_diverged_copy)) {
+        TDB_PROBE("fault.diverged_witness_log_discarded");
+        std::ignore = server.node->get_membership().discard_copies(copy.account_name);
+      }
+    }
     for (const cluster::CopyStatus& copy : server.node->list_copies()) {
       if (copy.has_diverged_copy &&
           (allows_any_difference ||

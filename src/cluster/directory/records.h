@@ -73,7 +73,8 @@ struct Witness {
   bool operator==(const Witness&) const = default;
 };
 
-// The last full member that an account without a standby has removed. It need not be a candidate.
+// The last full member that an account with too few standbys has removed. It need not be a
+// candidate.
 struct Predecessor {
   CopyLocation location;
   // That copy and the former witnesses together hold every commit through this one.
@@ -93,7 +94,8 @@ struct AccountRecord {
   // The copies that are being brought up to date: a move's destination and the next standby.
   std::vector<CopyLocation> candidates;
   std::optional<Witness> witness;
-  // These two may hold the only other copy of acknowledged commits, until there is a standby again.
+  // These two may hold the only other copy of acknowledged commits, until the next standby has
+  // them.
   std::optional<Predecessor> predecessor;
   // The replaced witnesses whose logs no successor has received, the oldest first.
   std::vector<Witness> former_witnesses;

@@ -1,5 +1,6 @@
 #include "cluster/replication/stored_witness.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/copy_label.h"
 #include "cluster/log_epoch.h"
@@ -32,6 +33,7 @@ StoredWitness::StoredWitness(ReplicationContext& context, AccountRecord record,
     : context_(context),
       key_{record.id, record.witness->location.copy_id},
       witness_(*record.witness),
+      first_epoch_(record.epoch),
       min_trusted_revision_(min_trusted_revision),
       review_time_(context.runtime.now() + context.options.placement_interval),
       record_(std::move(record)),
@@ -56,6 +58,7 @@ void StoredWitness::handle_feed_end() {
 Result<void> StoredWitness::read_record() {
   TDB_ASSIGN(auto record, context_.directory.read_account(get_record().name, key_.account));
   has_read_record_ = true;
+  is_dropped_ = !record;
   is_retired_ |= !record;
   if (record) {
     observe_record(std::move(*record));
@@ -65,6 +68,9 @@ Result<void> StoredWitness::read_record() {
 
 bool StoredWitness::check_current() {
   const std::optional<Sequence> sequence = feed_ ? feed_->get_current_sequence() : std::nullopt;
+  if (!copy_) {
+    return false;
+  }
   is_current_ |= sequence && copy_->get_progress().durable >= *sequence;
   return is_current_ && !copy_->get_quarantine_reason();
 }
@@ -148,8 +154,23 @@ Result<void> StoredWitness::serve_request(const wire::WitnessRequest& request,
   return send_records(context_.runtime, *copy, stream);
 }
 
+bool StoredWitness::is_review_due(TimePoint now) const {
+  if (const TimePoint review_time = review_time_; review_time != kNoDeadline) {
+    return now >= review_time;
+  }
+  const std::shared_ptr<txn::Account> copy = context_.store.find_copy(key_);
+  return copy && copy->get_quarantine_reason();
+}
+
 std::optional<Revision> StoredWitness::review_record() {
   const std::lock_guard guard(mutex_);
+  // The owner of an idle account would otherwise learn of the damage only at its next commit.
+  if (const auto reason =
+          feed_ && !feed_->is_closed() ? copy_->get_quarantine_reason() : std::nullopt) {
+    feed_->reject(*reason);
+    feed_->close();
+    handle_feed_end();
+  }
   // The end of a feed that is open now sets the time again.
   review_time_ = kNoDeadline;
   if (feed_ && !feed_->is_closed()) {
@@ -180,8 +201,63 @@ std::optional<AccountRecord> StoredWitness::find_abandoned_record() {
   return is_abandoned ? std::optional(std::move(record)) : std::nullopt;
 }
 
+// Every other write that releases a log follows a proof that a standby or a successor has it.
+bool StoredWitness::compare_with_owner() {
+  const AccountRecord record = get_record();
+  if (is_dropped_ || !copy_ || copy_->get_quarantine_reason() ||
+      copy_->get_progress().sequenced.sequence == witness_.start ||
+      !is_recovered_between(first_epoch_, record.epoch)) {
+    return true;
+  }
+  if (!owner_check_) {
+    owner_check_.emplace(context_,
+                         CopyCheck::Request{.account_id = record.id,
+                                            .location = record.owner,
+                                            .retired_copy = copy_,
+                                            .may_have_diverged = true,
+                                            .retirement_revision = record.revision},
+                         [] {});
+  }
+  if (owner_check_->get_result() == nullptr) {
+    review_time_ = context_.runtime.now();
+    return false;
+  }
+  const Result<CopyCondition> condition = *owner_check_->get_result();
+  owner_check_.reset();
+  if (condition.ok() && *condition != CopyCondition::kLacksCommits) {
+    return true;
+  }
+  if (condition.ok() && !has_diverged_.exchange(true)) {
+    TDB_PROBE("cluster.witness_log_diverged");
+    log_error("a former witness's log has commits that the owner lacks: account={}", record.name);
+  }
+  if (has_diverged_) {
+    review_time_ = context_.runtime.now() + context_.options.max_poll_interval;
+  }
+  std::ignore = read_record();  // The account may have another owner, or have been purged.
+  return false;
+}
+
 Result<void> StoredWitness::delete_log() {
+  const std::lock_guard guard(mutex_);
+  if (!compare_with_owner()) {
+    return Error{ErrorCode::kFailedPrecondition, "the owner may lack commits of this log"};
+  }
   return context_.store.delete_copy(key_);
+}
+
+std::optional<std::string> StoredWitness::find_diverged_account() const {
+  return has_diverged_ ? std::optional(get_record().name) : std::nullopt;
+}
+
+Result<void> StoredWitness::discard_log() {
+  const std::lock_guard guard(mutex_);
+  owner_check_.reset();
+  TDB_TRY(context_.store.delete_copy(key_));
+  copy_.reset();
+  has_diverged_ = false;
+  review_time_ = context_.runtime.now();
+  return {};
 }
 
 Result<std::shared_ptr<txn::Account>> StoredWitness::create_copy(

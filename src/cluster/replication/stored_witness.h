@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/sync.h"
+#include "cluster/replication/copy_check.h"
 #include "cluster/replication/incoming_feed.h"
 
 namespace tenantdb::cluster {
@@ -26,11 +27,17 @@ class StoredWitness final : public IncomingFeed::Host,
   Result<void> serve_request(const wire::WitnessRequest& request, const AccountRecord& record,
                              net::RpcStream& stream);
   // Whether to call review_record(). Never suspends.
-  bool is_review_due(TimePoint now) const { return now >= review_time_.load(); }
+  bool is_review_due(TimePoint now) const;
   // Ends the witness if the account's record no longer names its log, and then returns a revision
   // from which on no record does.
   std::optional<Revision> review_record();
+  // Fails while the log may hold commits that an operator's recovery has left out. Requires:
+  // review_record() has returned a revision.
   Result<void> delete_log();
+  // The account's name, if the log stays because the owner lacks its last commit. Never suspends.
+  std::optional<std::string> find_diverged_account() const;
+  // Deletes a diverged log, for an operator.
+  Result<void> discard_log();
   // Returns the newest record that the witness has seen, if its log has been complete in this
   // process. No earlier process can then have been fenced by a record that is newer.
   std::optional<AccountRecord> find_current_record();
@@ -53,13 +60,17 @@ class StoredWitness final : public IncomingFeed::Host,
   // Whether the log holds every commit after its start.
   bool check_current() TDB_REQUIRES(mutex_);
   void close_feed() TDB_REQUIRES(mutex_);
+  // Returns whether the owner is known to have all of this log's acknowledged commits.
+  bool compare_with_owner() TDB_REQUIRES(mutex_);
 
   ReplicationContext& context_;
   const txn::CopyKey key_;
   const Witness witness_;
+  const Epoch first_epoch_;
   const Revision min_trusted_revision_;
   std::atomic<TimePoint> review_time_;
   std::atomic<TimePoint> feed_end_time_ = kNoDeadline;
+  std::atomic<bool> has_diverged_ = false;
 
   mutable SpinLock record_lock_;
   AccountRecord record_ TDB_GUARDED_BY(record_lock_);  // The newest that this witness has seen.
@@ -72,6 +83,8 @@ class StoredWitness final : public IncomingFeed::Host,
   bool has_read_record_ TDB_GUARDED_BY(mutex_) = false;
   bool is_current_ TDB_GUARDED_BY(mutex_) = false;  // Never stored: the disk may be an old image.
   bool is_retired_ TDB_GUARDED_BY(mutex_) = false;
+  bool is_dropped_ TDB_GUARDED_BY(mutex_) = false;
+  std::optional<CopyCheck> owner_check_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

@@ -117,6 +117,29 @@ std::optional<AccountRecord> WitnessService::find_current_record(txn::CopyKey ke
   return witness ? witness->find_current_record() : std::nullopt;
 }
 
+std::vector<std::string> WitnessService::list_diverged_accounts() const {
+  std::vector<std::string> names;
+  const std::lock_guard guard(mutex_);
+  for (const auto& [key, witness] : witnesses_) {
+    if (std::optional<std::string> name = witness->find_diverged_account()) {
+      names.push_back(std::move(*name));
+    }
+  }
+  return names;
+}
+
+Result<void> WitnessService::discard_diverged_logs(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  auto witnesses = witnesses_;
+  lock.unlock();
+  std::erase_if(witnesses,
+                [&](const auto& entry) { return entry.second->find_diverged_account() != name; });
+  for (const auto& [key, witness] : witnesses) {
+    TDB_TRY(witness->discard_log());
+  }
+  return {};
+}
+
 std::size_t WitnessService::get_witness_count() const {
   const std::lock_guard guard(mutex_);
   return witnesses_.size();

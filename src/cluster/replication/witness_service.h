@@ -2,6 +2,8 @@
 
 #include <map>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "cluster/directory/local_records.h"
 #include "cluster/replication/stored_witness.h"
@@ -26,6 +28,9 @@ class WitnessService {
       absl::FunctionRef<void(const std::shared_ptr<StoredWitness>&)> handle_detached);
   // As StoredWitness::find_current_record(), or nullopt for an unknown `key`.
   std::optional<AccountRecord> find_current_record(txn::CopyKey key) const;
+  // The accounts with a log here that has commits which an operator's recovery has left out.
+  std::vector<std::string> list_diverged_accounts() const;
+  Result<void> discard_diverged_logs(const std::string& name);
   std::size_t get_witness_count() const;
 
  private:

@@ -320,6 +320,9 @@ void RoleMachine::write_record(std::optional<AccountRecord> next, RecordChange c
     next->owner.incarnation = input_.incarnation;
     next->commits_alone &= cluster::get_copy_count(*next, options_.copy_count) > 1;
     next->is_owner_incomplete &= !(ownership_ && is_current_);
+    if (!needs_predecessor(*next)) {
+      next->predecessor.reset();
+    }
   }
   send_write(std::move(next), {change, std::move(message)});
 }

@@ -232,6 +232,7 @@ class RoleMachine {
   // Whether it will stay so until another server is available.
   bool refuses_commits() const;
   bool is_committing_alone() const;
+  bool needs_predecessor(const AccountRecord& record) const;
   // Records that `next` has removed `member`, which holds the committed records.
   void set_predecessor(AccountRecord& next, CopyLocation member) const;
   // Adds a witness to `next` if that needs one. Returns false until a server has been chosen.

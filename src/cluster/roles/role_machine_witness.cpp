@@ -83,8 +83,12 @@ WitnessState RoleMachine::get_witness_state() {
                                                                   : WitnessState::kDeferred;
 }
 
+bool RoleMachine::needs_predecessor(const AccountRecord& record) const {
+  return record.witness || !has_all_standbys(record, options_.copy_count);
+}
+
 void RoleMachine::set_predecessor(AccountRecord& next, CopyLocation member) const {
-  if (next.standbys.empty() && (next.witness || get_copy_count() > 1)) {
+  if (needs_predecessor(next)) {
     next.predecessor = {std::move(member), next.witness ? next.witness->start : input_.committed};
   }
 }

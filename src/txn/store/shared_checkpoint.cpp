@@ -145,7 +145,10 @@ Result<CopyTable::Copies> SharedCheckpoint::write_tails(const CopyTable::Copies&
     // The copy's own checkpoint flushes it from memory, or finds the damage when it opens it.
     if (const Result<void> added = writer.add_tail(tail.capture, is_kept); !added.ok()) {
       TDB_PROBE("checkpoint.shared_part_unreadable");
-      if (tail.copy->get_log().check_health().ok()) {
+      // One that awaits a snapshot, as a witness's log does, is never opened.
+      if (added.has_error(ErrorCode::kCorruption) && tail.capture.image.is_awaiting_snapshot) {
+        tail.copy->quarantine(added.error());
+      } else if (tail.copy->get_log().check_health().ok()) {
         log_error("{}: copy={}", added.error().message, get_copy_name(tail.copy->get_key()));
       }
       others.push_back(std::exchange(tail.copy, nullptr));

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/directory/membership.h"
 #include "cluster/ownership.h"
 #include "simulator/tests/witness_scripts.h"
 
@@ -122,6 +123,52 @@ TEST(FormerMemberTest, FormerWitnessAloneServesOnlyAnOperatorsRecovery) {
   });
 }
 
+TEST(FormerMemberTest, LogThatARecoveryHasLeftOutIsSetAside) {
+  for (const bool recovers_owner : {false, true}) {
+    ScriptedCluster::run(make_scenario(3), [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Machine& owner = cluster.get_machine("s0");
+      standby.cut_power(std::nullopt);
+      Machine& witness = wait_for_witness(cluster);
+      cluster.insert_key("shop", "on the witness").value();
+      owner.cut_power(std::nullopt);
+      witness.kill(std::nullopt);
+      Machine& survivor = recovers_owner ? owner : standby;
+      survivor.start();
+      cluster.root.sleep_for(3s);
+      recover_shop(cluster, survivor);
+      witness.start();
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
+      cluster.root.sleep_for(20s);
+      EXPECT_EQ(cluster.count_stored_copies(witness.get_name()), recovers_owner ? 1 : 2);
+      witness.call("discard", [&](Server& server) {
+        cluster::Membership& membership = server.node->get_membership();
+        EXPECT_EQ(membership.list_unexplained_copies().size(), recovers_owner ? 0 : 1);
+        EXPECT_EQ(membership.discard_copies("shop").ok(), !recovers_owner);
+      });
+      EXPECT_EQ(cluster.count_stored_copies(witness.get_name()), 1);
+      cluster.root.sleep_for(3s);
+      witness.call("inspect", [](Server& server) {
+        EXPECT_EQ(server.node->get_statistics().witness_count, 0);
+      });
+    });
+  }
+}
+
+TEST(FormerMemberTest, SuccessorOfAWitnessWithADamagedLogInheritsIt) {
+  Scenario scenario = make_scenario(3);
+  scenario.store.checkpoint_interval = 200ms;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    Writer writer(cluster, "shop", 50ms);
+    cluster.root.sleep_for(1s);
+    replace_witness(cluster, [&] { EXPECT_TRUE(witness.get_disk().flip_bit(".parts")); });
+    expect_takeover(cluster, standby, writer);
+  });
+}
+
 TEST(FormerMemberTest, DestinationOfACancelledMoveStaysThePredecessor) {
   ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
     Machine& standby = create_shop(cluster);
@@ -137,7 +184,34 @@ TEST(FormerMemberTest, DestinationOfACancelledMoveStaysThePredecessor) {
   });
 }
 
-// Returns the predecessor's machine, which is down, while the record names a new copy there.
+TEST(FormerMemberTest, RemovedSecondStandbyIsThePredecessorAfterTheOwnerLosesItsDisk) {
+  Scenario scenario = make_scenario(3);
+  scenario.cluster.copy_count = 3;
+  scenario.cluster.transfer_bytes_per_second = 64 << 10;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", 4 << 20);
+    Machine& removed = cluster.get_machine("s2");
+    Machine& first_owner = cluster.get_machine("s0");
+    removed.cut_power(std::nullopt);
+    cluster.insert_key("shop", "with one standby").value();
+    cluster.start_move("shop", "s2").value();
+    first_owner.kill(std::nullopt);
+    first_owner.replace_disk(std::make_unique<Disk>(cluster.scheduler, cluster.scenario.disk));
+    cluster.fabric.block_link("s1", kDirectoryHost);  // So s0 itself gives up the account.
+    first_owner.start();
+    ASSERT_TRUE(
+        cluster.wait_until([&] { return cluster.get_record("shop").owner.server == "s1"; }));
+    cluster.fabric.unblock_all_links();
+    wait_for_witness(cluster);
+    cluster.insert_key("shop", "with a witness").value();
+    cluster.get_machine("s1").cut_power(std::nullopt);
+    removed.start();
+    ASSERT_TRUE(wait_until_writable(cluster));
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"with one standby", "with a witness"}), 0);
+  });
+}
+
+// Returns the predecessor's machine, while the record names a new copy there.
 Machine& begin_replacing_predecessor(ScriptedCluster& cluster) {
   cluster.create_account("shop", "s0", 4 << 20);
   const cluster::AccountRecord record = cluster.get_record("shop");

@@ -118,6 +118,13 @@ void CommitHolders::check_write(const std::string& host, const AccountRecord& be
                 after.name, location.server, holder.is_witness, to_number(covered_end) + 1);
     }
   }
+  // A new standby holds every commit, which releases the former members.
+  const bool adds_standby = std::ranges::any_of(after.standbys, [&](const CopyLocation& standby) {
+    return std::ranges::count(before.candidates, standby) != 0;
+  });
+  for (const CopyLocation& candidate : after.candidates) {
+    account.holders[candidate.copy_id].is_trusted &= !adds_standby;
+  }
 }
 
 }  // namespace tenantdb::simulator
