@@ -56,6 +56,27 @@ emptiness test, and trigger DDL takes the table's lock.
 | A statement commits before or after it evaluates a function, as `SET autocommit` and `EXECUTE … USING` do | Only queries, data changes, `DO` and `SET` of user variables allow a function to write. |
 | The first use of a temporary table ends the session transaction's statement, and with it earlier `GET_LOCK` calls | In a nested program, that savepoint is part of the statement. |
 
+### Locks of programs
+
+Invariant: a read in a program locks at least as it does in MariaDB, and a statement that uses a table sees one version of each routine.
+The rules in `executor/read_locks.cpp` come from probing MariaDB 10.11 with `NOWAIT`, for each form of read, invoking statement and isolation level.
+
+| Option | Result |
+|---|---|
+| Lock every read of a program | It blocks `SELECT … INTO`, cursors and read-only functions, which use the snapshot in MariaDB. |
+| Shared locks for a table that the programs also change | Two read-modify-write functions deadlock, where MariaDB has opened the table for writing and waits. They take exclusive locks. |
+| Only the statement lock for MyISAM tables | A plain `UPDATE` takes none, and the transaction's snapshot may be old. The reads also lock rows and gaps. |
+| Statement locks in nested statements | They are unordered, and give error 1213. The outermost statement takes them all. |
+| Wait for the statement lock like any other | Row locks outlast the statement here, so a transaction's second statement deadlocks with the holder that waits for its rows. The holder cannot proceed then, so the second statement runs without the lock. |
+| Pin the catalog version instead of locking routines | The cache evicts programs, and reloads them from the current catalog. Routines get metadata locks, like views. |
+
+All of these are ordinary row and space locks, so moves carry them and replay takes them again.
+
+### Variables
+
+An activation saves the variables that its exit restores, before the first statement that may assign one. The call's state carries them in
+a new field that older servers ignore, so a call without such a statement has the same state as before.
+
 ## Events
 
 An event has no gateway, so `EventRunner` plays one and keeps its memory in the account. One commit advances the timer and records the

@@ -81,6 +81,7 @@ enum class ErrorNumber : std::uint16_t {
   kMixOfGroupFunctionsAndColumns = 1140,
   kNoSuchGrant = 1141,
   kTableAccessDenied = 1142,
+  kColumnAccessDenied = 1143,
   kWrongPrivilegeLevel = 1144,
   kNoSuchTable = 1146,
   kPacketTooLarge = 1153,

@@ -376,7 +376,7 @@ class Transaction {
   virtual Result<void> unlock_space(Space space) = 0;
   // Until this statement ends, other sessions wait in this call for the same space, and in
   // issue_counter_values() and raise_counter(). A move only reserves this lock.
-  virtual Result<void> acquire_statement_lock(Space space) = 0;
+  virtual Result<void> acquire_statement_lock(Space space, LockWait wait) = 0;
   // Until this statement ends, only other sessions' acquire_statement_lock() waits.
   virtual Result<void> share_statement_lock(Space space) = 0;
 

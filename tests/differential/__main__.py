@@ -50,6 +50,8 @@ def main() -> int:
     parser.add_argument("--prepared", action="store_true", help="use the binary protocol")
     parser.add_argument("--scenario", choices=SCENARIO_NAMES,
                         help="generate only this kind of statement")
+    parser.add_argument("--audited", action="store_true",
+                        help="generate writes, and log their rows with triggers on every table")
     parser.add_argument("--show-known", action="store_true", help="print known differences too")
     parser.add_argument("--mysqld", type=Path, help="MySQL's server, to ask about each difference")
     arguments = parser.parse_args()
@@ -60,7 +62,7 @@ def main() -> int:
         oracle, cluster = start_servers(stack, directory)
         checker = IsolationChecker(cluster.servers[0], max_cpu_ms=10)
         run = partial(run_seed, oracle, is_prepared=arguments.prepared,
-                      scenario_name=arguments.scenario)
+                      scenario_name=arguments.scenario, is_audited=arguments.audited)
         if arguments.mysqld:
             mysql = stack.enter_context(closing(MySqlServer(arguments.mysqld, directory / "mysql")))
             run = partial(run, mysql_socket=mysql.socket_path)

@@ -16,14 +16,16 @@ CHECKS = tuple(
 
 
 class RelationGenerator:
-    def __init__(self, random: Random) -> None:
+    def __init__(self, random: Random, is_audited: bool = False) -> None:
         self._random = random
+        # In a table with as many VIRTUAL as NOT NULL columns, MariaDB's triggers never read NULL.
+        self._storage = "STORED" if is_audited else "VIRTUAL"
 
     def generate_tables(self, collation: str) -> list[Statement]:
         on_delete, on_update, on_tree_delete = self._random.choices(ACTIONS, k=3)
         return [Statement(sql, "create") for sql in (
             "CREATE TABLE parent (code VARCHAR(5) PRIMARY KEY, n INT UNIQUE CHECK (n < 9), "
-            f"twice INT AS (n * 2)) COLLATE {collation}",
+            f"twice INT AS (n * 2) {self._storage}) COLLATE {collation}",
             "CREATE TABLE child (id INT UNSIGNED AUTO_INCREMENT PRIMARY KEY, code VARCHAR(5), "
             "n INT UNIQUE, FOREIGN KEY (code) REFERENCES parent (code) "
             f"ON DELETE {on_delete} ON UPDATE {on_update}) COLLATE {collation}",
@@ -32,6 +34,11 @@ class RelationGenerator:
             "CREATE VIEW totals AS SELECT parent.n, COUNT(child.id) AS child_count "
             "FROM parent LEFT JOIN child USING (code) GROUP BY parent.code, parent.n",
         )]
+
+    def generate_limited_delete(self) -> Statement:
+        table = self._random.choice(("tree", "child"))
+        return Statement(f"DELETE FROM {table} WHERE id > {self._random.randint(0, 9)} "
+                         "ORDER BY id LIMIT 2", "relations", checks=CHECKS)
 
     def generate(self) -> Statement:
         def pick_code() -> str:

@@ -11,6 +11,7 @@ from typing import Iterator, Optional
 
 from differential import programs
 from differential.arbiter import get_verdict, run_on_copy
+from differential.audit import add_audit
 from differential.client import Client, Endpoint
 from differential.dumps import find_dump_differences
 from differential.integrity import find_integrity_errors
@@ -86,7 +87,8 @@ class Report:
         self.differences += other.differences
 
 
-def generate_statements(seed: int, scenarios: list[StatefulGenerator]) -> Iterator[Statement]:
+def generate_statements(seed: int, scenarios: list[StatefulGenerator],
+                        is_audited: bool = False) -> Iterator[Statement]:
     """Later statements depend on whether the caller has called each `on_success`."""
     random = Random(seed)
     collation = generate_collation(random)
@@ -99,14 +101,16 @@ def generate_statements(seed: int, scenarios: list[StatefulGenerator]) -> Iterat
         tables.append(table)
         yield Statement(sql, "create", checks=(check_definition(table),))
         yield writes.generate_initial_rows(table)
-    relations = RelationGenerator(random)
+    relations = RelationGenerator(random, is_audited)
     yield from relations.generate_tables(collation)
     for scenario in scenarios:
         yield from scenario.generate_setup()
-    generators = (queries.generate, writes.generate, relations.generate)
-    for generate in random.choices(generators, (15, 4, 1), k=STATEMENTS_PER_SEED):
+    weights = ({writes.generate: 12, relations.generate: 6, writes.generate_buffered_write: 2,
+                relations.generate_limited_delete: 1} if is_audited
+               else {queries.generate: 15, writes.generate: 4, relations.generate: 1})
+    for generate in random.choices(list(weights), list(weights.values()), k=STATEMENTS_PER_SEED):
         yield generate()
-        if random.random() < SCENARIO_PROBABILITY:
+        if scenarios and random.random() < SCENARIO_PROBABILITY:
             yield from random.choice(scenarios).generate_statements()
     yield Statement("COMMIT", "session")
     yield Statement("SET autocommit = 1", "session")
@@ -133,16 +137,22 @@ class SeedRunner:
         self._mysql_socket = mysql_socket
         self.report = Report()
 
-    def run(self, scenario_name: Optional[str] = None) -> None:
-        """Runs every kind of statement, or only those of one scenario."""
+    def run(self, scenario_name: Optional[str] = None, is_audited: bool = False) -> None:
+        """Runs every kind of statement, or only those of one scenario.
+
+        With `is_audited` each table has triggers, and the default is to run only writes.
+        """
+        names = (scenario_name,) if scenario_name or is_audited else SCENARIO_NAMES
         scenarios: list[StatefulGenerator] = [
             ScenarioGenerator(Random(f"{self._seed} {scenario.name}"), scenario,
                               self._oracle.database)
-            for scenario in SCENARIOS if scenario_name in (None, scenario.name)]
-        if scenario_name in (None, programs.NAME):
+            for scenario in SCENARIOS if scenario.name in names]
+        if programs.NAME in names:
             scenarios.append(programs.ProgramGenerator(Random(f"{self._seed} {programs.NAME}")))
-        if self._compare_statements(generate_scenario_statements(scenarios[0]) if scenario_name
-                                    else generate_statements(self._seed, scenarios)):
+        statements = (generate_scenario_statements(scenarios[0]) if scenario_name
+                      else generate_statements(self._seed, scenarios, is_audited))
+        if self._compare_statements(add_audit(statements, self._oracle) if is_audited
+                                    else statements):
             self.report.dump_count += 1
             self.report.differences += [
                 Difference(self._seed, self.report.statement_counts.total(), "final state", step,
@@ -260,12 +270,13 @@ def open_databases(
 
 
 def run_seed(oracle: Endpoint, subject: Endpoint, seed: int, mysql_socket: Optional[Path] = None,
-             is_prepared: bool = False, scenario_name: Optional[str] = None) -> Report:
+             is_prepared: bool = False, scenario_name: Optional[str] = None,
+             is_audited: bool = False) -> Report:
     # With a fixed width, the database patterns of one seed match no other seed's databases.
     with open_clients(oracle, subject, f"{seed:09}", is_prepared) as clients:
         runner = SeedRunner(seed, *clients, mysql_socket)
         try:
-            runner.run(scenario_name)
+            runner.run(scenario_name, is_audited)
         except Exception as error:
             raise RuntimeError(f"seed {seed} failed: {error}") from error
     return runner.report

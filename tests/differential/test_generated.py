@@ -25,6 +25,12 @@ def test_seed_with_prepared_statements(oracle: Endpoint, subject: Endpoint, seed
     assert [str(difference) for difference in report.differences] == []
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_seed_with_audit_triggers(oracle: Endpoint, subject: Endpoint, seed: int) -> None:
+    report = run_seed(oracle, subject, seed, is_audited=True)
+    assert [str(difference) for difference in report.differences] == []
+
+
 @pytest.mark.parametrize("name", SCENARIO_NAMES)
 def test_scenario(oracle: Endpoint, subject: Endpoint, name: str) -> None:
     report = run_seed(oracle, subject, 0, scenario_name=name)

@@ -54,6 +54,25 @@ class WriteGenerator:
         generator = self._random.choices(list(generators), list(generators.values()))[0]
         return generator(self._random.choice(self._tables))
 
+    def generate_buffered_write(self) -> Statement:
+        """A write that must find all its rows before it changes the first one."""
+        table = self._random.choice(self._tables)
+        first_id = self._random.randint(1, MAX_ID)
+        id_query = f"SELECT id FROM {table.name} WHERE id >= {first_id} ORDER BY id LIMIT 1"
+        verb = self._random.choice(("UPDATE", "UPDATE IGNORE"))
+        # With a subquery on the target, MariaDB does not check for NULL after a BEFORE trigger, and
+        # counts the rows that IGNORE skips as changed.
+        columns = [column for column in table.columns if column.is_nullable]
+        assignments = (self._generate_assignments(replace(table, columns=columns))
+                       if len(columns) > 1 else "id = id")
+        update = f"UPDATE {table.name} SET {assignments}"
+        return Statement(self._random.choice((
+            f"{update} WHERE id IN (SELECT id FROM ({id_query}) AS selected)",
+            f"{update} WHERE id = ({id_query})",
+            f"{verb} {table.name} SET id = id - 1 WHERE id IN ({first_id}, 0) ORDER BY id",
+            f"DELETE FROM {table.name} WHERE id IN (SELECT id FROM ({id_query}) AS selected)",
+        )), "buffered write", checks=(check_rows(table),))
+
     def generate_initial_rows(self, table: Table) -> Statement:
         rows = ", ".join(self._generate_row(table.columns, row_id)
                          for row_id in range(1, self._random.choice((2, 13, 13, 13, 25))))

@@ -6,7 +6,7 @@ import pytest
 from harness import CommandError, query_rows, wait_until
 from harness.cluster import Account
 from harness.directory_loss import Ledger, lose_etcd_data, wait_until_healthy
-from harness.sql import open_connection
+from harness.sql import get_error_number, open_connection
 
 
 def list_dropped(cluster):
@@ -74,6 +74,21 @@ def test_undrop_displaces_no_account_or_login(make_cluster):
     assert_logins_connect()
     cluster.run("directory", "rebuild", "--servers", "2")
     assert_logins_connect()
+
+
+def test_programs_of_a_replaced_login_keep_its_privileges(make_cluster):
+    cluster = make_cluster(server_count=1)
+    account = cluster.create_account("shop")
+    account.execute(
+        "CREATE DATABASE payroll", "CREATE TABLE payroll.salaries (n INT)", "CREATE DATABASE blog",
+        "GRANT ALL ON blog.* TO author IDENTIFIED BY 'secret'",
+        "CREATE DEFINER = author PROCEDURE blog.as_author() SELECT * FROM payroll.salaries")
+    cluster.run("account", "drop", "shop")
+    cluster.run("account", "undrop", "shop", "--as", "author")
+    with Account(cluster, "author", account.password).connect("blog") as connection:
+        query_rows(connection, "CREATE PROCEDURE as_main() SELECT * FROM payroll.salaries")
+        assert get_error_number(connection, "CALL as_main()") is None
+        assert get_error_number(connection, "CALL as_author()") == 1142
 
 
 def test_server_that_missed_the_drops_keeps_each_account(make_cluster):

@@ -315,6 +315,43 @@ def test_replay_that_finds_another_procedure_loses_the_transaction(make_cluster)
     assert query_rows(connection, "SELECT @n, SUM(n) FROM t") == [(1, 0)]
 
 
+@pytest.mark.parametrize("fault", ["move", "failover"])
+def test_locks_of_a_calls_expressions_and_routines_survive(make_cluster, fault):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    connection = open_case(
+        account, "shop",
+        "CREATE FUNCTION get_n() RETURNS INT RETURN (SELECT n FROM t WHERE id = 2)",
+        "CREATE PROCEDURE p() IF (SELECT n FROM t WHERE id = 1) = get_n() THEN"
+        " INSERT INTO audit VALUES (0); END IF", "BEGIN", "CALL p()")
+    account.move_to("s1") if fault == "move" else replace_owner(account)
+    query_rows(connection, "DO (SELECT COUNT(*) FROM audit)")  # It completes a replay.
+    with account.connect("shop", "g0") as other:
+        query_rows(other, "SET innodb_lock_wait_timeout = 0, lock_wait_timeout = 0")
+        statements = ["DELETE FROM t WHERE id = 1", "DELETE FROM t WHERE id = 2",
+                      "DROP FUNCTION get_n"]
+        assert [get_error_number(other, statement) for statement in statements] == [1205] * 3
+        query_rows(connection, "COMMIT")
+        assert [get_error_number(other, statement) for statement in statements] == [None] * 3
+
+
+@pytest.mark.parametrize("fault", ["move", "failover"])
+def test_call_restores_variables_on_its_new_owner(make_cluster, fault):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    connection = open_case(
+        account, "shop", "CREATE PROCEDURE p() BEGIN SET character_set_client = latin1;"
+        " INSERT INTO audit VALUES (0); WHILE (SELECT COUNT(*) FROM audit) = 1 DO"
+        " DO SLEEP(0.01); END WHILE; END")
+    with ThreadPoolExecutor(1) as executor:
+        call = executor.submit(query_rows, connection, "CALL p()")
+        wait_until(lambda: account.execute("SELECT * FROM shop.audit"), "the call has started")
+        try:
+            account.move_to("s1") if fault == "move" else replace_owner(account)
+        finally:
+            account.execute("INSERT INTO shop.audit VALUES (1)")
+        call.result()
+    assert query_value(connection, "SELECT @@character_set_client") == "utf8mb4"
+
+
 def test_loop_over_a_large_cursor_keeps_its_user_variables_through_moves(make_cluster):
     account = create_account(make_cluster(server_count=2, gateway_count=1))
     connection = open_case(account, "shop", "SET @total = 0")

@@ -80,6 +80,35 @@ def test_login_cannot_gain_privileges_through_a_definer(account, connection):
     assert [get_error_number(connection, statement) for statement in statements] == [1449, 1449]
 
 
+@pytest.mark.parametrize("body, required", [
+    ("SET @n = OLD.n", {"SELECT"}), ("IF NEW.n THEN DO 1; END IF", {"SELECT"}),
+    ("SET NEW.n = 7", {"UPDATE"}), ("SET NEW.n = NEW.n + 1", {"SELECT", "UPDATE"}),
+    ("CALL assign(NEW.n)", {"SELECT", "UPDATE"}), ("DO 1", set()),
+])
+def test_row_variables_need_the_definers_privileges(account, connection, body, required):
+    name, author = create_login(account, "author", "EXECUTE, TRIGGER")
+    execute_all(connection, "INSERT INTO t VALUES (1)",
+                "CREATE PROCEDURE assign(INOUT n INT) SET n = 7")
+    query_rows(author, f"CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW {body}")
+    for granted in [{"SELECT", "UPDATE"}, {"SELECT"}, {"UPDATE"}]:
+        execute_all(connection, f"REVOKE SELECT, UPDATE ON shop.* FROM {name}",
+                    f"GRANT {', '.join(granted)} ON shop.* TO {name}")
+        expected = None if required <= granted else 1143
+        assert get_error_number(connection, "UPDATE t SET n = 2") == expected
+
+
+def test_program_sees_and_kills_only_its_definers_connections(account, connection):
+    name, author = create_login(account, "author", "CREATE ROUTINE")
+    execute_all(
+        author, "CREATE PROCEDURE kill_query(n BIGINT) KILL QUERY n",
+        "CREATE FUNCTION list_users() RETURNS TEXT"
+        " RETURN (SELECT GROUP_CONCAT(DISTINCT user) FROM information_schema.processlist)")
+    with account.connect("shop") as other:
+        query_rows(other, "DO 1")
+        assert query_value(connection, "SELECT list_users()") == name
+        assert get_error_number(connection, f"CALL kill_query({other.thread_id()})") == 1095
+
+
 def test_definer_that_a_dump_lacks_falls_back_to_the_invoker(account, connection):
     query_rows(connection, "CREATE DEFINER = elsewhere@localhost PROCEDURE p() DELETE FROM t")
     _, executor = create_login(account, "executor", "EXECUTE")

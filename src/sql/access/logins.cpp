@@ -330,8 +330,11 @@ const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer
   const std::size_t separator = definer.rfind('@');
   const std::string_view name = definer.substr(0, separator);
   std::span<const Login> logins = find_cached_logins(catalog, name);
-  if (logins.empty()) {
-    logins = find_cached_logins(catalog, name, kDefinerOnlyKeyPrefix);
+  // The main login's own programs have kMainDefiner, so it does not hide a login that it replaced.
+  if (logins.empty() || logins.front().is_main) {
+    const std::span<const Login> inactive =
+        find_cached_logins(catalog, name, kDefinerOnlyKeyPrefix);
+    logins = inactive.empty() ? logins : inactive;
   }
   const auto match = std::ranges::find(logins, definer.substr(separator + 1), &Login::host);
   return match != logins.end() ? add_fallback_grants(catalog, logins, *match, match->host)

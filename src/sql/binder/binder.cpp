@@ -17,11 +17,13 @@ class StatementBinder {
       plan_.is_explain = true;
       bind_statement(*explain->statement);
     } else if (const auto* select = statement.try_as<ast::SelectStatement>()) {
+      if (select->is_expression_list) state_.default_lock = ReadLock::kExpressionInput;
       SelectPlan body = bind_select_statement(*select->query);
       for (const ast::VariableTarget& target : select->into_variables) {
         body.into_variables.emplace_back(target.user_variable);
       }
       body.is_assigned = select->is_assigned;
+      body.is_expression_list = select->is_expression_list;
       if (!body.into_variables.empty() &&
           body.into_variables.size() != body.block->columns.size()) {
         throw_error(ErrorNumber::kUnionColumnCountMismatch,
@@ -53,7 +55,7 @@ class StatementBinder {
   ExpressionPtr bind_standalone_expression(const ast::Expression& expression) {
     Scope scope{.clause = Clause::kAssignment};
     state_.pins_literals = true;
-    state_.default_lock = ReadLock::kShared;
+    state_.default_lock = ReadLock::kExpressionInput;
     return binders_.expressions.bind(expression, scope);
   }
 

@@ -2,11 +2,13 @@
 
 #include "sql/ddl/programs.h"
 
+#include "sql/catalog/lock_space.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/definers.h"
 #include "sql/ddl/names.h"
 #include "sql/ddl/program_checks.h"
 #include "sql/ddl/schema_change.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -15,6 +17,13 @@ struct LockedRoutine {
   std::optional<Database> database;
   ProgramDefinitionPtr definition;
 };
+
+// Waits for the transactions whose statements can reach the routine, and keeps new ones waiting.
+void exclude_callers(SchemaChange& change, const Database& database,
+                     const ProgramDefinition& routine) {
+  get_or_throw(change.get_transaction().lock_space(get_lock_space(database.id, routine),
+                                                   txn::SpaceLockMode::kExclusive));
+}
 
 // Returns a null definition only with `if_exists`.
 LockedRoutine lock_routine_to_change(SchemaChange& change, ProgramKind kind,
@@ -31,6 +40,8 @@ LockedRoutine lock_routine_to_change(SchemaChange& change, ProgramKind kind,
   if (!routine.definition) {
     context.report_failure(if_exists, ErrorNumber::kRoutineOrSavepointMissing,
                            describe_missing_program(kind, name.database, name.name));
+  } else {
+    exclude_callers(change, *routine.database, *routine.definition);
   }
   return routine;
 }
@@ -63,6 +74,7 @@ void create_routine(SessionContext& context, const ast::DefineProgram& statement
     }
     require_routine_privilege(context.get_catalog(), context.get_session_login().get_login(),
                               kAlterRoutinePrivilege, name.database, name.name, existing.get());
+    exclude_callers(change, database, *existing);
   }
   store_routine(change, database, routine);
 }

@@ -45,9 +45,9 @@ void AutoIncrement::skip_row_value() {
 
 bool AutoIncrement::needs_value(bool is_omitted) const {
   const Value value = editor_.row()[column_index_];
-  return value.is_null() || is_omitted ||
-         (to_integer(value, ExpressionType(column_.type), execution_) == 0 &&
-          !execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero));
+  // A trigger may have assigned an omitted column.
+  return value.is_null() || (to_integer(value, ExpressionType(column_.type), execution_) == 0 &&
+                             (is_omitted || !execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero)));
 }
 
 void AutoIncrement::assign_value(std::uint64_t number) {
@@ -64,8 +64,9 @@ std::optional<TableWriter::Conflict> AutoIncrement::find_early_conflict(bool is_
   }
   // The counter is locked before the keys, because a wait for it while holding them could deadlock.
   const txn::Space space = writer.table().get_row_space();
-  get_or_throw(locks_counter_ ? writer.transaction().acquire_statement_lock(space)
-                              : writer.transaction().share_statement_lock(space));
+  get_or_throw(locks_counter_
+                   ? writer.transaction().acquire_statement_lock(space, txn::LockWait::kWait)
+                   : writer.transaction().share_statement_lock(space));
   const auto conflict = writer.find_conflict_without(column_index_, editor_.row());
   if (conflict) {
     const std::uint64_t counter = get_or_throw(writer.transaction().get_counter(space));
@@ -106,7 +107,8 @@ void AutoIncrement::reserve_values() {
   TableWriter& writer = editor_.writer();
   // A statement that reserves in several steps keeps its values consecutive.
   if (locks_counter_) {
-    get_or_throw(writer.transaction().acquire_statement_lock(writer.table().get_row_space()));
+    get_or_throw(writer.transaction().acquire_statement_lock(writer.table().get_row_space(),
+                                                             txn::LockWait::kWait));
   }
   const auto issue_values = [&](std::uint64_t count) -> unsigned __int128 {
     return get_or_throw(writer.transaction().issue_counter_values(writer.table().get_row_space(),

@@ -31,25 +31,8 @@ double sample_or_assume(double assumed_value, absl::FunctionRef<double()> sample
 
 }  // namespace
 
-txn::LockMode get_lock_mode(const TableReference& reference, const StatementContext& statement) {
-  switch (reference.lock) {
-    case ReadLock::kExclusive:
-      return txn::LockMode::kExclusive;
-    case ReadLock::kShared:
-      return txn::LockMode::kShared;
-    case ReadLock::kWriteInput:
-      return statement.isolation == txn::Isolation::kReadCommitted &&
-                     reference.definition->engine == TableEngine::kInnoDb
-                 ? txn::LockMode::kNone
-                 : txn::LockMode::kShared;
-    case ReadLock::kNone:
-      break;
-  }
-  return statement.locks_plain_reads ? txn::LockMode::kShared : txn::LockMode::kNone;
-}
-
-void require_table_unused(const Table& table, const Execution* invoker) {
-  if (invoker == nullptr || !invoker->uses_table(table)) return;
+void require_table_unused(const Table& table, const Execution* invoker, bool is_cascade) {
+  if (invoker == nullptr || !invoker->uses_table(table, is_cascade)) return;
   if (table.is_temporary()) {
     throw_error(ErrorNumber::kCannotReopenTable, "Can't reopen table: '{}'",
                 table.definition->name);
@@ -66,12 +49,13 @@ txn::Space get_index_space(const Table& table, const IndexOption& index) {
 
 Execution::Execution(const Plan& plan, std::span<const Table* const> tables,
                      std::span<const Value> parameter_values, const StatementContext& statement,
-                     TableResolver& resolver, Workspace& workspace)
+                     TableResolver& resolver, Workspace& workspace, ProgramAccess program_access)
     : plan_(plan),
       tables_(tables),
       statement_(statement),
       resolver_(resolver),
       workspace_(workspace),
+      program_access_(std::move(program_access)),
       start_mark_(workspace.statement_arena.get_mark()) {
   arena = &workspace.row_arena;
   statement_arena = &workspace.statement_arena;
@@ -89,9 +73,9 @@ Execution::Execution(const Plan& plan, std::span<const Table* const> tables,
   slots = arena->create_array<Value>(plan.slot_count + 1);
   states_ = statement_arena->create_array<void*>(plan.state_count);
   orders_ = statement_arena->create_array<const JoinOrder*>(plan.state_count);
-  has_locking_reads_ = std::ranges::any_of(plan.tables, [&](const TableReference& reference) {
-    return get_lock_mode(reference, statement) != txn::LockMode::kNone;
-  });
+  for (std::uint32_t index = 0; index < plan.tables.size() && !has_locking_reads_; ++index) {
+    has_locking_reads_ = get_read_options(index).lock != txn::LockMode::kNone;
+  }
 }
 
 // The states hold cursors, which must not outlive the statement, and refer to this object.
@@ -106,9 +90,11 @@ txn::Transaction& Execution::get_transaction(const Table& table) {
 }
 
 txn::ReadOptions Execution::get_read_options(std::uint32_t reference) const {
-  return {.lock = get_lock_mode(plan_.tables[reference], statement_),
+  const Table& table = get_table(reference);
+  const ProgramAccess& programs = get_program_access();
+  return {.lock = get_lock_mode(plan_.tables[reference], table, statement_, programs),
           .wait = plan_.tables[reference].wait,
-          .always_locks_gaps = always_locks_gaps_};
+          .always_locks_gaps = always_locks_gaps_ || emulates_table_lock(table, programs)};
 }
 
 void Execution::read_for_reuse(absl::FunctionRef<void()> read) {
@@ -139,12 +125,12 @@ Value Execution::call_function(std::size_t function, const ExpressionList& argum
   return caller->call_function(arguments);
 }
 
-bool Execution::uses_table(const Table& table) const {
+bool Execution::uses_table(const Table& table, bool is_cascade) const {
   const auto is_same = [&](const Table* other) {
     return other->get_row_space() == table.get_row_space();
   };
-  return std::ranges::any_of(tables_, is_same) ||
-         (statement_.invoker != nullptr && statement_.invoker->uses_table(table));
+  return (std::ranges::any_of(tables_, is_same) && !(is_cascade && accepts_cascades)) ||
+         (statement_.invoker != nullptr && statement_.invoker->uses_table(table, is_cascade));
 }
 
 bool Execution::is_part_of_write() const {

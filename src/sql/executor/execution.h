@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "sql/executor/read_locks.h"
 #include "sql/executor/table_resolver.h"
 #include "sql/executor/workspace.h"
 #include "sql/planner/nodes.h"
@@ -23,7 +24,7 @@ class Execution final : public PlanContext {
   // `tables` has one entry for each of Plan::tables.
   Execution(const Plan& plan, std::span<const Table* const> tables,
             std::span<const Value> parameter_values, const StatementContext& statement,
-            TableResolver& resolver, Workspace& workspace);
+            TableResolver& resolver, Workspace& workspace, ProgramAccess program_access = {});
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
   ~Execution();
@@ -31,12 +32,18 @@ class Execution final : public PlanContext {
   const Plan& plan() const { return plan_; }
   const StatementContext& statement() const { return statement_; }
   TableResolver& resolver() { return resolver_; }
+  // That of the outermost statement.
+  const ProgramAccess& get_program_access() const {
+    return statement_.invoker != nullptr ? statement_.invoker->get_program_access()
+                                         : program_access_;
+  }
   const Table& get_table(std::uint32_t reference) const { return *tables_[reference]; }
   txn::Transaction& get_transaction(const Table& table);
   txn::ReadOptions get_read_options(std::uint32_t reference) const;
   bool has_locking_reads() const override { return has_locking_reads_; }
-  // Whether this statement, or one that has invoked it, names `table`.
-  bool uses_table(const Table& table) const;
+  // Whether this statement, or one that has invoked it, names `table`. For a cascade, those with
+  // `accepts_cascades` do not count.
+  bool uses_table(const Table& table, bool is_cascade) const;
   // Whether this statement, or one that has invoked it, changes rows.
   bool is_part_of_write() const;
   std::string& acquire_buffer() { return workspace_.acquire_buffer(); }
@@ -97,12 +104,15 @@ class Execution final : public PlanContext {
                               std::span<const txn::KeyRange> ranges) override;
   std::uint64_t get_memory_limit() const override { return statement_.memory_limit.byte_count; }
 
+  bool accepts_cascades = false;  // See RowEditor::accept_cascades().
+
  private:
   const Plan& plan_;
   std::span<const Table* const> tables_;
   const StatementContext& statement_;
   TableResolver& resolver_;
   Workspace& workspace_;
+  const ProgramAccess program_access_;
   const Arena::Mark start_mark_;
   std::span<void*> states_;
   std::span<const JoinOrder*> orders_;  // By Join::state.
@@ -130,8 +140,7 @@ class RowScope {
 };
 
 // A function or a trigger cannot change a table that its `invoker`, which may be null, uses.
-void require_table_unused(const Table& table, const Execution* invoker);
-txn::LockMode get_lock_mode(const TableReference& reference, const StatementContext& statement);
+void require_table_unused(const Table& table, const Execution* invoker, bool is_cascade = false);
 txn::Space get_index_space(const Table& table, const IndexOption& index);
 
 }  // namespace tenantdb::sql

@@ -65,7 +65,7 @@ struct Executor::Preparation {
 
   // Calls `make_plan`, which must also resolve the tables, until they are locked as it found them.
   PlanPtr open(absl::FunctionRef<PlanPtr()> make_plan) {
-    TableLocker locker(context, resolver);
+    TableLocker locker(context, resolver, program_access);
     while (true) {
       PlanPtr plan = make_plan();
       if (plan && locker.lock_tables(*plan, tables)) return plan;
@@ -104,7 +104,7 @@ struct Executor::Preparation {
   }
 
   Execution start(const Plan& plan) {
-    return {plan, tables, parameters, context, resolver, *workspace};
+    return {plan, tables, parameters, context, resolver, *workspace, std::move(program_access)};
   }
 
   const StatementContext& context;
@@ -112,6 +112,7 @@ struct Executor::Preparation {
   TableResolver resolver;
   std::span<Value> parameters;
   TableList tables;
+  ProgramAccess program_access;
 };
 
 namespace {

@@ -24,10 +24,8 @@ class InsertRunner {
         execution_(execution),
         consume_(consume),
         result_(result),
-        editor_(plan.target, execution),
+        editor_(plan.target, execution, RowEditor::Purpose::kStatement),
         columns_(editor_.writer().table().definition->columns) {
-    editor_.enable_triggers();
-    has_before_triggers_ = editor_.has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert);
     if (const auto column = plan.target.auto_increment_column) {
       auto_increment_.emplace(editor_, *column, plan.row_count, execution);
       is_counter_omitted_ = std::ranges::count(plan.columns, *column) == 0;
@@ -38,6 +36,7 @@ class InsertRunner {
           auto_increment_->avoid_gaps(!skips_rows && plan.row_count != 1);
       }
     }
+    editor_.accept_cascades();
     if (skips_duplicates()) editor_.writer().share_duplicate_locks();
     if (!plan.on_duplicate_key.empty()) editor_.writer().check_long_keys_first();
     if (plan.row_count == 1 && !execution.plan().is_ignore) editor_.reject_nulls();
@@ -45,8 +44,10 @@ class InsertRunner {
   }
 
   void run() {
-    // Without triggers, this is reported once, however many rows there are.
-    if (!has_before_triggers_) report_missing_defaults({});
+    // MariaDB lets a trigger supply the missing values only of listed rows.
+    if (plan_.row_count == 0 ||
+        !editor_.has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert))
+      report_missing_defaults();
     if (plan_.file) return load_file(*plan_.file);
     if (plan_.query) {
       insert_query_rows();
@@ -95,27 +96,15 @@ class InsertRunner {
 
   // As in MariaDB, the columns that ON DUPLICATE KEY UPDATE assigns are exempt, and LOAD DATA only
   // warns.
-  void report_missing_defaults(std::span<const std::uint32_t> assigned_columns) {
+  void report_missing_defaults() {
     const ScopedValue strictness(execution_.are_warnings_errors,
                                  execution_.are_warnings_errors && !plan_.file);
     for (const std::uint32_t column : plan_.omitted_columns) {
       if (columns_[column].default_kind == DefaultKind::kNone &&
-          std::ranges::count(assigned_columns, column) == 0 &&
           std::ranges::count(plan_.on_duplicate_key, column, &ColumnAssignment::column) == 0) {
         editor_.assign_default(column);
       }
     }
-  }
-
-  // Returns whether the auto-increment column has yet to get a value. Triggers read 0 in that case.
-  bool run_before_triggers() {
-    const std::optional<std::uint32_t> counter = plan_.target.auto_increment_column;
-    const bool lacks_counter =
-        counter && (is_counter_omitted_ || editor_.row()[*counter].is_null());
-    if (lacks_counter) editor_.row()[*counter] = get_implicit_default(columns_[*counter].type);
-    const TriggerRows rows = editor_.run_before_triggers(TriggerEvent::kInsert, {});
-    report_missing_defaults(rows.assigned_columns);
-    return lacks_counter && std::ranges::count(rows.assigned_columns, *counter) == 0;
   }
 
   // Subqueries keep their first result, which must not include this statement's rows.
@@ -276,7 +265,7 @@ class InsertRunner {
         stored = get_implicit_default(column.type);
       }
     } else if (value->is_null() && !column.type.is_nullable && !column.is_auto_increment &&
-               column.type.id != TypeId::kTimestamp) {
+               column.type.id != TypeId::kTimestamp && !editor_.defers_nulls()) {
       execution_.warn(ErrorNumber::kNullToNotNull,
                       fmt::format("Column set to default value; NULL supplied to NOT NULL column "
                                   "'{}' at row {}",
@@ -291,14 +280,13 @@ class InsertRunner {
     execution_.poll();
     ++record_count_;
     editor_.begin_row();
-    editor_.reset_row();
-    editor_.prepare_for_event(TriggerEvent::kInsert);
+    editor_.reset_row(/*marks_missing_values=*/!plan_.query);
   }
 
   std::optional<TableWriter::Conflict> generate_deferred_id() {
     if (!defers_id_) return std::nullopt;
     const auto conflict = auto_increment_->find_early_conflict(is_counter_omitted_);
-    if (!conflict) generated_id_ = auto_increment_->fill_row(lacks_counter_);
+    if (!conflict) generated_id_ = auto_increment_->fill_row(is_counter_omitted_);
     return conflict;
   }
 
@@ -306,18 +294,22 @@ class InsertRunner {
     for (const std::uint32_t column : plan_.omitted_columns) {
       if (columns_[column].default_kind > DefaultKind::kValue) editor_.assign_default(column);
     }
-    lacks_counter_ = has_before_triggers_ ? run_before_triggers() : is_counter_omitted_;
-    if (!editor_.complete_row()) return;
-    generated_id_ =
-        auto_increment_ && !defers_id_ ? auto_increment_->fill_row(lacks_counter_) : std::nullopt;
-    if (!insert_or_resolve_conflict()) return;
+    const bool is_stored =
+        editor_.store_new_row(plan_.omitted_columns, [this] { return write_row(); });
+    if (is_stored) emit_returning(plan_.returning, execution_, consume_);
+  }
+
+  // Returns false if the row is skipped, or has updated an existing one.
+  bool write_row() {
+    generated_id_ = auto_increment_ && !defers_id_ ? auto_increment_->fill_row(is_counter_omitted_)
+                                                   : std::nullopt;
+    if (!insert_or_resolve_conflict()) return false;
     if (auto_increment_) auto_increment_->skip_row_value();
     if (auto_increment_ && !generated_id_) editor_.raise_auto_increment();
     if (result_.generated_id == 0) result_.generated_id = generated_id_.value_or(0);
     ++result_.affected_rows;
     count_written_row();
-    editor_.run_after_triggers(TriggerEvent::kInsert, {});
-    emit_returning(plan_.returning, execution_, consume_);
+    return true;
   }
 
   // A skipped row releases its absent keys. An upsert keeps them: their absence has decided which
@@ -351,23 +343,31 @@ class InsertRunner {
         update_existing_row(*existing);
         return false;
       }
-      if (is_replaced_in_place(*outcome.conflict, *existing)) return true;
-      editor_.delete_row(*existing);
+      const bool is_in_place = is_replaced_in_place(*outcome.conflict);
+      if (is_in_place && has_same_values(*existing)) return true;
+      if (!(is_in_place ? editor_.overwrite_row(*existing) : editor_.delete_row(*existing)))
+        return false;
       ++result_.affected_rows;
       ++duplicate_count_;
+      if (is_in_place) return true;
     }
   }
 
-  // MySQL replaces a row by an update if it conflicts in the last unique index and has no children,
-  // and InnoDB then does not count a row that stays the same as deleted.
-  bool is_replaced_in_place(const TableWriter::Conflict& conflict, const StoredRow& existing) {
-    const Table& table = editor_.writer().table();
-    const std::vector<IndexDefinition>& indexes = table.definition->indexes;
+  // InnoDB does not count a row that an update leaves the same as deleted.
+  bool has_same_values(const StoredRow& existing) {
     for (std::size_t column = 0; column < columns_.size(); ++column) {
       if (!columns_[column].is_generated() &&
           !are_identical(existing.values[column], editor_.row()[column]))
         return false;
     }
+    return true;
+  }
+
+  // MySQL replaces a row by an update if it conflicts in the last unique index and has no children.
+  // So the row stays if the new one violates a foreign key.
+  bool is_replaced_in_place(const TableWriter::Conflict& conflict) {
+    const Table& table = editor_.writer().table();
+    const std::vector<IndexDefinition>& indexes = table.definition->indexes;
     const auto is_null = [this](const KeyPart& part) {
       return editor_.row()[part.column_index].is_null();
     };
@@ -383,14 +383,14 @@ class InsertRunner {
 
   void update_existing_row(const StoredRow& existing) {
     std::ranges::copy(editor_.row(), &execution_.slots[plan_.first_inserted_slot]);
-    std::ranges::copy(existing.values, editor_.row().begin());
-    editor_.prepare_for_event(TriggerEvent::kUpdate);
+    editor_.load_row(existing.values);
     if (plan_.query) editor_.reject_nulls(!execution_.plan().is_ignore);
     editor_.apply_assignments(plan_.on_duplicate_key);
     if (plan_.query) editor_.reject_nulls(false);
     const RowEditor::UpdateOutcome outcome = editor_.update_row(existing, plan_.on_duplicate_key);
-    if (outcome == RowEditor::UpdateOutcome::kSkipped) return;
-    editor_.run_after_triggers(TriggerEvent::kUpdate, existing.values);
+    if (outcome == RowEditor::UpdateOutcome::kSkipped ||
+        outcome == RowEditor::UpdateOutcome::kRejected)
+      return;
     if (outcome == RowEditor::UpdateOutcome::kChanged) {
       const auto column = plan_.target.auto_increment_column;
       if (column && !are_identical(existing.values[*column], editor_.row()[*column]))
@@ -430,8 +430,6 @@ class InsertRunner {
   bool is_counter_omitted_ = false;
   std::optional<std::uint64_t> generated_id_;  // Of the current row.
   bool defers_id_ = false;  // A row gets its id only once its other unique keys are free.
-  bool has_before_triggers_ = false;
-  bool lacks_counter_ = false;  // The current row has no value for the auto-increment column.
   std::uint64_t record_count_ = 0;
   std::uint64_t written_count_ = 0;
   std::uint64_t duplicate_count_ = 0;

@@ -10,6 +10,8 @@
 namespace tenantdb::sql {
 namespace {
 
+constexpr RowEditor::Purpose kPurpose = RowEditor::Purpose::kStatement;
+
 class ModifyRunner {
  public:
   ModifyRunner(const ModifyPlan& plan, Execution& execution, RowConsumer consume)
@@ -63,17 +65,24 @@ class ModifyRunner {
   void delete_rows_up_to_limit() {
     const std::uint64_t limit = evaluate_row_count(*plan_.block->limit, execution_);
     if (limit == 0) return;
-    RowEditor editor(plan_.targets.front().target, execution_);
+    RowEditor editor(plan_.targets.front().target, execution_, kPurpose);
+    accept_cascades_for_single_row(editor);
     run_block_without_limit(*plan_.block, execution_, [&](std::span<const Value> found) {
       modify_row_by_key(plan_.targets.front(), editor, found[0].as_string(), {});
       return matched_count_ < limit;
     });
   }
 
+  void accept_cascades_for_single_row(RowEditor& editor) {
+    if (execution_.get_order(plan_.block->join).steps[1].path.method ==
+        AccessPath::Method::kUniqueLookup)
+      editor.accept_cascades();
+  }
+
   void modify_scanned_rows() {
     const ModifyPlan::Target& entry = plan_.targets.front();
-    RowEditor editor(entry.target, execution_);
-    editor.enable_triggers();
+    RowEditor editor(entry.target, execution_, kPurpose);
+    accept_cascades_for_single_row(editor);
     // A cascade may have changed a row since the scan or the sort has read it.
     const bool may_be_stale = !editor.writer().table().child_tables.empty();
     const std::span<Value> old_values = execution_.arena->create_array<Value>(editor.row().size());
@@ -92,8 +101,7 @@ class ModifyRunner {
       row_keys.append(found.first(1));
       return true;
     });
-    RowEditor editor(plan_.targets.front().target, execution_);
-    editor.enable_triggers();
+    RowEditor editor(plan_.targets.front().target, execution_, kPurpose);
     replay_rows(row_keys, execution_, [&](std::span<const Value> found) {
       return modify_row_by_key(plan_.targets.front(), editor, found[0].as_string(), {});
     });
@@ -149,14 +157,14 @@ class ModifyRunner {
   // Computes the new rows of the only target before the first one is written.
   void update_buffered_rows_sequentially() {
     const ModifyPlan::Target& entry = plan_.targets.front();
-    RowEditor editor(entry.target, execution_);
+    RowEditor editor(entry.target, execution_, kPurpose);
     const std::span<Value> slots(editor.row().data(), editor.row().size() + 1);  // With the key.
     RowBuffer new_rows(execution_);
     run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
       const auto stored = editor.read_row(found[0].as_string());
       if (!stored) return true;
       editor.begin_row();
-      std::ranges::copy(stored->values, slots.begin());
+      editor.load_row(stored->values);
       editor.apply_assignments(entry.assignments);
       new_rows.append(slots);
       return true;
@@ -165,7 +173,7 @@ class ModifyRunner {
       const auto stored = editor.read_row(row.back().as_string());
       if (!stored) return true;
       editor.begin_row(++matched_count_);
-      std::ranges::copy(stored->values, slots.begin());
+      editor.load_row(stored->values);
       for (const ColumnAssignment& assignment : entry.assignments)
         slots[assignment.column] = row[assignment.column];
       if (editor.update_row(*stored, entry.assignments) == RowEditor::UpdateOutcome::kChanged)
@@ -192,7 +200,7 @@ class ModifyRunner {
     const Cascade cause{.moved_rows = plan_.targets.size() > 1 ? &moved_rows : nullptr};
     std::optional<RowEditor> immediate_editor;
     if (immediate != nullptr) {
-      immediate_editor.emplace(immediate->target, execution_, true, cause).enable_triggers();
+      immediate_editor.emplace(immediate->target, execution_, kPurpose, cause);
     }
     run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
       std::vector<Value> joined_values;  // The join continues with the row as it has read it.
@@ -225,8 +233,7 @@ class ModifyRunner {
             return step.source != nullptr && candidate.target.first_slot == step.source->first_slot;
           });
       if (entry == plan_.targets.end()) continue;
-      RowEditor editor(entry->target, execution_, true, cause);
-      editor.enable_triggers();
+      RowEditor editor(entry->target, execution_, kPurpose, cause);
       replay_rows(pending[entry - plan_.targets.begin()].rows, execution_,
                   [&](std::span<const Value> row) {
                     const std::string_view row_key =
@@ -247,7 +254,7 @@ class ModifyRunner {
                   std::span<const Value> new_values) {
     ++matched_count_;
     editor.begin_row();
-    std::ranges::copy(row.values, editor.row().begin());
+    editor.load_row(row.values);
     execution_.slots[entry.target.first_slot + row.values.size()] = Value::from_string(row.key);
     if (plan_.is_delete) {
       if (!editor.delete_row(row)) return;
@@ -255,7 +262,6 @@ class ModifyRunner {
       emit_returning(plan_.returning, execution_, consume_);
       return;
     }
-    editor.prepare_for_event(TriggerEvent::kUpdate);
     if (new_values.empty()) editor.apply_assignments(entry.assignments);
     for (std::size_t index = 0; !new_values.empty() && index < entry.assignments.size(); ++index) {
       const ColumnAssignment& assignment = entry.assignments[index];
@@ -265,11 +271,8 @@ class ModifyRunner {
         editor.assign_value(assignment.column, new_values[index], assignment.value->type());
       }
     }
-    const RowEditor::UpdateOutcome outcome = editor.update_row(row, entry.assignments);
-    if (outcome == RowEditor::UpdateOutcome::kChanged) ++changed_count_;
-    if (outcome != RowEditor::UpdateOutcome::kSkipped) {
-      editor.run_after_triggers(TriggerEvent::kUpdate, row.values);
-    }
+    if (editor.update_row(row, entry.assignments) == RowEditor::UpdateOutcome::kChanged)
+      ++changed_count_;
   }
 
   const ModifyPlan& plan_;

@@ -50,18 +50,39 @@ TablePtr find_table_in_snapshot(const Table& table, txn::Transaction& transactio
 
 // MariaDB locks whole tables of the other engines, so statements that compute a write to one from
 // rows of such tables run one at a time.
-void serialize_statement(const Plan& plan, const TableList& tables, txn::Transaction& transaction) {
-  absl::InlinedVector<txn::Space, 4> spaces;
-  bool is_write = false;
-  for (std::size_t index = 0; index < tables.size(); ++index) {
-    const Table& table = *tables[index];
-    if (!is_shared_base_table(table) || table.definition->engine == TableEngine::kInnoDb) continue;
-    spaces.push_back(table.get_row_space());
-    is_write |= (plan.tables[index].access & ~kAccessSelect) != 0;
+class StatementLocks {
+ public:
+  // Returns whether the table is of such an engine.
+  bool add_table(const Table& table, bool is_written, std::size_t use_count) {
+    if (!is_shared_base_table(table) || table.definition->engine == TableEngine::kInnoDb)
+      return false;
+    spaces_.push_back(table.get_row_space());
+    is_write_ |= is_written;
+    use_count_ += use_count;
+    return true;
   }
-  if (!is_write || spaces.size() < 2) return;
-  std::ranges::sort(spaces);
-  for (const txn::Space space : spaces) get_or_throw(transaction.acquire_statement_lock(space));
+
+  bool is_needed() const { return is_write_ && use_count_ > 1; }
+
+  // Row locks outlast a statement, so the holder may be waiting for this transaction. It then
+  // cannot proceed before this statement, which runs without the lock.
+  void acquire_locks(txn::Transaction& transaction) {
+    std::ranges::sort(spaces_);
+    for (const txn::Space space : spaces_) {
+      Result<void> result = transaction.acquire_statement_lock(space, txn::LockWait::kWaitAsVictim);
+      if (!result.has_error(ErrorCode::kDeadlock)) get_or_throw(std::move(result));
+    }
+  }
+
+ private:
+  absl::InlinedVector<txn::Space, 4> spaces_;
+  bool is_write_ = false;
+  std::size_t use_count_ = 0;
+};
+
+bool is_query(const Plan& plan) {
+  const auto* select = std::get_if<SelectPlan>(&plan.body);
+  return select != nullptr && !select->is_expression_list;
 }
 
 }  // namespace
@@ -108,58 +129,97 @@ bool TableLocker::lock_space(txn::Space space, txn::SpaceLockMode mode, txn::Loc
   return false;
 }
 
-bool TableLocker::lock_program_tables(const Plan& plan, const TableList& tables) {
-  bool has_locks = true;
-  const auto lock_table = [&](const ProgramTable& used) {
-    const Table* table =
-        has_locks ? resolver_.get_cache().find_table(used.name.database, used.name.name) : nullptr;
-    if (table != nullptr) {
-      const bool is_written = used.is_written && is_shared_base_table(*table);
-      has_locks = lock_space(
-          get_lock_space(*table),
-          is_written ? txn::SpaceLockMode::kIntentionExclusive : txn::SpaceLockMode::kMetadata,
-          txn::LockWait::kWait);
+struct TableLocker::ProgramUses {
+  struct TableUse {
+    const Table* table = nullptr;
+    bool is_written = false;
+    std::size_t use_count = 0;
+  };
+
+  absl::InlinedVector<TableUse, 4> tables;
+  absl::InlinedVector<txn::Space, 4> routine_lock_spaces;
+};
+
+TableLocker::ProgramUses TableLocker::find_program_uses(const Plan& plan, const TableList& tables) {
+  ProgramUses uses;
+  const auto add_dependencies = [&](const std::shared_ptr<const ProgramDependencies>& found) {
+    if (found == nullptr) return;
+    for (const ProgramTable& used : found->tables) {
+      if (const Table* table =
+              resolver_.get_cache().find_table(used.name.database, used.name.name)) {
+        uses.tables.push_back(
+            {table, used.is_written && is_shared_base_table(*table), used.use_count});
+      }
     }
+    std::ranges::copy(found->routine_lock_spaces, std::back_inserter(uses.routine_lock_spaces));
   };
   for (const FunctionReference& function : plan.functions) {
-    context_.programs->visit_function_tables(resolver_.get_cache(),
-                                             resolver_.resolve_database(function.database),
-                                             function.name, lock_table);
+    add_dependencies(context_.programs->find_function_dependencies(
+        resolver_.get_cache(), resolver_.resolve_database(function.database), function.name));
   }
   for (std::size_t index = 0; index < tables.size(); ++index) {
     for (const ProgramDefinitionPtr& trigger : tables[index]->triggers) {
       if (context_.runs_triggers && (plan.tables[index].access & get_access(trigger->event)) != 0) {
-        context_.programs->visit_trigger_tables(resolver_.get_cache(), *tables[index], trigger,
-                                                lock_table);
+        add_dependencies(context_.programs->get_trigger_dependencies(resolver_.get_cache(),
+                                                                     *tables[index], trigger));
       }
     }
   }
-  return has_locks;
+  return uses;
+}
+
+bool TableLocker::lock_program_uses(const ProgramUses& uses) {
+  using enum txn::SpaceLockMode;
+  for (const ProgramUses::TableUse& use : uses.tables) {
+    if (!lock_space(get_lock_space(*use.table), use.is_written ? kIntentionExclusive : kMetadata,
+                    txn::LockWait::kWait))
+      return false;
+  }
+  // A statement without any table must not start a transaction.
+  return transaction_ == nullptr ||
+         std::ranges::all_of(uses.routine_lock_spaces, [this](txn::Space space) {
+           return lock_space(space, kMetadata, txn::LockWait::kWait);
+         });
 }
 
 bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
   if (plan.lock_timeout_seconds) context_.host.set_lock_timeout(*plan.lock_timeout_seconds);
+  // The outermost statement takes the statement locks for all nested ones, in one order.
+  StatementLocks statement_locks;
+  ProgramUses uses;
+  if (context_.invoker == nullptr) {
+    for (std::size_t index = 0; index < tables.size(); ++index) {
+      statement_locks.add_table(*tables[index], (plan.tables[index].access & ~kAccessSelect) != 0,
+                                1);
+    }
+    if (!plan.is_explain) uses = find_program_uses(plan, tables);
+    program_access_ = {.is_in_query = is_query(plan)};
+    bool uses_other_engine = false;
+    for (const auto& [table, is_written, use_count] : uses.tables) {
+      uses_other_engine |= statement_locks.add_table(*table, is_written, use_count);
+      if (is_written) program_access_.written_spaces.push_back(table->get_row_space());
+    }
+    program_access_.is_serialized = uses_other_engine && statement_locks.is_needed();
+  }
+  const ProgramAccess& programs =
+      context_.invoker != nullptr ? context_.invoker->get_program_access() : program_access_;
   bool has_base_table = false;
   bool locks_rows = false;
   for (std::size_t index = 0; index < tables.size(); ++index) {
-    const bool is_base_table = is_shared_base_table(*tables[index]);
-    if (!is_base_table && !is_view_entry(tables[index])) continue;
+    const Table& table = *tables[index];
+    const bool is_base_table = is_shared_base_table(table);
+    if (!is_base_table && !is_view_entry(&table)) continue;
     const TableReference& reference = plan.tables[index];
     const txn::LockMode row_lock =
-        is_base_table ? get_lock_mode(reference, context_) : txn::LockMode::kNone;
-    if (!lock_space(get_lock_space(*tables[index]), get_space_lock_mode(row_lock), reference.wait))
+        is_base_table ? get_lock_mode(reference, table, context_, programs) : txn::LockMode::kNone;
+    if (!lock_space(get_lock_space(table), get_space_lock_mode(row_lock), reference.wait))
       return false;
     has_base_table |= is_base_table;
     locks_rows |= row_lock != txn::LockMode::kNone;
   }
-  if (context_.invoker == nullptr && !plan.is_explain && !lock_program_tables(plan, tables))
-    return false;
-  if (!resolver_.is_current()) return false;
-  if (locks_rows) {
-    serialize_statement(plan, tables, *transaction_);
-  } else if (has_base_table) {
-    get_or_throw(transaction_->prepare_snapshot());
-  }
+  if (!lock_program_uses(uses) || !resolver_.is_current()) return false;
+  if (statement_locks.is_needed()) statement_locks.acquire_locks(*transaction_);
+  if (has_base_table && !locks_rows) get_or_throw(transaction_->prepare_snapshot());
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "sql/executor/read_locks.h"
 #include "sql/executor/table_resolver.h"
 #include "sql/planner/plan.h"
 
@@ -18,22 +19,28 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
 // Locks one statement's tables against DDL.
 class TableLocker {
  public:
-  TableLocker(const StatementContext& context, TableResolver& resolver)
-      : context_(context), resolver_(resolver) {}
+  // An outermost statement fills `program_access`.
+  TableLocker(const StatementContext& context, TableResolver& resolver,
+              ProgramAccess& program_access)
+      : context_(context), resolver_(resolver), program_access_(program_access) {}
 
   // Also takes the snapshot if no row is locked. Returns false if the catalog may have changed
   // meanwhile; the caller must then refresh the resolver and start again.
   bool lock_tables(const Plan& plan, const TableList& tables);
 
  private:
-  // As in MariaDB, a statement locks the tables of its functions and triggers before it starts, so
-  // that it can still give way to a schema change.
-  bool lock_program_tables(const Plan& plan, const TableList& tables);
+  struct ProgramUses;
+
+  ProgramUses find_program_uses(const Plan& plan, const TableList& tables);
+  // As in MariaDB, a statement locks the tables and routines that its functions and triggers can
+  // reach before it starts, so that it can still give way to a schema change.
+  bool lock_program_uses(const ProgramUses& uses);
   // Returns false if it has released the locks to resolve a deadlock.
   bool lock_space(txn::Space space, txn::SpaceLockMode mode, txn::LockWait wait);
 
   const StatementContext& context_;
   TableResolver& resolver_;
+  ProgramAccess& program_access_;
   txn::Transaction* transaction_ = nullptr;
   bool has_earlier_locks_ = false;
 };

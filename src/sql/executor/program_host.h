@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/planner/plan.h"
@@ -39,20 +40,26 @@ class TriggerCaller {
   virtual bool reads_generated_columns() const = 0;
 };
 
-// A table that a function or a trigger may use, also through other programs.
 struct ProgramTable {
   QualifiedName name;
   bool is_written = false;
+  std::size_t use_count = 0;  // How often the programs name it.
+};
+
+// What a function or a trigger may do, also through other programs and views.
+struct ProgramDependencies {
+  bool has_side_effects = false;  // See FunctionSignature.
+  std::vector<ProgramTable> tables;
+  std::vector<txn::Space> routine_lock_spaces;  // Of the routines, including a function itself.
 };
 
 class ProgramHost {
  public:
-  using TableVisitor = absl::FunctionRef<void(const ProgramTable&)>;
-
-  virtual void visit_function_tables(CatalogCache& catalog, std::string_view database,
-                                     std::string_view name, TableVisitor visit) = 0;
-  virtual void visit_trigger_tables(CatalogCache& catalog, const Table& table,
-                                    const ProgramDefinitionPtr& trigger, TableVisitor visit) = 0;
+  // It returns null if there is no such function.
+  virtual std::shared_ptr<const ProgramDependencies> find_function_dependencies(
+      CatalogCache& catalog, std::string_view database, std::string_view name) = 0;
+  virtual std::shared_ptr<const ProgramDependencies> get_trigger_dependencies(
+      CatalogCache& catalog, const Table& table, const ProgramDefinitionPtr& trigger) = 0;
   // Also checks the EXECUTE privilege.
   virtual FunctionSignature get_signature(CatalogCache& catalog, std::string_view database,
                                           std::string_view name, const ViewScope& scope) = 0;

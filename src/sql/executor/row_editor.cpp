@@ -39,7 +39,7 @@ Value get_current_timestamp(const Type& type, ConversionContext& context) {
                                 context);
 }
 
-RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys,
+RowEditor::RowEditor(const WriteTarget& target, Execution& execution, Purpose purpose,
                      const Cascade& cascade)
     : target_(target),
       execution_(execution),
@@ -47,13 +47,12 @@ RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool check
       columns_(table_.definition->columns),
       row_(execution.slots.subspan(target.first_slot, columns_.size())),
       writer_(table_, execution),
-      moved_rows_(cascade.moved_rows) {
-  if (checks_foreign_keys && ForeignKeyEnforcer::is_needed(table_, execution.statement())) {
+      moved_rows_(cascade.moved_rows),
+      is_cascade_(cascade.depth != 0) {
+  if (purpose != Purpose::kCopy && ForeignKeyEnforcer::is_needed(table_, execution.statement())) {
     foreign_keys_ = std::make_unique<ForeignKeyEnforcer>(table_, execution, cascade);
   }
-}
-
-void RowEditor::enable_triggers() {
+  if (purpose != Purpose::kStatement) return;
   require_table_unused(table_, execution_.statement().invoker);
   if (!table_.triggers.empty() && execution_.statement().runs_triggers)
     triggers_ = std::make_unique<TableTriggers>(table_, execution_);
@@ -62,18 +61,41 @@ void RowEditor::enable_triggers() {
 TriggerRows RowEditor::run_triggers(TriggerTiming timing, TriggerEvent event,
                                     std::span<const Value> old_row) {
   TriggerRows rows{old_row, event == TriggerEvent::kDelete ? std::span<Value>() : row_};
+  const ScopedValue accepts_cascades(execution_.accepts_cascades,
+                                     is_only_row_use_ && timing == TriggerTiming::kAfter);
   triggers_->run_triggers(timing, event, rows);
   return rows;
 }
 
-TriggerRows RowEditor::run_before_triggers(TriggerEvent event, std::span<const Value> old_row) {
+// As in MariaDB, they read a deferred NULL as the implicit default.
+void RowEditor::preview_generated_columns() {
+  absl::InlinedVector<std::size_t, 8> null_columns;
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const ColumnDefinition& column = columns_[index];
+    if (!row_[index].is_null() || column.type.is_nullable || column.is_generated()) continue;
+    null_columns.push_back(index);
+    row_[index] = get_implicit_default(column.type);
+  }
+  compute_generated_columns();
+  for (const std::size_t index : null_columns) row_[index] = {};
+}
+
+TriggerRows RowEditor::run_before_triggers(TriggerEvent event, std::span<const Value> old_row,
+                                           std::span<const std::uint32_t> omitted_columns) {
   if (triggers_->reads_generated_columns(TriggerTiming::kBefore, event))
-    compute_generated_columns();
+    preview_generated_columns();
   TriggerRows rows = run_triggers(TriggerTiming::kBefore, event, old_row);
   const ScopedValue checks_nulls(defers_nulls_, false);
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const ColumnDefinition& column = columns_[index];
-    if (is_invalid_null(row_[index], column) && !column.is_generated()) {
+    if (!is_invalid_null(row_[index], column) || column.is_generated()) continue;
+    if (column.default_kind == DefaultKind::kNone && column.type.id != TypeId::kTimestamp &&
+        std::ranges::count(omitted_columns, index) != 0 &&
+        std::ranges::count(rows.assigned_columns, index) == 0) {
+      report_missing_default(column);
+      rejects_nulls_ = false;  // After this warning, MariaDB only warns of NULL too.
+      row_[index] = get_implicit_default(column.type);
+    } else {
       row_[index] = replace_null(column);
     }
   }
@@ -89,13 +111,33 @@ void RowEditor::update_timestamps(std::span<const ColumnAssignment> assignments)
   }
 }
 
-void RowEditor::reset_row() {
+void RowEditor::reset_row(bool marks_missing_values) {
+  defers_nulls_ = has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert);
+  marks_missing_values_ = marks_missing_values && defers_nulls_;
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const ColumnDefinition& column = columns_[index];
     const bool has_constant = column.default_kind == DefaultKind::kValue || column.type.is_nullable;
-    row_[index] = has_constant ? column.default_value.get() : get_implicit_default(column.type);
+    row_[index] = has_constant ? column.default_value.get() : get_missing_value(column);
   }
   for (const std::uint32_t column : target_.early_default_columns) assign_default(column);
+}
+
+void RowEditor::load_row(std::span<const Value> stored_values) {
+  defers_nulls_ = has_triggers(TriggerTiming::kBefore, TriggerEvent::kUpdate);
+  marks_missing_values_ = false;
+  std::ranges::copy(stored_values, row_.begin());
+}
+
+Value RowEditor::get_missing_value(const ColumnDefinition& column) const {
+  return marks_missing_values_ && column.default_kind == DefaultKind::kNone &&
+                 !column.is_auto_increment && !column.is_generated()
+             ? Value()
+             : get_implicit_default(column.type);
+}
+
+void RowEditor::report_missing_default(const ColumnDefinition& column) {
+  execution_.warn(ErrorNumber::kNoDefaultForColumn,
+                  fmt::format("Field '{}' doesn't have a default value", column.name));
 }
 
 void RowEditor::assign_value(std::uint32_t index, Value value, const ExpressionType& type) {
@@ -116,8 +158,8 @@ void RowEditor::assign_value(std::uint32_t index, Value value, const ExpressionT
 }
 
 Value RowEditor::replace_null(const ColumnDefinition& column) {
-  if (column.type.id == TypeId::kTimestamp) return get_current_timestamp(column.type, execution_);
   if (defers_nulls_) return {};
+  if (column.type.id == TypeId::kTimestamp) return get_current_timestamp(column.type, execution_);
   std::string message = fmt::format("Column '{}' cannot be null", column.name);
   if (rejects_nulls_) throw SqlError(ErrorNumber::kColumnCannotBeNull, std::move(message));
   execution_.warn(ErrorNumber::kColumnCannotBeNull, std::move(message));
@@ -134,11 +176,9 @@ void RowEditor::assign_default(std::uint32_t index) {
   } else if (column.default_kind == DefaultKind::kValue || column.type.is_nullable) {
     row_[index] = column.default_value.get();
   } else {
-    if (!column.is_auto_increment && column.type.id != TypeId::kEnum) {
-      execution_.warn(ErrorNumber::kNoDefaultForColumn,
-                      fmt::format("Field '{}' doesn't have a default value", column.name));
-    }
-    row_[index] = get_implicit_default(column.type);
+    if (!column.is_auto_increment && column.type.id != TypeId::kEnum)
+      report_missing_default(column);
+    row_[index] = get_missing_value(column);
   }
 }
 
@@ -294,6 +334,15 @@ bool RowEditor::complete_updated_row(std::span<const Value> old_row) {
   return violated == target_.checks.end();
 }
 
+bool RowEditor::store_new_row(std::span<const std::uint32_t> omitted_columns,
+                              absl::FunctionRef<bool()> write) {
+  if (has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert)) [[unlikely]]
+    run_before_triggers(TriggerEvent::kInsert, {}, omitted_columns);
+  if (!complete_row() || !write()) return false;
+  run_after_triggers(TriggerEvent::kInsert, {});
+  return true;
+}
+
 RowEditor::InsertOutcome RowEditor::insert_row(
     absl::FunctionRef<std::optional<TableWriter::Conflict>()> prepare) {
   InsertOutcome outcome;
@@ -311,6 +360,17 @@ RowEditor::InsertOutcome RowEditor::insert_row(
 
 RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
                                                std::span<const ColumnAssignment> assignments) {
+  const UpdateOutcome outcome = write_updated_row(old_row, assignments);
+  // As in MariaDB, UPDATE IGNORE also runs them for a row that a key has rejected.
+  if (outcome == UpdateOutcome::kRejected
+          ? std::holds_alternative<ModifyPlan>(execution_.plan().body)
+          : outcome != UpdateOutcome::kSkipped)
+    run_after_triggers(TriggerEvent::kUpdate, old_row.values);
+  return outcome;
+}
+
+RowEditor::UpdateOutcome RowEditor::write_updated_row(
+    const StoredRow& old_row, std::span<const ColumnAssignment> assignments) {
   const bool has_before_triggers = has_triggers(TriggerTiming::kBefore, TriggerEvent::kUpdate);
   TriggerRows trigger_rows;
   if (has_before_triggers) [[unlikely]] {
@@ -320,6 +380,7 @@ RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
   const std::optional<std::uint32_t> counter_column = target_.auto_increment_column;
   if (counter_column && row_[*counter_column].is_null() &&
       !columns_[*counter_column].type.is_nullable) {
+    const ScopedValue checks_nulls(defers_nulls_, false);
     row_[*counter_column] = replace_null(columns_[*counter_column]);
   }
   const auto is_changed = [&](std::uint32_t column) {
@@ -335,12 +396,17 @@ RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
     return UpdateOutcome::kUnchanged;
   }
   if (!has_before_triggers) update_timestamps(assignments);
-  if (!replace_row(old_row)) return UpdateOutcome::kSkipped;
+  if (!complete_updated_row(old_row.values)) return UpdateOutcome::kSkipped;
+  if (!overwrite_row(old_row)) return UpdateOutcome::kRejected;
   if (counter_column && is_changed(*counter_column)) raise_auto_increment();
   return UpdateOutcome::kChanged;
 }
 
 bool RowEditor::replace_row(const StoredRow& old_row) {
+  return complete_updated_row(old_row.values) && overwrite_row(old_row);
+}
+
+bool RowEditor::overwrite_row(const StoredRow& old_row) {
   const auto write = [&] {
     const auto conflict = writer_.update_row(old_row, row_, [&](std::uint32_t index) {
       if (foreign_keys_) foreign_keys_->lock_parents(index, old_row.values, row_);
@@ -348,9 +414,7 @@ bool RowEditor::replace_row(const StoredRow& old_row) {
     if (conflict) report(writer_.make_duplicate_error(*conflict, row_));
     return !conflict;
   };
-  if (!complete_updated_row(old_row.values) ||
-      !write_with_foreign_keys(write, old_row.values, row_))
-    return false;
+  if (!write_with_foreign_keys(write, old_row.values, row_)) return false;
   if (moved_rows_ != nullptr) moved_rows_->record_move(table_, old_row.key, writer_.get_row_key());
   return true;
 }
@@ -371,7 +435,7 @@ bool RowEditor::write_with_foreign_keys(absl::FunctionRef<bool()> write,
                                         std::span<const Value> new_row) {
   const Execution* const invoker = execution_.statement().invoker;
   if (!foreign_keys_ && invoker == nullptr) return write();
-  require_table_unused(table_, invoker);
+  require_table_unused(table_, invoker, is_cascade_);
   const bool is_ignore = execution_.plan().is_ignore;
   txn::Transaction& transaction = writer_.transaction();
   const std::uint64_t mark = transaction.get_write_mark();

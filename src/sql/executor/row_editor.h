@@ -16,36 +16,40 @@ Value get_current_timestamp(const Type& type, ConversionContext& context);
 
 // Builds rows of a write target in its slots, with MySQL's conversions, defaults and constraints,
 // and writes them. Statements, cascades and table copies all change rows through this class.
+// It runs the triggers, so each row passes one sequence: BEFORE triggers, replacement of NULL,
+// generated columns and checks, the write with its foreign keys, AFTER triggers.
 // With IGNORE, a violated constraint is a warning and the row is skipped.
 class RowEditor {
  public:
-  enum class UpdateOutcome : std::uint8_t { kChanged, kUnchanged, kSkipped };
+  enum class Purpose : std::uint8_t {
+    kStatement,  // The statement names the table. Only these writes run triggers.
+    kIndirect,   // Such as a cascade.
+    kCopy,       // It also ignores foreign keys.
+  };
+  enum class UpdateOutcome : std::uint8_t {
+    kChanged,
+    kUnchanged,
+    kSkipped,   // IGNORE has skipped the row for a check.
+    kRejected,  // Likewise, for a unique or a foreign key.
+  };
 
   struct InsertOutcome {
     bool is_inserted = false;
     std::optional<TableWriter::Conflict> conflict;  // Left to the caller.
   };
 
-  RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys = true,
+  RowEditor(const WriteTarget& target, Execution& execution, Purpose purpose,
             const Cascade& cascade = {});
 
   std::span<Value> row() { return row_; }
   TableWriter& writer() { return writer_; }
-  // Call it for a table that the statement names. Cascades and table copies run no triggers.
-  void enable_triggers();
   bool has_triggers(TriggerTiming timing, TriggerEvent event) const {
     return triggers_ && triggers_->has_triggers(timing, event);
   }
-  // Returns the columns that they have assigned. Requires: has_triggers().
-  TriggerRows run_before_triggers(TriggerEvent event, std::span<const Value> old_row);
-  void run_after_triggers(TriggerEvent event, std::span<const Value> old_row) {
-    if (triggers_) [[unlikely]]
-      run_triggers(TriggerTiming::kAfter, event, old_row);
-  }
-  // Makes assignments keep NULL in a NOT NULL column if a BEFORE trigger could still replace it.
-  void prepare_for_event(TriggerEvent event) {
-    defers_nulls_ = has_triggers(TriggerTiming::kBefore, event);
-  }
+
+  // Lets the statements of AFTER triggers cascade into the table. Requires: the statement holds no
+  // other row, or cursor, that such a cascade would make stale.
+  void accept_cascades() { is_only_row_use_ = execution_.plan().tables.size() == 1; }
 
   // Counts a row, for messages.
   void begin_row() { ++row_number_; }
@@ -58,8 +62,15 @@ class RowEditor {
   // of its generated columns, and from then on those of all VIRTUAL columns.
   void validate_conflicting_row(std::span<const Value> existing_row);
 
-  // Sets each column to its constant default, or else to its implicit default.
-  void reset_row();
+  // One of these starts each row. Where a BEFORE trigger could still replace it, assignments then
+  // keep NULL in a NOT NULL column.
+
+  // Sets each column to its constant default, or else to its implicit default. With
+  // `marks_missing_values`, BEFORE triggers read NULL instead of an implicit default.
+  void reset_row(bool marks_missing_values = false);
+  void load_row(std::span<const Value> stored_values);
+  bool defers_nulls() const { return defers_nulls_; }
+
   // NULL is kept in an auto-increment column.
   void assign_value(std::uint32_t column, Value value, const ExpressionType& type);
   void assign_default(std::uint32_t column);
@@ -77,19 +88,23 @@ class RowEditor {
   const CheckRule* find_violated_check();
   // Does both. Returns false if IGNORE skips the row for a CHECK.
   bool complete_row();
-  // Requires: complete_row().
+  // Takes a new row through the whole sequence. `write` calls insert_row(), resolves its conflicts,
+  // and returns whether the row is stored. The statement does not assign `omitted_columns`.
+  bool store_new_row(std::span<const std::uint32_t> omitted_columns,
+                     absl::FunctionRef<bool()> write);
+  // Requires: complete_row(), and for Purpose::kStatement a call from within store_new_row().
   InsertOutcome insert_row() {
     return insert_row([] { return std::optional<TableWriter::Conflict>(); });
   }
   // `prepare` runs first, as a part of the insert, and ends it if it returns a conflict.
   InsertOutcome insert_row(absl::FunctionRef<std::optional<TableWriter::Conflict>()> prepare);
-  // Replaces `old_row` by the row in the slots, in which `assignments` have been made. It runs
-  // the BEFORE triggers, and leaves the AFTER triggers to the caller.
+  // Replaces `old_row` by the row in the slots, in which `assignments` have been made.
   UpdateOutcome update_row(const StoredRow& old_row, std::span<const ColumnAssignment> assignments);
-  // As update_row(), but leaves ON UPDATE CURRENT_TIMESTAMP columns alone, as a cascade does.
+  // As update_row(), but without triggers and ON UPDATE CURRENT_TIMESTAMP, as in a cascade.
   // Returns false if IGNORE skips the row.
   bool replace_row(const StoredRow& old_row);
-  // Also runs the triggers.
+  // Only the write of replace_row(), for a row that is complete.
+  bool overwrite_row(const StoredRow& old_row);
   bool delete_row(const StoredRow& row);
 
   std::optional<StoredRow> read_row(std::string_view row_key) {
@@ -103,6 +118,16 @@ class RowEditor {
  private:
   TriggerRows run_triggers(TriggerTiming timing, TriggerEvent event,
                            std::span<const Value> old_row);
+  void run_after_triggers(TriggerEvent event, std::span<const Value> old_row) {
+    if (triggers_) [[unlikely]]
+      run_triggers(TriggerTiming::kAfter, event, old_row);
+  }
+  void preview_generated_columns();
+  // Returns the columns that they have assigned. Requires: has_triggers().
+  TriggerRows run_before_triggers(TriggerEvent event, std::span<const Value> old_row,
+                                  std::span<const std::uint32_t> omitted_columns = {});
+  UpdateOutcome write_updated_row(const StoredRow& old_row,
+                                  std::span<const ColumnAssignment> assignments);
   // Sets the ON UPDATE CURRENT_TIMESTAMP columns that `assignments` lacks.
   void update_timestamps(std::span<const ColumnAssignment> assignments);
   // As complete_row(). A row that an earlier release stored with other function results stays
@@ -114,6 +139,8 @@ class RowEditor {
   void report_violation(const CheckRule& check);
   void compute_generated_column(const GeneratedColumn& generated);
   Value replace_null(const ColumnDefinition& column);
+  Value get_missing_value(const ColumnDefinition& column) const;
+  void report_missing_default(const ColumnDefinition& column);
   // Runs `write`, then enforces foreign keys if it returns true. Returns whether the row stays.
   bool write_with_foreign_keys(absl::FunctionRef<bool()> write, std::span<const Value> old_row,
                                std::span<const Value> new_row);
@@ -125,10 +152,13 @@ class RowEditor {
   const std::span<Value> row_;
   TableWriter writer_;
   MovedRows* const moved_rows_;
+  const bool is_cascade_;
   std::unique_ptr<ForeignKeyEnforcer> foreign_keys_;
   std::unique_ptr<TableTriggers> triggers_;  // Null unless there are some to run.
   std::uint64_t row_number_ = 0;
+  bool is_only_row_use_ = false;
   bool defers_nulls_ = false;
+  bool marks_missing_values_ = false;
   bool rejects_nulls_ = false;
   bool rejects_failed_checks_ = false;
   bool validates_virtual_columns_ = false;

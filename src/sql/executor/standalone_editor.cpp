@@ -9,6 +9,6 @@ StandaloneEditor::StandaloneEditor(const Table& table, const StatementContext& s
     : table_(&table),
       target_(bind_write_target(table.definition, {statement, resolver}, plan_)),
       execution_(plan_, {&table_, 1}, {}, statement, resolver, *workspace_),
-      editor_(target_, execution_, true, cascade) {}
+      editor_(target_, execution_, RowEditor::Purpose::kIndirect, cascade) {}
 
 }  // namespace tenantdb::sql

@@ -112,7 +112,8 @@ struct StatementContext {
   std::int64_t start_time = 0;  // In microseconds since 1970.
 
   txn::Isolation isolation = txn::Isolation::kRepeatableRead;
-  bool locks_plain_reads = false;   // SERIALIZABLE outside autocommit.
+  bool locks_plain_reads = false;  // SERIALIZABLE outside autocommit.
+  bool is_serializable = false;
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
   bool checks_foreign_keys = true;
   bool runs_triggers = true;

@@ -45,7 +45,7 @@ class RowCopier {
         mapping_(source_columns),
         null_replacements_(null_replacements),
         execution_(execution),
-        editor_(target, execution, false),
+        editor_(target, execution, RowEditor::Purpose::kCopy),
         columns_(editor_.writer().table().definition->columns) {
     if (const auto column = target.auto_increment_column) {
       auto_increment_column_ = column;

@@ -101,6 +101,8 @@ class Expression {
   bool is_statement_constant() const { return volatility_ == Volatility::kPerStatement; }
 
  protected:
+  // Only a column keeps ZEROFILL from the constructor. A node with a declared type restores it.
+  void set_zerofill(bool is_zerofill) { type_.is_zerofill = is_zerofill; }
   // Throws error 1436 when the tree would be too deep for a fiber's stack, or too large.
   // `nested_depth` is the depth of what the node owns besides its arguments.
   Expression(ExpressionKind kind, ExpressionType type, ExpressionList arguments = {},

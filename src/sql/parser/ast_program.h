@@ -20,6 +20,7 @@ struct VariableDeclaration {
   DataType type;
   const Column* anchor = nullptr;  // TYPE OF table.column replaces `type`.
   bool is_assigned = false;        // It is set only for kNewColumn.
+  bool is_read = false;            // It is set only in a trigger.
 };
 
 // In the order of DiagnosticsItem.

@@ -196,6 +196,7 @@ const Expression* parse_name(TokenStream& tokens) {
   }
   if (tokens.get_program() != nullptr) {
     if (const auto index = tokens.get_program()->find_variable(*column)) {
+      tokens.get_program()->mark_read(*index);
       return make_program_variable(tokens, column->text.data(), *index);
     }
   }

@@ -108,6 +108,18 @@ std::uint32_t ProgramBuilder::get_row_variable(bool is_new, std::string_view col
   return entry->second;
 }
 
+void ProgramBuilder::mark_read(std::uint32_t index) {
+  if (kind_ == ProgramKind::kTrigger && index < variables_.size()) {
+    variables_[index].is_read = true;
+  }
+}
+
+void ProgramBuilder::mark_table_written(std::size_t first_index, const ast::TableName& name) {
+  for (std::size_t index = first_index; index < tables_.size(); ++index) {
+    tables_[index].is_written |= tables_[index].name.name.data() == name.name.data();
+  }
+}
+
 bool ProgramBuilder::try_mark_assigned(std::uint32_t index) {
   if (kind_ != ProgramKind::kTrigger || index >= variables_.size()) {
     return true;  // A marker has no declaration while its statement is only checked.

@@ -49,6 +49,7 @@ class ProgramBuilder {
   }
   // Returns the variable that `column` names, which may be a trigger's NEW.name or OLD.name.
   std::optional<std::uint32_t> find_variable(const ast::Column& column);
+  void mark_read(std::uint32_t index);
   // Returns false for a trigger's column that cannot change.
   bool try_mark_assigned(std::uint32_t index);
 
@@ -63,7 +64,8 @@ class ProgramBuilder {
   void add_function_call(const ast::Call& call) { function_calls_.push_back(&call); }
   void add_table(const ast::TableName& name) { tables_.push_back({name}); }
   std::size_t get_table_count() const { return tables_.size(); }
-  void mark_table_written(std::size_t index) { tables_[index].is_written = true; }
+  // `name` is a copy of one that was added at `first_index` or later.
+  void mark_table_written(std::size_t first_index, const ast::TableName& name);
 
  private:
   using SymbolKey = std::pair<SymbolKind, std::string>;

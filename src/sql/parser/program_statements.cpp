@@ -219,6 +219,41 @@ void record_effects(const ast::Statement& statement, ast::Program& program) {
   program.has_side_effects = true;
 }
 
+// An unqualified column in an UPDATE of several tables may belong to any of them.
+std::vector<ast::TableName> list_written_tables(const ast::Statement& statement) {
+  if (const auto* insert = statement.try_as<ast::InsertStatement>()) {
+    return {insert->table};
+  }
+  const auto* update = statement.try_as<ast::UpdateStatement>();
+  const auto* deletion = statement.try_as<ast::DeleteStatement>();
+  if (update == nullptr && deletion == nullptr) {
+    return {};
+  }
+  const auto is_target = [&](std::string_view alias) {
+    if (deletion != nullptr) {
+      return deletion->targets.empty() ||
+             std::ranges::count(deletion->targets, alias, &ast::TableName::name) != 0;
+    }
+    return std::ranges::any_of(update->assignments, [&](const ast::Assignment& assignment) {
+      return assignment.column->table.name.empty() || assignment.column->table.name == alias;
+    });
+  };
+  std::vector<ast::TableName> names;
+  for (std::vector pending{update != nullptr ? update->tables : deletion->tables};
+       !pending.empty();) {
+    const ast::TableReference* reference = pending.back();
+    pending.pop_back();
+    if (const auto* join = reference->try_as<ast::Join>()) {
+      pending.insert(pending.end(), {join->left, join->right});
+    } else if (const auto* table = reference->try_as<ast::NamedTable>();
+               table != nullptr &&
+               is_target(table->alias.empty() ? table->name.name : table->alias)) {
+      names.push_back(table->name);
+    }
+  }
+  return names;
+}
+
 void add_sql_statement(TokenStream& tokens, ProgramBuilder& program) {
   for (const std::string_view keyword : {"USE", "LOCK", "UNLOCK", "LOAD"}) {
     if (tokens.is_at(keyword)) {
@@ -236,10 +271,8 @@ void add_sql_statement(TokenStream& tokens, ProgramBuilder& program) {
     inner = wrapper->statement;
   }
   record_effects(*inner, program.get_program());
-  if ((inner->kind == Kind::kInsert || inner->kind == Kind::kUpdate ||
-       inner->kind == Kind::kDelete) &&
-      first_table < program.get_table_count()) {
-    program.mark_table_written(first_table);
+  for (const ast::TableName& name : list_written_tables(*inner)) {
+    program.mark_table_written(first_table, name);
   }
   Instruction instruction{.statement = &statement,
                           .may_send_rows = has_result_set(*inner) || inner->kind == Kind::kExecute};

@@ -177,8 +177,10 @@ ExpressionPtr make_quotient_node(const ExpressionPtr& slot, int guard_digit_coun
 
 class ProgramVariableNode final : public Expression {
  public:
-  ProgramVariableNode(std::uint32_t index, ExpressionType type)
-      : Expression(ExpressionKind::kOther, std::move(type)), index_(index) {}
+  ProgramVariableNode(std::uint32_t index, const ExpressionType& type)
+      : Expression(ExpressionKind::kOther, type), index_(index) {
+    set_zerofill(type.is_zerofill);
+  }
 
   Value evaluate(EvaluationContext& context) const override {
     context.poll_tick();
@@ -197,7 +199,9 @@ class StoredFunctionNode final : public Expression {
                    signature.is_deterministic && !signature.has_side_effects
                        ? Volatility::kPerStatement
                        : Volatility::kPerCall),
-        function_(function) {}
+        function_(function) {
+    set_zerofill(signature.return_type.is_zerofill);
+  }
 
   Value evaluate(EvaluationContext& context) const override {
     return static_cast<PlanContext&>(context).call_function(function_, arguments());

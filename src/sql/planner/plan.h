@@ -14,7 +14,8 @@ namespace tenantdb::sql {
 
 enum class ReadLock : std::uint8_t {
   kNone,
-  kWriteInput,  // Read by a statement that writes: shared locks, except under READ COMMITTED.
+  kWriteInput,       // Read by a statement that writes: shared locks, except under READ COMMITTED.
+  kExpressionInput,  // A subquery of SET, DO or a program's expression; see get_lock_mode().
   kShared,
   kExclusive,
 };
@@ -109,7 +110,8 @@ struct Returning {
 struct SelectPlan {
   std::shared_ptr<QueryBlock> block;
   std::vector<std::string> into_variables;
-  bool is_assigned = false;  // As in ast::SelectStatement.
+  bool is_assigned = false;         // As in ast::SelectStatement.
+  bool is_expression_list = false;  // Likewise.
 };
 
 struct InsertPlan {

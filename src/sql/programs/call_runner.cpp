@@ -161,6 +161,7 @@ void CallRunner::finish_call() {
     throw_error(ErrorNumber::kWrongArguments, "The CALL has not reached its committed statement");
   }
   end_result_set();
+  call_->stack.restore_variables(context_);  // The reply reports the tracked variables.
   const std::uint64_t warning_count =
       call_->stack.diagnostics_version != 0 ? context_.get_progress().diagnostics.count() : 0;
   RowCounts& counts = context_.get_progress().counts;
@@ -191,6 +192,11 @@ void CallRunner::fail_call(const SqlError& error, bool is_in_diagnostics) {
 
 void CallRunner::end_call() {
   may_have_committed_ = call_ == nullptr || call_->has_committed;
+  if (call_ != nullptr) {
+    call_->stack.restore_variables(context_);
+  } else if (context_.get_progress().call) {
+    CallState::restore_suspended_variables(context_);
+  }
   interpreter_.reset();
   call_.reset();
   context_.get_timer().end_call();

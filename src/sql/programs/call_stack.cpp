@@ -27,4 +27,26 @@ void Activation::restart() {
   environment.sql_mode = program->get_definition().sql_mode;
 }
 
+void CallStack::save_variables(SessionContext& context) {
+  for (const std::unique_ptr<Activation>& activation : activations) {
+    if (activation->saved_variables.empty()) {
+      activation->saved_variables =
+          sql::save_variables(context, activation->program->get_definition().kind);
+    }
+  }
+}
+
+std::unique_ptr<Activation> CallStack::pop_activation(SessionContext& context) {
+  sql::restore_variables(context, activations.back()->saved_variables);
+  std::unique_ptr<Activation> activation = std::move(activations.back());
+  activations.pop_back();
+  return activation;
+}
+
+void CallStack::restore_variables(SessionContext& context) {
+  for (auto activation = activations.rbegin(); activation != activations.rend(); ++activation) {
+    sql::restore_variables(context, std::exchange((*activation)->saved_variables, {}));
+  }
+}
+
 }  // namespace tenantdb::sql

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/programs/compiled_program.h"
+#include "sql/programs/saved_variables.h"
 
 // The whole state of running programs. It is data, so it can be stored and moved.
 namespace tenantdb::sql {
@@ -47,6 +48,7 @@ struct Activation {
   std::vector<ActiveHandler> handlers;
   std::uint64_t diagnostics_version = 0;  // As of its start.
   ProgramEnvironment environment;
+  SavedVariables saved_variables;  // It is empty until a statement may assign a system variable.
   // CallState caches both here.
   std::string encoded_source;
   std::optional<std::uint64_t> source_key;
@@ -60,6 +62,12 @@ struct CallStack {
   std::string_view get_definer() const {
     return activations.empty() ? std::string_view() : activations.back()->environment.definer;
   }
+  // Call it before a statement that may assign system variables.
+  void save_variables(SessionContext& context);
+  // Ends the innermost program, and restores its saved variables.
+  std::unique_ptr<Activation> pop_activation(SessionContext& context);
+  // Restores the saved variables of all programs, which end together.
+  void restore_variables(SessionContext& context);
 
   std::vector<std::unique_ptr<Activation>> activations;
   // The values that the current instruction's statement has computed. They are assigned only once

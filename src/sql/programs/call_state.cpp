@@ -100,6 +100,14 @@ CursorState decode_cursor(const EncodedCall::Cursor& input) {
   return state;
 }
 
+SavedVariables decode_saved_variables(const EncodedCall::Activation& input) {
+  return {input.saved_variables().begin(), input.saved_variables().end()};
+}
+
+std::string_view remove_signature(std::string_view encoding) {
+  return encoding.substr(0, encoding.size() - std::min(encoding.size(), kSignatureBytes));
+}
+
 class Encoder {
  public:
   Encoder(SessionContext& context, const std::string& signing_key)
@@ -114,6 +122,8 @@ class Encoder {
     output.set_instruction_count(activation.program->get_syntax().instructions.size());
     output.set_sql_mode(activation.environment.sql_mode.flags);
     output.set_diagnostics_version(activation.diagnostics_version);
+    output.mutable_saved_variables()->Assign(activation.saved_variables.begin(),
+                                             activation.saved_variables.end());
     for (const OwnedValue& variable : activation.variables) {
       append_value(*output.mutable_variables(), variable.get());
     }
@@ -169,8 +179,7 @@ class Decoder {
       : context_(context), signing_key_(signing_key) {}
 
   EncodedCall decode_message(std::string_view encoding) const {
-    const std::string_view bytes =
-        encoding.substr(0, encoding.size() - std::min(encoding.size(), kSignatureBytes));
+    const std::string_view bytes = remove_signature(encoding);
     if (bytes.empty() || CRYPTO_memcmp(compute_signature(signing_key_, bytes).data(), bytes.end(),
                                        kSignatureBytes) != 0) {
       throw_invalid_state("the signature of its state is wrong");
@@ -195,6 +204,7 @@ class Decoder {
     activation->position = input.position();
     activation->environment.sql_mode = {input.sql_mode()};
     activation->diagnostics_version = input.diagnostics_version();
+    activation->saved_variables = decode_saved_variables(input);
     Arena arena;
     for (std::string_view values = input.variables();
          OwnedValue & variable : activation->variables) {
@@ -303,6 +313,21 @@ void CallState::decode_state(SessionContext& context) {
   context.get_progress().counts.call_affected_rows = message.affected_rows();
   step_count = message.step_count();
   has_committed = suspended.has_committed;
+}
+
+// The signature is not checked: it needs the catalog, and the session's settings, which hold the
+// same variables, have the same origin.
+void CallState::restore_suspended_variables(SessionContext& context) {
+  try {
+    const auto message =
+        parse_exported<EncodedCall>(remove_signature(context.get_progress().call->state));
+    for (auto input = message.activations().rbegin(); input != message.activations().rend();
+         ++input) {
+      restore_variables(context, decode_saved_variables(*input));
+    }
+  } catch (const SqlError&) {
+    // A malformed state has nothing to restore, and its call ends in any case.
+  }
 }
 
 std::string CallState::encode_results() const {

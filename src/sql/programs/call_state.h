@@ -18,6 +18,8 @@ struct CallState {
   std::size_t count_value_bytes() const;  // Of variables and cursors.
   void encode_state(SessionContext& context);
   void decode_state(SessionContext& context);
+  // Restores the saved variables of a suspended call that ends without having been decoded.
+  static void restore_suspended_variables(SessionContext& context);
   // What the current step has computed, for the outcome of its commit. It is never empty.
   std::string encode_results() const;
   void decode_results(std::string_view bytes);

@@ -155,6 +155,7 @@ const ast::Statement* CompiledProgram::make_select(ast::ExpressionList expressio
   auto& statement = *arena_.create<ast::SelectStatement>();
   statement.query = &select;
   statement.is_assigned = true;
+  statement.is_expression_list = true;
   statement.text = {expressions.front()->text.begin(), expressions.back()->text.end()};
   return &statement;
 }

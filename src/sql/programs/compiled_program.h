@@ -10,12 +10,6 @@
 
 namespace tenantdb::sql {
 
-// What a function or a trigger may do, also through other programs.
-struct ProgramDependencies {
-  bool has_side_effects = false;  // See FunctionSignature.
-  std::vector<ProgramTable> tables;
-};
-
 // A parsed program with typed variables. Any number of sessions may run it at once.
 class CompiledProgram {
  public:

@@ -2,6 +2,8 @@
 
 #include "sql/programs/interpreter.h"
 
+#include <algorithm>
+
 #include "sql/preemption.h"
 #include "sql/programs/row_collectors.h"
 #include "sql/scoped_value.h"
@@ -24,6 +26,19 @@ bool is_separate_statement(Operation operation) {
          operation != Operation::kEndHandler;
 }
 
+bool is_of_user_variable(const ast::VariableAssignment& assignment) {
+  return assignment.type == ast::VariableAssignment::Type::kUserVariable;
+}
+
+bool may_assign_system_variable(const ast::Statement& statement) {
+  if (const auto* wrapper = statement.try_as<ast::SetStatement>()) {
+    return may_assign_system_variable(*wrapper->statement);
+  }
+  const auto* set = statement.try_as<ast::Set>();
+  return set != nullptr ? !std::ranges::all_of(set->assignments, is_of_user_variable)
+                        : statement.kind == ast::StatementKind::kExecute;
+}
+
 StepKind get_step_kind(const ast::Instruction& instruction, const ast::Statement& statement) {
   if (instruction.may_send_rows) {
     return StepKind::kOther;
@@ -31,11 +46,8 @@ StepKind get_step_kind(const ast::Instruction& instruction, const ast::Statement
   switch (statement.kind) {
     case ast::StatementKind::kSelect:
       return StepKind::kQuery;
-    case ast::StatementKind::kSet:  // The parser has left one assignment in it.
-      return statement.as<ast::Set>().assignments.front().type ==
-                     ast::VariableAssignment::Type::kUserVariable
-                 ? StepKind::kQuery
-                 : StepKind::kOther;
+    case ast::StatementKind::kSet:
+      return may_assign_system_variable(statement) ? StepKind::kOther : StepKind::kQuery;
     case ast::StatementKind::kInsert:
     case ast::StatementKind::kUpdate:
     case ast::StatementKind::kDelete:
@@ -161,6 +173,9 @@ Interpreter::Status Interpreter::execute_instruction(Activation& activation,
   keeps_conditions_ = keeps_conditions_ && !is_separate_statement(instruction.operation);
   switch (instruction.operation) {
     case Operation::kStatement:
+      if (may_assign_system_variable(*code.statement)) [[unlikely]] {
+        stack_.save_variables(context_);
+      }
       run_step(code, [&] { return &execute_statement(code, steps_.get_sink()); });
       if (std::unique_ptr<ProgramRequest> request = dispatcher_.take_program_request()) {
         steps_.record_catalog_read();

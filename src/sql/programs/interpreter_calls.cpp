@@ -96,8 +96,7 @@ void Interpreter::call_procedure(const ast::Instruction& instruction, const Code
 }
 
 void Interpreter::return_to_caller() {
-  const std::unique_ptr<Activation> callee = std::move(stack_.activations.back());
-  stack_.activations.pop_back();
+  const std::unique_ptr<Activation> callee = stack_.pop_activation(context_);
   enter_activation();
   keeps_conditions_ = false;
   // The conditions that the callee has left count as those of the CALL statement.

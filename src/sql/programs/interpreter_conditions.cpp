@@ -36,7 +36,7 @@ void Interpreter::handle_conditions(std::uint32_t position) {
       }
     }
     conditions.add(*error);
-    stack_.activations.pop_back();
+    stack_.pop_activation(context_);
     position = get_activation().position;
   }
 }

@@ -42,13 +42,18 @@ class Invocation final : private StepRunner {
     NestedScope scope(context_, frame_);
     try {
       const bool has_returned = interpreter_.run() == Interpreter::Status::kReturned;
+      stack_.restore_variables(context_);
       if (has_returned) {
         scope.pass_warnings();  // As in MariaDB, a trigger that succeeds passes none.
       }
       return has_returned;
     } catch (const Interpreter::UnhandledError& error) {
+      stack_.restore_variables(context_);
       scope.pass_warnings();
       throw SqlError(error);
+    } catch (...) {
+      stack_.restore_variables(context_);
+      throw;
     }
   }
 
@@ -122,9 +127,17 @@ class StoredTriggerCaller final : public TriggerCaller {
                     execution) {
     const CompiledProgram& program = invocation_.get_program();
     const std::string_view definer = invocation_.get_activation().environment.definer;
-    if (definer == program.get_definition().definer) {
-      context.get_session_login().require_table_privileges(
-          definer, program.get_source().database, program.get_table()->name, kTriggerPrivilege);
+    if (definer != program.get_definition().definer) {
+      return;  // The main login has named a definer that does not exist.
+    }
+    context.get_session_login().require_table_privileges(
+        definer, program.get_source().database, program.get_table()->name, kTriggerPrivilege);
+    definer_ = &context.get_session_login().get_login(definer);
+    definer_privileges_ = definer_->get_privileges(program.get_source().database);
+    for (const CompiledProgram::RowVariable& row_variable : program.get_row_variables()) {
+      if (program.get_syntax().variables[row_variable.variable].is_read) {
+        require_column_privilege(kSelectPrivilege, row_variable.column);
+      }
     }
   }
 
@@ -137,6 +150,7 @@ class StoredTriggerCaller final : public TriggerCaller {
     invocation_.run_program();
     for (const auto& [variable, column, is_new] : row_variables) {
       if (activation.is_assigned[variable]) {
+        require_column_privilege(kUpdatePrivilege, column);
         rows.new_row[column] = activation.variables[variable].get().copy_to(*execution_.arena);
         rows.assigned_columns.push_back(column);
       }
@@ -152,14 +166,26 @@ class StoredTriggerCaller final : public TriggerCaller {
   }
 
  private:
+  void require_column_privilege(Privilege privilege, std::uint32_t column) const {
+    if (definer_ != nullptr && (definer_privileges_ & privilege) == 0) {
+      const TableDefinition& table = *invocation_.get_program().get_table();
+      throw_error(ErrorNumber::kColumnAccessDenied,
+                  "{} command denied to user '{}'@'{}' for column '{}' in table '{}'",
+                  list_privilege_names(privilege).front(), definer_->name, definer_->host,
+                  table.columns[column].name, table.name);
+    }
+  }
+
   Execution& execution_;
   Invocation invocation_;
+  const Login* definer_ = nullptr;
+  Privileges definer_privileges_ = 0;
 };
 
 FunctionSignature make_signature(ProgramCache& programs, const ProgramPtr& function) {
   const ProgramDefinition& definition = function->get_definition();
   return {ExpressionType(definition.return_type), function->get_syntax().parameter_count,
-          definition.is_deterministic, programs.get_dependencies(function).has_side_effects};
+          definition.is_deterministic, programs.get_dependencies(function)->has_side_effects};
 }
 
 }  // namespace
@@ -171,19 +197,17 @@ std::string_view NestedPrograms::get_invoker(CatalogCache& catalog, const ViewSc
                               context_.get_session_login().get_definer());
 }
 
-void NestedPrograms::visit_function_tables(CatalogCache& catalog, std::string_view database,
-                                           std::string_view name, TableVisitor visit) {
+std::shared_ptr<const ProgramDependencies> NestedPrograms::find_function_dependencies(
+    CatalogCache& catalog, std::string_view database, std::string_view name) {
   ProgramCache programs(context_, catalog);
-  if (const ProgramPtr function = programs.find_routine(ProgramKind::kFunction, database, name)) {
-    std::ranges::for_each(programs.get_dependencies(function).tables, visit);
-  }
+  const ProgramPtr function = programs.find_routine(ProgramKind::kFunction, database, name);
+  return function ? programs.get_dependencies(function) : nullptr;
 }
 
-void NestedPrograms::visit_trigger_tables(CatalogCache& catalog, const Table& table,
-                                          const ProgramDefinitionPtr& trigger, TableVisitor visit) {
+std::shared_ptr<const ProgramDependencies> NestedPrograms::get_trigger_dependencies(
+    CatalogCache& catalog, const Table& table, const ProgramDefinitionPtr& trigger) {
   ProgramCache programs(context_, catalog);
-  const ProgramPtr program = programs.get_trigger(table, trigger);
-  std::ranges::for_each(programs.get_dependencies(program).tables, visit);
+  return programs.get_dependencies(programs.get_trigger(table, trigger));
 }
 
 FunctionSignature NestedPrograms::get_signature(CatalogCache& catalog, std::string_view database,

@@ -13,10 +13,10 @@ class NestedPrograms final : public ProgramHost {
  public:
   explicit NestedPrograms(SessionContext& context) : context_(context) {}
 
-  void visit_function_tables(CatalogCache& catalog, std::string_view database,
-                             std::string_view name, TableVisitor visit) override;
-  void visit_trigger_tables(CatalogCache& catalog, const Table& table,
-                            const ProgramDefinitionPtr& trigger, TableVisitor visit) override;
+  std::shared_ptr<const ProgramDependencies> find_function_dependencies(
+      CatalogCache& catalog, std::string_view database, std::string_view name) override;
+  std::shared_ptr<const ProgramDependencies> get_trigger_dependencies(
+      CatalogCache& catalog, const Table& table, const ProgramDefinitionPtr& trigger) override;
   FunctionSignature get_signature(CatalogCache& catalog, std::string_view database,
                                   std::string_view name, const ViewScope& scope) override;
   std::unique_ptr<FunctionCaller> open_function(const FunctionReference& function,

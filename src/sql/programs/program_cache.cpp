@@ -7,7 +7,9 @@
 
 #include "sql/binder/scope.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/lock_space.h"
 #include "sql/ddl/definers.h"
+#include "sql/parser/parser.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -113,35 +115,67 @@ ProgramPtr ProgramCache::get_trigger(const Table& table, const ProgramDefinition
              : add_entry(key, {trigger, table.database_name}, table.definition);
 }
 
-// Visits each program that the first one can reach.
+// Visits each program and view that the first program can reach.
 class ProgramCache::DependencySearch {
  public:
   explicit DependencySearch(ProgramCache& programs) : programs_(programs) {}
 
   ProgramDependencies find_dependencies(const ProgramPtr& first_program) {
-    for (pending_ = {first_program}; !pending_.empty();) {
-      const ProgramPtr program = std::move(pending_.back());
-      pending_.pop_back();
-      add_program(*program);
+    for (pending_ = {first_program}; !pending_.empty() || !pending_views_.empty();) {
+      if (!pending_.empty()) {
+        const ProgramPtr program = std::move(pending_.back());
+        pending_.pop_back();
+        add_program(*program);
+      } else {
+        const auto [view, is_written] = pending_views_.back();
+        pending_views_.pop_back();
+        add_view(*view, is_written);
+      }
       programs_.context_.get_timer().check_interrupt();
     }
-    ProgramDependencies dependencies{has_side_effects_};
-    for (const auto& [name, is_written] : tables_) {
-      dependencies.tables.push_back({name, is_written});
+    for (auto& [name, table] : tables_) {
+      dependencies_.tables.push_back(std::move(table));
     }
-    return dependencies;
+    return std::move(dependencies_);
   }
 
  private:
   void add_program(const CompiledProgram& program) {
-    const ast::Program& syntax = program.get_syntax();
+    const ProgramDefinition& definition = program.get_definition();
+    const Database* database = programs_.catalog_.find_database(program.get_source().database);
+    if (definition.kind != ProgramKind::kTrigger && database != nullptr) {
+      dependencies_.routine_lock_spaces.push_back(get_lock_space(database->id, definition));
+    }
+    add_syntax(program.get_syntax(), program.get_source().database, false);
+  }
+
+  // As a program, the view's query has lists of its tables and functions. An invalid view is an
+  // error only when it is used.
+  void add_view(const Table& view, bool is_written) {
+    Arena arena;
+    const ast::Program* syntax = nullptr;
+    try {
+      syntax = &parse_program({ProgramKind::kAnonymous, "", view.definition->view.query_text}, {},
+                              arena);
+    } catch (const SqlError& error) {
+      if (error.number() != ErrorNumber::kSyntaxError &&
+          error.number() != ErrorNumber::kNotSupported) {
+        throw;
+      }
+      return;
+    }
+    add_syntax(*syntax, view.database_name, is_written);
+  }
+
+  void add_syntax(const ast::Program& syntax, std::string_view default_database,
+                  bool writes_all_tables) {
     const auto qualify = [&](std::string_view database, std::string_view name) {
-      return QualifiedName{database.empty() ? program.get_source().database : std::string(database),
+      return QualifiedName{std::string(database.empty() ? default_database : database),
                            std::string(name)};
     };
-    has_side_effects_ |= syntax.has_side_effects;
+    dependencies_.has_side_effects |= syntax.has_side_effects;
     for (const ast::Call* call : syntax.function_calls) {
-      has_side_effects_ |= changes_named_locks(*call);
+      dependencies_.has_side_effects |= changes_named_locks(*call);
       if (is_stored_call(*call)) {
         add_routine(ProgramKind::kFunction, qualify(call->database.value_or(""), call->name));
       }
@@ -153,7 +187,7 @@ class ProgramCache::DependencySearch {
       }
     }
     for (const ast::TableUse& use : syntax.tables) {
-      add_table(qualify(use.name.database, use.name.name), use.is_written);
+      add_table(qualify(use.name.database, use.name.name), use.is_written || writes_all_tables);
     }
   }
 
@@ -164,11 +198,16 @@ class ProgramCache::DependencySearch {
   }
 
   void add_table(const QualifiedName& name, bool is_written) {
-    bool& was_written = tables_[name];
-    const bool is_first_write = is_written && !std::exchange(was_written, true);
+    ProgramTable& used = tables_.try_emplace(name, ProgramTable{name}).first->second;
+    const bool is_first_use = ++used.use_count == 1;
+    const bool is_first_write = is_written && !std::exchange(used.is_written, true);
     const Table* table = programs_.catalog_.find_table(name.database, name.name);
-    // The query of a view may call any function.
-    has_side_effects_ |= table != nullptr && table->definition->kind == TableKind::kView;
+    if (table != nullptr && table->definition->kind == TableKind::kView) {
+      dependencies_.has_side_effects = true;  // The query of a view may call any function.
+      if (is_first_use || is_first_write) {
+        pending_views_.emplace_back(table, is_written);
+      }
+    }
     if (table != nullptr && is_first_write) {
       for (const ProgramDefinitionPtr& trigger : table->triggers) {
         add_pending([&] { return programs_.get_trigger(*table, trigger); });
@@ -192,13 +231,15 @@ class ProgramCache::DependencySearch {
   ProgramCache& programs_;
   std::vector<ProgramPtr> pending_;
   std::set<std::pair<ProgramKind, QualifiedName>> routines_;
-  std::map<QualifiedName, bool> tables_;  // Whether each is written.
-  bool has_side_effects_ = false;
+  std::vector<std::pair<const Table*, bool>> pending_views_;  // Whether each is written.
+  std::map<QualifiedName, ProgramTable> tables_;
+  ProgramDependencies dependencies_;
 };
 
-const ProgramDependencies& ProgramCache::get_dependencies(const ProgramPtr& program) {
+std::shared_ptr<const ProgramDependencies> ProgramCache::get_dependencies(
+    const ProgramPtr& program) {
   if (const std::lock_guard lock(entries_.mutex); program->dependencies) {
-    return *program->dependencies;
+    return program->dependencies;
   }
   auto dependencies = std::make_shared<const ProgramDependencies>(
       DependencySearch(*this).find_dependencies(program));
@@ -206,7 +247,7 @@ const ProgramDependencies& ProgramCache::get_dependencies(const ProgramPtr& prog
   if (!program->dependencies) {
     program->dependencies = std::move(dependencies);
   }
-  return *program->dependencies;
+  return program->dependencies;
 }
 
 }  // namespace tenantdb::sql

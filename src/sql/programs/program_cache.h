@@ -18,8 +18,7 @@ class ProgramCache {
   ProgramPtr get_routine(ProgramKind kind, std::string_view database, std::string_view name,
                          const Login& invoker);
   ProgramPtr get_trigger(const Table& table, const ProgramDefinitionPtr& trigger);
-  // The result lives as long as `program`.
-  const ProgramDependencies& get_dependencies(const ProgramPtr& program);
+  std::shared_ptr<const ProgramDependencies> get_dependencies(const ProgramPtr& program);
 
  private:
   struct Entries;

@@ -270,6 +270,7 @@ StatementContext SessionContext::make_statement_context(Diagnostics& diagnostics
       .locks_plain_reads =
           frame_->is_part_of_write ||
           (isolation == IsolationLevel::kSerializable && transactions_.is_multi_statement()),
+      .is_serializable = isolation == IsolationLevel::kSerializable,
       .reports_found_rows = identity_.reports_found_rows,
       .checks_foreign_keys = variables.checks_foreign_keys,
       .runs_triggers = variables.runs_triggers,

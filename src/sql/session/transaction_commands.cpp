@@ -198,7 +198,7 @@ void kill_connection(SessionContext& context, const ast::Kill& statement,
                       .is_query_only = statement.is_query_only,
                       .step_number = context.get_step_number()};
   if (!context.get_session_login().has_account_privilege(kConnectionAdminPrivilege)) {
-    request.login_name = context.get_identity().login_name;
+    request.login_name = context.get_session_login().get_login().name;
   }
   Result<void> result = context.get_host().kill_connection(
       request, [&] { return context.get_timer().is_interrupted(); });

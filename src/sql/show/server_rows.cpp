@@ -107,7 +107,7 @@ void add_process_rows(const RowOutput& output) {
     return text.empty() ? Cell() : Cell(text);
   };
   for (const ProcessInfo& process : context.get_host().list_processes()) {
-    if (process.login_name == context.get_identity().login_name ||
+    if (process.login_name == context.get_session_login().get_login().name ||
         context.get_session_login().has_account_privilege(kProcessPrivilege)) {
       const bool is_idle = process.statement.empty();
       const std::string_view statement = convert_charset(process.statement, Charset::kBinary,

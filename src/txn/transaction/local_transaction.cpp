@@ -745,17 +745,17 @@ Result<void> LocalTransaction::begin_replacement() {
 }
 
 Result<void> LocalTransaction::lock_statement_space(LockOwner& owner, Space space,
-                                                    SpaceLockMode mode) {
+                                                    SpaceLockMode mode, LockWait wait) {
   if (is_temporary(space)) {
     return {};
   }
-  LockWaitOptions options{.statement = statement_};
+  LockWaitOptions options{wait, statement_};
   options.statement.metadata_lock_timeout.reset();
   return shared_.locks.lock_space(owner, get_statement_lock_space(space), mode, options);
 }
 
-Result<void> LocalTransaction::acquire_statement_lock(Space space) {
-  TDB_TRY(lock_statement_space(statement_locks_, space, SpaceLockMode::kExclusive));
+Result<void> LocalTransaction::acquire_statement_lock(Space space, LockWait wait) {
+  TDB_TRY(lock_statement_space(statement_locks_, space, SpaceLockMode::kExclusive, wait));
   return shared_.gate.pass();
 }
 

@@ -131,7 +131,7 @@ class LocalTransaction final : public Transaction {
   void defer_escalation(Space space) override { locks_.deferred_escalations.insert(space); }
   Result<void> unlock_spaces() override;
   Result<void> unlock_space(Space space) override;
-  Result<void> acquire_statement_lock(Space space) override;
+  Result<void> acquire_statement_lock(Space space, LockWait wait) override;
   Result<void> share_statement_lock(Space space) override;
   Result<void> acquire_named_lock(std::string_view name, std::uint64_t holder_tag,
                                   Duration timeout) override;
@@ -195,7 +195,8 @@ class LocalTransaction final : public Transaction {
   Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
   // Takes the delay that a move's throttle could not impose on a lock's previous holders.
   void wait_for_deferred_delay();
-  Result<void> lock_statement_space(LockOwner& owner, Space space, SpaceLockMode mode);
+  Result<void> lock_statement_space(LockOwner& owner, Space space, SpaceLockMode mode,
+                                    LockWait wait = LockWait::kWait);
   // Waits until the commits that it has read or whose locks it has got are visible.
   Result<void> wait_for_dependencies();
   Result<void> create_read_view();

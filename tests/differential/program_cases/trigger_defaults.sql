@@ -1,0 +1,37 @@
+CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, n INT NOT NULL, s CHAR(4) NOT NULL, e ENUM('a', 'b') NOT NULL,
+  d INT NOT NULL DEFAULT 5, day DATE NOT NULL, ts TIMESTAMP NOT NULL, u INT UNIQUE)
+SET timestamp = 1700000000
+CREATE TRIGGER fill BEFORE INSERT ON t FOR EACH ROW BEGIN
+  SET @seen = CONCAT_WS(',', QUOTE(NEW.id), QUOTE(NEW.n), QUOTE(NEW.s), QUOTE(NEW.e), QUOTE(NEW.d), QUOTE(NEW.day), QUOTE(NEW.ts));
+  IF @fills THEN
+    SET NEW.n = IFNULL(NEW.n, 19), NEW.s = IFNULL(NEW.s, 'x'), NEW.day = IFNULL(NEW.day, '2020-01-02'), NEW.ts = IFNULL(NEW.ts, '2021-01-01');
+  END IF;
+  IF @clears THEN SET NEW.n = NULL; END IF;
+  IF @id THEN SET NEW.id = IFNULL(NEW.id, @id); END IF;
+  END
+SET @fills = 1, @clears = 0, @id = 0
+INSERT INTO t (e) VALUES ('b'), ('a')
+SELECT @seen
+INSERT INTO t (u) VALUES (1)
+INSERT INTO t (id, n, e, ts) VALUES (NULL, NULL, 'a', NULL)
+SELECT @seen
+INSERT INTO t (n, e) VALUES (DEFAULT, 'a')
+INSERT INTO t (e) SELECT 'a'
+INSERT IGNORE INTO t (id, e) SELECT NULL, 'a'
+SELECT @seen
+SET @id = 70
+REPLACE INTO t (id, e) VALUES (NULL, 'a'), (NULL, 'b')
+INSERT INTO t (id, e) VALUES (NULL, 'a') ON DUPLICATE KEY UPDATE d = VALUES(n)
+SET @clears = 1, @id = 0
+INSERT INTO t (e) VALUES ('a')
+SET @fills = 0, @clears = 0
+INSERT INTO t (e) VALUES ('a')
+SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO', @id = 80
+INSERT INTO t () VALUES (), ()
+INSERT INTO t (n, e) VALUES (NULL, 'a'), (DEFAULT, 'b')
+SELECT * FROM t ORDER BY id
+CREATE TABLE invoices (number INT(6) ZEROFILL, reference TEXT)
+CREATE FUNCTION pad(n INT(3) ZEROFILL) RETURNS INT(5) ZEROFILL RETURN CONCAT(1, n)
+CREATE TRIGGER refer BEFORE INSERT ON invoices FOR EACH ROW SET NEW.reference = CONCAT_WS('-', NEW.number, pad(7), NEW.number + 1)
+INSERT INTO invoices (number) VALUES (42)
+SELECT * FROM invoices

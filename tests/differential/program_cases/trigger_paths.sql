@@ -1,0 +1,54 @@
+CREATE TABLE log (id INT AUTO_INCREMENT PRIMARY KEY, entry TEXT)
+CREATE TABLE owners (id INT PRIMARY KEY)
+CREATE TABLE items (id INT PRIMARY KEY, owner INT, n INT NOT NULL, FOREIGN KEY (owner) REFERENCES owners (id) ON DELETE CASCADE)
+CREATE TABLE parts (item INT, FOREIGN KEY (item) REFERENCES items (id))
+CREATE VIEW item_view AS SELECT id, n FROM items
+INSERT INTO owners VALUES (1), (2)
+INSERT INTO items VALUES (1, 1, 0), (2, 1, 0), (3, 1, 0), (4, 2, 0), (5, 2, 0), (6, 2, 0)
+CREATE TRIGGER before_update BEFORE UPDATE ON items FOR EACH ROW SET NEW.n = IFNULL(NEW.n, OLD.n + 100)
+CREATE TRIGGER after_update AFTER UPDATE ON items FOR EACH ROW INSERT INTO log (entry) VALUES (CONCAT_WS(' ', 'updated', OLD.id, OLD.n, NEW.n))
+CREATE TRIGGER before_delete BEFORE DELETE ON items FOR EACH ROW INSERT INTO log (entry) VALUES (CONCAT('deleting ', OLD.id))
+CREATE TRIGGER after_delete AFTER DELETE ON items FOR EACH ROW INSERT INTO log (entry) VALUES (CONCAT('deleted ', OLD.id))
+UPDATE items SET n = NULL WHERE id IN (SELECT id FROM (SELECT id FROM items ORDER BY id LIMIT 2) AS first_items)
+UPDATE items SET n = n WHERE id IN (SELECT id FROM (SELECT MAX(id) AS id FROM items) AS last_item)
+UPDATE items SET n = NULL WHERE id = (SELECT MAX(id) FROM items)
+UPDATE items SET n = NULL WHERE id IN (3, 5)
+UPDATE item_view SET n = NULL WHERE id = 4
+UPDATE items JOIN owners ON owners.id = owner SET n = NULL WHERE items.id = 1
+BEGIN NOT ATOMIC
+  DECLARE CONTINUE HANDLER FOR 1062, 1452 BEGIN END;
+  UPDATE IGNORE items SET id = 5 WHERE id = 4;
+  UPDATE IGNORE items SET owner = 9 WHERE id = 4;
+  END
+INSERT IGNORE INTO items VALUES (4, 1, 1) ON DUPLICATE KEY UPDATE id = 5
+DELETE FROM items WHERE id < 3 LIMIT 5
+DELETE FROM items ORDER BY id DESC LIMIT 1
+DELETE FROM items WHERE id IN (SELECT id FROM (SELECT MIN(id) AS id FROM items) AS first_item)
+SELECT * FROM items ORDER BY id
+DELETE FROM owners
+SELECT entry FROM log ORDER BY id
+CREATE TABLE choices (id INT PRIMARY KEY, owner INT, n INT CHECK (n < 9), FOREIGN KEY (owner) REFERENCES owners (id))
+INSERT INTO owners VALUES (1)
+INSERT INTO choices VALUES (1, 1, 0), (2, 1, 0)
+CREATE FUNCTION choose(new_owner INT, new_n INT) RETURNS INT BEGIN
+  DECLARE EXIT HANDLER FOR SQLEXCEPTION RETURN -1;
+  REPLACE INTO choices VALUES (1, 1, new_n), (2, new_owner, new_n);
+  RETURN ROW_COUNT();
+  END
+SELECT choose(7, 1)
+SELECT * FROM choices ORDER BY id
+SELECT choose(1, 9)
+SELECT choose(1, 1)
+SELECT * FROM choices ORDER BY id
+CREATE TABLE teams (id INT PRIMARY KEY)
+CREATE TABLE players (id INT PRIMARY KEY, team INT, FOREIGN KEY (team) REFERENCES teams (id) ON DELETE SET NULL)
+INSERT INTO teams VALUES (1), (2), (3)
+INSERT INTO players VALUES (1, 1), (2, 1), (3, 2), (4, 2), (5, 3)
+CREATE TRIGGER player_deleted AFTER DELETE ON players FOR EACH ROW DELETE FROM teams WHERE id = OLD.team
+CREATE TRIGGER player_updated AFTER UPDATE ON players FOR EACH ROW DELETE FROM teams WHERE id = OLD.team
+CREATE TRIGGER player_inserted AFTER INSERT ON players FOR EACH ROW DELETE FROM teams WHERE id = NEW.team
+DELETE FROM players WHERE id = 1
+UPDATE players SET id = 6 WHERE id = 3
+INSERT INTO players VALUES (7, 3), (8, NULL)
+SELECT * FROM players ORDER BY id
+CHECK TABLE players

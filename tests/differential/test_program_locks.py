@@ -1,0 +1,173 @@
+"""The locks that the reads of stored programs take, and those on the programs themselves."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import Iterator, Optional
+
+import pytest
+
+from differential.client import Endpoint
+from differential.outcome import run_statement
+from harness.sql import Connection
+
+LOCK_TIMEOUT = 1205
+ROW_QUERY = "SELECT v FROM t WHERE id = 1"
+SCHEMA = (
+    "CREATE TABLE t (id INT PRIMARY KEY, v INT)", "INSERT INTO t VALUES (1, 1), (2, 2)",
+    "CREATE TABLE log (id INT)", "INSERT INTO log VALUES (2)", "CREATE TABLE results (n INT)",
+    "CREATE PROCEDURE accept(n INT) BEGIN END",
+)
+EXPRESSION_READS = (
+    f"SET x = ({ROW_QUERY})", f"SET @x = ({ROW_QUERY})", f"CALL accept(({ROW_QUERY}))",
+    f"BEGIN DECLARE y INT DEFAULT ({ROW_QUERY}); END", f"IF ({ROW_QUERY}) THEN SET x = 1; END IF",
+    f"CASE ({ROW_QUERY}) WHEN 1 THEN SET x = 1; END CASE",
+    f"WHILE NOT ({ROW_QUERY}) DO SET x = 1; END WHILE",
+)
+QUERY_READS = (f"{ROW_QUERY} INTO x", f"BEGIN DECLARE c CURSOR FOR {ROW_QUERY}; OPEN c; END")
+WRITES = ("SET x = 0", "INSERT INTO log VALUES (0)", "UPDATE t SET v = 5 WHERE id = 2",
+          "UPDATE log STRAIGHT_JOIN t ON t.id = 2 SET t.v = 5")
+# The queries of a data change's programs lock here and not in MariaDB, as docs/ states.
+INVOKERS = ("CALL p()", "SELECT f()", "SET @n = f()",
+            "BEGIN NOT ATOMIC DECLARE n INT; SET n = f(); END",
+            "BEGIN NOT ATOMIC DECLARE n INT; SELECT f() INTO n; END")
+
+
+@contextmanager
+def open_sessions(endpoint: Endpoint, *setup: str) -> Iterator[tuple[Connection, Connection]]:
+    with endpoint.connect() as first:
+        for statement in ("DROP DATABASE IF EXISTS program_locks", "CREATE DATABASE program_locks",
+                          "USE program_locks", *setup):
+            first.query(statement)
+        with endpoint.connect("program_locks") as second:
+            yield first, second
+
+
+def define_routines(connection: Connection, body: str) -> None:
+    connection.query(f"CREATE OR REPLACE PROCEDURE p() BEGIN DECLARE x INT; {body}; END")
+    connection.query("CREATE OR REPLACE FUNCTION f() RETURNS INT "
+                     f"BEGIN DECLARE x INT; {body}; RETURN 1; END")
+
+
+def is_blocked(connection: Connection, sql: str) -> bool:
+    error_number = run_statement(connection, sql).error_number
+    assert error_number in (None, LOCK_TIMEOUT), sql
+    return error_number == LOCK_TIMEOUT
+
+
+def find_row_lock(observer: Connection) -> Optional[str]:
+    if is_blocked(observer, f"{ROW_QUERY} LOCK IN SHARE MODE NOWAIT"):
+        return "exclusive"
+    return "shared" if is_blocked(observer, f"{ROW_QUERY} FOR UPDATE NOWAIT") else None
+
+
+def list_row_locks(endpoint: Endpoint, level: str, write: str) -> dict[object, Optional[str]]:
+    locks: dict[object, Optional[str]] = {}
+    with open_sessions(endpoint, *SCHEMA) as (caller, observer):
+        caller.query(f"SET SESSION TRANSACTION ISOLATION LEVEL {level}")
+        for read in (*EXPRESSION_READS, *QUERY_READS):
+            define_routines(caller, f"{read}; {write}")
+            is_expression = read in EXPRESSION_READS
+            for invoker in (*INVOKERS, *["INSERT INTO results VALUES (f())"] * is_expression):
+                caller.query("BEGIN")
+                assert not is_blocked(caller, invoker)
+                locks[read, invoker] = find_row_lock(observer)
+                caller.query("ROLLBACK")
+    return locks
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+@pytest.mark.parametrize("write", WRITES)
+def test_reads_lock_as_in_mariadb(
+    oracle: Endpoint, subject: Endpoint, level: str, write: str
+) -> None:
+    assert list_row_locks(subject, level, write) == list_row_locks(oracle, level, write)
+
+
+def list_serializable_waits(endpoint: Endpoint, write: str) -> dict[object, bool]:
+    waits: dict[object, bool] = {}
+    with open_sessions(endpoint, *SCHEMA) as (caller, holder):
+        caller.query("SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE")
+        caller.query("SET innodb_lock_wait_timeout = 0")
+        holder.query("BEGIN")
+        holder.query(f"{ROW_QUERY} FOR UPDATE")
+        for read in (EXPRESSION_READS[0], *QUERY_READS):
+            define_routines(caller, f"{read}; {write}")
+            waits |= {(read, invoker): is_blocked(caller, invoker) for invoker in INVOKERS}
+    return waits
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_serializable_reads_in_autocommit_mode_wait_as_in_mariadb(
+    oracle: Endpoint, subject: Endpoint, write: str
+) -> None:
+    assert list_serializable_waits(subject, write) == list_serializable_waits(oracle, write)
+
+
+INCREMENT = "SELECT n + 1 INTO x FROM counter; UPDATE counter SET n = x"
+COUNTER_PROGRAMS = {
+    "function": (INCREMENT, ["INSERT INTO issued VALUES (f())"]),
+    "query": (f"{INCREMENT}; INSERT INTO issued VALUES (x)", ["SELECT f()"]),
+    "views": ("SELECT n + 1 INTO x FROM counter_view; UPDATE counter_view SET n = x; "
+              "INSERT INTO issued VALUES (x)", ["SELECT f()"]),
+    "maximum": ("SELECT COUNT(*) + 1 INTO x FROM issued; INSERT INTO issued VALUES (x)",
+                ["SELECT f()"]),
+    "trigger": (INCREMENT, ["INSERT INTO requests VALUES ()"]),
+    "transaction": (INCREMENT, ["BEGIN", *["INSERT INTO requests VALUES ()"] * 2, "COMMIT"]),
+}
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
+@pytest.mark.parametrize("name", COUNTER_PROGRAMS)
+def test_programs_on_myisam_tables_issue_each_number_once(
+    subject: Endpoint, name: str, level: str
+) -> None:
+    body, statements = COUNTER_PROGRAMS[name]
+
+    def issue_numbers(_index: int) -> None:
+        with subject.connect("program_locks") as connection:
+            connection.query(f"SET SESSION TRANSACTION ISOLATION LEVEL {level}")
+            for statement in statements * 25:
+                connection.query(statement)
+
+    with open_sessions(
+        subject, "CREATE TABLE counter (n INT) ENGINE MyISAM", "INSERT INTO counter VALUES (0)",
+        "CREATE VIEW counter_view AS SELECT n FROM counter",
+        "CREATE TABLE issued (n INT) ENGINE MyISAM", "CREATE TABLE requests (id INT)",
+        f"CREATE FUNCTION f() RETURNS INT BEGIN DECLARE x INT; {body}; RETURN x; END",
+        "CREATE TRIGGER issue AFTER INSERT ON requests FOR EACH ROW "
+        "INSERT INTO issued VALUES (f())",
+    ) as (connection, _), ThreadPoolExecutor(4) as executor:
+        list(executor.map(issue_numbers, range(4)))
+        rows = run_statement(connection, "SELECT n FROM issued ORDER BY n").rows
+    assert rows == tuple((b"%d" % number,) for number in range(1, max(len(rows), 100) + 1))
+
+
+ROUTINE_CHANGES = (
+    "CREATE OR REPLACE FUNCTION inner_function() RETURNS INT RETURN 1",
+    "ALTER FUNCTION inner_function COMMENT 'changed'", "ALTER PROCEDURE p COMMENT 'changed'",
+    "DROP FUNCTION inner_function",
+)
+
+
+def list_blocked_changes(endpoint: Endpoint, invoker: str) -> list[bool]:
+    with open_sessions(
+        endpoint, *SCHEMA, "CREATE FUNCTION inner_function() RETURNS INT RETURN 1",
+        "CREATE VIEW numbers AS SELECT inner_function() AS n",
+        "CREATE PROCEDURE p() SET @n = (SELECT n FROM numbers)",
+        "CREATE FUNCTION f() RETURNS INT BEGIN CALL p(); RETURN inner_function(); END",
+        "CREATE TRIGGER call_p AFTER INSERT ON results FOR EACH ROW CALL p()",
+    ) as (caller, administrator):
+        administrator.query("SET lock_wait_timeout = 0")
+        caller.query("BEGIN")
+        caller.query(invoker)
+        return [is_blocked(administrator, change) for change in ROUTINE_CHANGES]
+
+
+@pytest.mark.parametrize("invoker", [
+    "SELECT f()", "SELECT inner_function() FROM t", "INSERT INTO results VALUES (1)",
+    "DELETE FROM results", "SELECT n FROM numbers",
+])
+def test_reachable_routines_cannot_change_until_the_transaction_ends(
+    oracle: Endpoint, subject: Endpoint, invoker: str
+) -> None:
+    assert list_blocked_changes(subject, invoker) == list_blocked_changes(oracle, invoker)
