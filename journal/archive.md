@@ -96,6 +96,14 @@ Once it has read the previous position, the new owner takes the lag from the tim
 That time is in the data directory too, at most 15 upload intervals old. An account for which neither is known counts from its oldest retained commit, once an upload has failed.
 The estimate is too low if the previous owner lost the archive earlier than the new one, and the new one cannot read it either. Closing that needs the position in the replication protocol or in the directory.
 
+## Repairs and successors
+
+**Invariant.** A server reports a lost pack until a listing shows that each of its accounts is restorable as far without it. It asks other owners with `erasures/repair-ID`, since every server lists that prefix anyway.
+The owner deletes the request when it schedules the segments, and the server repeats it at each check. A call to the owner would need the directory's record of each account, and retries across moves.
+
+**Invariant.** `superseded-TIME` is written only once the archive has the successor's restore commit, so one of the two accounts is always restorable. Archiving an ordinary drop for the lost account
+was rejected, because the procedure needs it back live.
+
 ## Idle accounts
 
 The first version listed every account at each start and takeover, and opened those that had committed within `pack_age`. A local state file would have

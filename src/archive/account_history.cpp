@@ -123,7 +123,24 @@ class AccountHistory::LogReader final : public changelog::Reader {
   std::unique_ptr<changelog::Reader> source_;
 };
 
+// A listing is not atomic, so an object that goes meanwhile can look like damage or a gap.
 Result<Chain> AccountHistory::find_earlier_chain(Head end) {
+  constexpr int kMaxAttemptCount = 3;
+  Sequence previous_start{};
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<Chain> chain = list_earlier_chain(end);
+    const bool is_stable =
+        chain.ok()
+            ? chain->gaps.empty() || std::exchange(previous_start, chain->get_contiguous_start()) ==
+                                         chain->get_contiguous_start()
+            : !chain.has_error(ErrorCode::kCorruption);
+    if (is_stable || attempt_count == kMaxAttemptCount) {
+      return chain;
+    }
+  }
+}
+
+Result<Chain> AccountHistory::list_earlier_chain(Head end) {
   const AccountId id = account_.get_key().account;
   TDB_ASSIGN(AccountListing listing, repository_->list_checked_account(id));
   TDB_ASSIGN(Chain chain, find_chain(*repository_, listing, end, std::nullopt));
@@ -241,6 +258,18 @@ Result<std::optional<Snapshot>> AccountHistory::find_snapshot(Sequence sequence)
     }
   }
   return std::nullopt;
+}
+
+Result<bool> AccountHistory::is_outdated() {
+  if (commits_ == nullptr || commits_->get_chain().links.empty()) {
+    return false;
+  }
+  const Chain& listed = commits_->get_chain();
+  TDB_ASSIGN(const Chain current, find_earlier_chain(listed.end));
+  const auto get_key = [](const Chain::Link& link) { return link.extent.key; };
+  // A missing object leaves a new gap.
+  return current.get_contiguous_start() <= std::max(current.floor, listed.get_contiguous_start()) &&
+         !std::ranges::equal(listed.links, current.links, {}, get_key, get_key);
 }
 
 Result<Head> AccountHistory::find_head(Sequence sequence) {

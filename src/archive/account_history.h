@@ -31,6 +31,8 @@ class AccountHistory final : public txn::RecordExpander {
   Result<LogPosition> find_oldest_position(const txn::DatabaseStatus& database);
   // The newest archived snapshot of this history at or before `sequence`, if there is one.
   Result<std::optional<Snapshot>> find_snapshot(Sequence sequence);
+  // Whether objects that this history reads have expired or been replaced since it listed them.
+  Result<bool> is_outdated();
 
   // As in txn::Account, for applied commits. find_head() also serves a quarantined copy.
   Result<Head> find_head(Sequence sequence);
@@ -45,6 +47,7 @@ class AccountHistory final : public txn::RecordExpander {
   // Returns the commits that end where the copy's own begin.
   Result<std::shared_ptr<ArchivedCommits>> load_commits();
   Result<Chain> find_earlier_chain(Head end);
+  Result<Chain> list_earlier_chain(Head end);
   Result<std::unique_ptr<txn::CommitStream>> open_quarantined_stream(Sequence after);
   Result<std::unique_ptr<changelog::Reader>> open_archived_log(DatabaseId database,
                                                                LogPosition first);

@@ -33,8 +33,11 @@ Result<AccountWriter::Outcome> AccountWriter::update_archive() const {
   }
   const bool is_renamed = !archived_name.ok() || *archived_name != account_name;
   if (!chain.gaps.empty()) {
+    // These commits may precede a change of the name, which only the snapshot records.
+    AccountWriter writer = *this;
+    writer.account_name = archived_name.ok() ? *archived_name : account_name;
     for (const SequenceRange gap : chain.gaps) {
-      TDB_ASSIGN(const std::optional<Head> written, fill_gap(origin, listing, gap));
+      TDB_ASSIGN(const std::optional<Head> written, writer.fill_gap(origin, listing, gap));
       end = written && written->sequence > end.sequence ? *written : end;
     }
     TDB_ASSIGN(listing, repository.list_checked_account(get_id()));
@@ -75,6 +78,10 @@ Result<AccountWriter::Outcome> AccountWriter::erase_history(const Outcome& previ
 
 Result<AccountListing> AccountWriter::list_live_account() const {
   TDB_ASSIGN(AccountListing listing, repository.list_checked_account(get_id()));
+  if (listing.supersession_time) {  // The account has a copy after all.
+    TDB_TRY(repository.delete_object(make_supersession_key(get_id(), *listing.supersession_time)));
+    return list_live_account();
+  }
   if (!listing.is_purged) {
     return listing;
   }

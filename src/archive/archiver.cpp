@@ -171,7 +171,7 @@ Result<void> Archiver::run_cycle() {
   if (parts_.repository.get_cluster_id().empty()) {
     TDB_TRY(load_cluster_id());
   }
-  TDB_TRY(parts_.repository.check_marker());
+  TDB_TRY(check_and_repair_marker(parts_.repository, server_));
   TDB_TRY(adopt_positions());
   TDB_TRY(publish_state());
   // A server that fills every pack must still notice new accounts.

@@ -45,6 +45,8 @@ class Archiver final : private GarbageCollector::Host {
   void request_stop() { stopped_.set(); }
 
   ArchiveStatus get_status() const;
+  // Makes the status of the erasures reflect the servers that have been removed by now.
+  void review_erasures() { collector_.review_erasures(); }
   // The archive has the commits through the result. 0 unless this server has archived as the
   // account's current owner.
   Sequence get_archived_sequence(AccountId account) const;
@@ -94,7 +96,8 @@ class Archiver final : private GarbageCollector::Host {
   enum class UpdateKind : std::uint8_t { kAppend, kList, kCheck, kErase };
 
   Result<void> check_running() const override;
-  bool request_segments(TimePoint time) override;
+  void request_segments() override;
+  bool request_segments(AccountId account) override;
 
   std::shared_ptr<const Ownerships> get_ownerships() const;
   std::shared_ptr<txn::Account> find_owned_copy(const Ownership& ownership) const;

@@ -55,17 +55,25 @@ void Archiver::start_updates() {
   }
 }
 
-bool Archiver::request_segments(TimePoint time) {
-  bool has_segments = true;
-  const std::lock_guard guard(mutex_);
-  for (const auto& [id, ownership] : *ownerships_) {
-    if (ownership->packed_time <= time && find_owned_copy(*ownership) != nullptr) {
-      ownership->update_time = std::min(ownership->update_time, time);
-      activate_ownership(ownership);
-      has_segments = false;
-    }
+void Archiver::request_segments() {
+  for (const auto ownerships = get_ownerships(); const auto& [id, ownership] : *ownerships) {
+    request_segments(id);
+    yield_if_due();
   }
-  return has_segments;
+}
+
+bool Archiver::request_segments(AccountId account) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = ownerships_->find(account);
+  if (entry == ownerships_->end() || find_owned_copy(*entry->second) == nullptr) {
+    return false;
+  }
+  if (const std::shared_ptr<Ownership>& ownership = entry->second;
+      ownership->packed_time != kNoDeadline) {
+    ownership->update_time = std::min(ownership->update_time, runtime_.now());
+    activate_ownership(ownership);
+  }
+  return true;
 }
 
 Result<void> Archiver::erase_history(AccountId account, const CancellationCheck& check_cancelled) {

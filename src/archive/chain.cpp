@@ -67,8 +67,9 @@ class ChainBuilder {
         chain_.snapshots.push_back(snapshot);
       }
     }
-    std::ranges::stable_sort(chain_.snapshots, {},
-                             [](const Snapshot& snapshot) { return snapshot.head.sequence; });
+    std::ranges::stable_sort(chain_.snapshots, {}, [](const Snapshot& snapshot) {
+      return std::tuple(snapshot.head.sequence, snapshot.origin.epoch, snapshot.upload_time);
+    });
     return std::move(chain_);
   }
 

@@ -1,6 +1,8 @@
 #include "archive/cluster_marker.h"
 
+#include "archive/server_state.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "cluster/directory/record_codec.h"
 
 namespace tenantdb::archive {
@@ -42,6 +44,17 @@ Result<std::string> join_archive(Repository& repository, cluster::Directory& dir
   }
   TDB_TRY(repository.check_marker(cluster_id));
   return cluster_id;
+}
+
+Result<void> check_and_repair_marker(Repository& repository, const std::string& server) {
+  Result<void> result = repository.check_marker();
+  if (!result.has_error(ErrorCode::kCorruption)) {
+    return result;
+  }
+  TDB_TRY(read_server_state(repository, server));  // Fails if the encryption key is wrong.
+  log_warning("replacing the archive's marker: error={}", result.error().message);
+  return repository.put_and_verify(
+      kMarkerKey, repository.encode_block(repository.get_cluster_id(), kMarkerKey));
 }
 
 Result<void> publish_cluster_id(Runtime& runtime, cluster::Directory& directory,

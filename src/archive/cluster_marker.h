@@ -12,5 +12,8 @@ Result<std::string> join_archive(Repository& repository, cluster::Directory& dir
 // Restores the directory's entry after a rebuild.
 Result<void> publish_cluster_id(Runtime& runtime, cluster::Directory& directory,
                                 const std::string& url, const std::string& cluster_id);
+// As Repository::check_marker(), but replaces a damaged marker. A missing one is never written,
+// since the archive may not be mounted. Requires: `server` has joined the archive.
+Result<void> check_and_repair_marker(Repository& repository, const std::string& server);
 
 }  // namespace tenantdb::archive

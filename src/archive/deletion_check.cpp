@@ -7,16 +7,20 @@
 namespace tenantdb::archive {
 
 Result<bool> DeletionCheck::is_replaced(const Extent& extent) {
+  TDB_ASSIGN(const bool is_passed, is_superseded(extent));
+  return is_passed &&
+         std::ranges::none_of(coverages_.at(extent.origin.account).gaps, [&](SequenceRange gap) {
+           return gap.after < extent.through.sequence && extent.after.sequence < gap.through;
+         });
+}
+
+Result<bool> DeletionCheck::is_superseded(const Extent& extent) {
   const AccountId account = extent.origin.account;
   if (!coverages_.contains(account)) {
     TDB_ASSIGN(Coverage coverage, find_coverage(account));
     coverages_.emplace(account, std::move(coverage));
   }
-  const Coverage& coverage = coverages_.at(account);
-  return std::pair(extent.origin.timeline, extent.through.sequence) <= coverage.end &&
-         std::ranges::none_of(coverage.gaps, [&](SequenceRange gap) {
-           return gap.after < extent.through.sequence && extent.after.sequence < gap.through;
-         });
+  return std::pair(extent.origin.timeline, extent.through.sequence) <= coverages_.at(account).end;
 }
 
 Result<DeletionCheck::Coverage> DeletionCheck::find_coverage(AccountId account) {

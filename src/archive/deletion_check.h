@@ -15,6 +15,8 @@ class DeletionCheck {
   // Whether segments have each commit of `extent` that is not expired, erased or abandoned, and the
   // account is restorable without it. True for a purged account.
   Result<bool> is_replaced(const Extent& extent);
+  // Whether the account is restorable at least as far as `extent` without it, even across a gap.
+  Result<bool> is_superseded(const Extent& extent);
 
  private:
   struct Coverage {

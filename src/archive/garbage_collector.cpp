@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "archive/cluster_marker.h"
-#include "archive/deletion_check.h"
 #include "archive/expiry.h"
 #include "base/probe.h"
 #include "cluster/directory/record_codec.h"
@@ -63,6 +62,7 @@ Result<void> GarbageCollector::run_round() {
   if (are_tombstones_due_.exchange(false) ||
       take_turn(tombstone_time_, kTombstoneIntervals * options_.upload_interval)) {
     keep_error(copy_tombstones());
+    review_erasures();
     // The directory's outage is reported elsewhere.
     std::ignore = publish_cluster_id(runtime_, directory_, options_.configured_url,
                                      repository_.get_cluster_id());
@@ -88,6 +88,21 @@ GarbageCollector::Status GarbageCollector::get_status() const {
     status.erasures[erasure] = progress.is_done;
   }
   return status;
+}
+
+void GarbageCollector::review_erasures() {
+  if (get_status().erasures.empty()) {
+    return;
+  }
+  const auto servers = list_registered_servers();
+  if (!servers.ok() || !*servers) {
+    return;  // The directory's outage is reported elsewhere.
+  }
+  const std::lock_guard guard(mutex_);
+  for (auto& [erasure, progress] : erasures_) {
+    progress.is_done &= progress.registered_servers &&
+                        std::ranges::includes(**servers, *progress.registered_servers);
+  }
 }
 
 void GarbageCollector::begin_upload(AccountId account) {
@@ -171,6 +186,9 @@ Result<void> GarbageCollector::advance_erasures() {
     if (const std::optional<Erasure> erasure = Erasure::parse_key(object.key)) {
       listed.insert(*erasure);
       add_erasure(*erasure);
+    } else if (const std::optional<AccountId> account = parse_repair_key(object.key);
+               account && host_.request_segments(*account)) {
+      TDB_TRY(repository_.delete_object(object.key));
     }
   }
   std::vector<Erasure> started;
@@ -207,6 +225,7 @@ Result<void> GarbageCollector::advance_erasures() {
   if (started.empty()) {
     return {};
   }
+  TDB_ASSIGN(const auto registered_servers, list_registered_servers());
   TDB_ASSIGN(const auto removed_servers, list_removed_servers());
   std::vector<std::string> servers = removed_servers.value_or(std::vector<std::string>());
   if (affects_server) {
@@ -221,6 +240,7 @@ Result<void> GarbageCollector::advance_erasures() {
   lock.lock();
   for (const Erasure& erasure : started) {
     erasures_.at(erasure).is_done = is_done;
+    erasures_.at(erasure).registered_servers = removed_servers ? registered_servers : std::nullopt;
   }
   return {};
 }
@@ -263,54 +283,9 @@ Result<bool> GarbageCollector::erase_from_packs(const std::vector<Erasure>& eras
     }
   }
   if (!is_done) {
-    host_.request_segments(runtime_.now());
+    host_.request_segments();
   }
   return is_done;
-}
-
-Result<void> GarbageCollector::check_packs(bool includes_checked_packs) {
-  if (includes_checked_packs) {
-    TDB_ASSIGN(const auto objects, repository_.list_objects(get_pack_prefix(server_)));
-    for (const ObjectInfo& object : objects) {
-      if (find_pack_time(object.key) && !lost_packs_.contains(object.key)) {
-        add_pack(object.key);
-      }
-    }
-  }
-  // The damage stays in the status until the check after its repair.
-  for (auto pack = lost_packs_.begin(); pack != lost_packs_.end();) {
-    if (!host_.request_segments(pack->second)) {
-      ++pack;
-      continue;
-    }
-    // One that was only missing may be back, after a brief loss of the mount.
-    if (check_pack(repository_, pack->first).has_error(ErrorCode::kCorruption)) {
-      TDB_TRY(repository_.delete_object(pack->first));
-    }
-    pack = lost_packs_.erase(pack);
-  }
-  std::unique_lock lock(mutex_);
-  const std::map<std::string, bool> packs = own_packs_;
-  damage_ = lost_packs_.empty() ? "" : damage_;
-  lock.unlock();
-  for (const auto& [key, is_checked] : packs) {
-    TDB_TRY(host_.check_running());
-    const Result<void> result =
-        is_checked && !includes_checked_packs ? Result<void>() : check_pack(repository_, key);
-    if (!is_object_lost(result)) {
-      TDB_TRY(result);
-      const std::lock_guard guard(mutex_);
-      own_packs_[key] = true;
-      continue;
-    }
-    TDB_TRY(repository_.check_marker());  // An unmounted archive has no object at all.
-    TDB_PROBE("archive.pack_lost");
-    host_.request_segments(lost_packs_[key] = runtime_.now());
-    const std::lock_guard guard(mutex_);
-    own_packs_.erase(key);
-    damage_ = "the last check found damage in a pack: " + result.error().message;
-  }
-  return {};
 }
 
 Result<void> GarbageCollector::delete_garbage() {
@@ -372,27 +347,47 @@ Result<std::optional<WallTime>> GarbageCollector::delete_old_packs(const std::st
   return oldest_time;
 }
 
+Result<bool> GarbageCollector::is_first_server() {
+  TDB_ASSIGN(
+      const cluster::DirectoryPage earlier_servers,
+      directory_.get_range(std::string(cluster::kServerPrefix), cluster::make_server_key(server_),
+                           1, runtime_.now() + kDirectoryTimeout));
+  return earlier_servers.entries.empty();
+}
+
+Result<std::optional<std::set<std::string>>> GarbageCollector::list_registered_servers() {
+  TDB_ASSIGN(const bool is_first, is_first_server());
+  if (!is_first) {
+    return std::nullopt;
+  }
+  TDB_ASSIGN(const auto records,
+             cluster::Registry(directory_).list_servers(runtime_.now() + kDirectoryTimeout));
+  std::set<std::string> servers{server_};
+  for (const cluster::ServerRecord& record : records) {
+    servers.insert(record.identity.name);
+  }
+  return servers;
+}
+
 Result<std::optional<std::vector<std::string>>> GarbageCollector::list_removed_servers() {
-  const TimePoint deadline = runtime_.now() + kDirectoryTimeout;
-  const std::string own_key = cluster::make_server_key(server_);
-  TDB_ASSIGN(const cluster::DirectoryPage earlier_servers,
-             directory_.get_range(std::string(cluster::kServerPrefix), own_key, 1, deadline));
-  if (!earlier_servers.entries.empty()) {
+  TDB_ASSIGN(const bool is_first, is_first_server());
+  if (!is_first) {
     return std::nullopt;
   }
   // A server registers before it writes its state.
   TDB_ASSIGN(const auto objects, repository_.list_objects(kStatePrefix));
+  TDB_ASSIGN(const auto registered_servers, list_registered_servers());
+  if (!registered_servers) {
+    return std::nullopt;
+  }
   std::set<std::string> servers;
   for (const auto& [key, size] : objects) {
     const std::size_t offset = key.find('/') + 1;
-    servers.insert(key.substr(offset, key.rfind('/') - offset));
+    if (std::string server = key.substr(offset, key.rfind('/') - offset);
+        !registered_servers->contains(server)) {
+      servers.insert(std::move(server));
+    }
   }
-  TDB_ASSIGN(const auto records,
-             cluster::Registry(directory_).list_servers(runtime_.now() + kDirectoryTimeout));
-  for (const cluster::ServerRecord& record : records) {
-    servers.erase(record.identity.name);
-  }
-  servers.erase(server_);
   return std::vector(servers.begin(), servers.end());
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "archive/deletion_check.h"
 #include "archive/options.h"
 #include "archive/packs.h"
 #include "archive/server_state.h"
@@ -19,9 +20,10 @@ class GarbageCollector {
    public:
     // Fails once the work must end.
     virtual Result<void> check_running() const = 0;
-    // Asks for segments of the commits that were packed by `time`. Returns whether they all have
-    // one.
-    virtual bool request_segments(TimePoint time) = 0;
+    // Asks for segments of all packed commits of the owned accounts.
+    virtual void request_segments() = 0;
+    // The same for one account. Returns false if the server does not own it.
+    virtual bool request_segments(AccountId account) = 0;
 
    protected:
     ~Host() = default;
@@ -38,6 +40,8 @@ class GarbageCollector {
   // Does the work that is due. One task at a time may call it.
   Result<void> run_round();
   Status get_status() const;
+  // Reopens the erasures that have left packs to a server which has been removed since.
+  void review_erasures();
 
   // No erasure of `account` completes between these two.
   void begin_upload(AccountId account);
@@ -55,6 +59,12 @@ class GarbageCollector {
   struct ErasureProgress {
     TimePoint start_time;
     bool is_done = false;
+    // The registered servers, if this one has done the part of all others.
+    std::optional<std::set<std::string>> registered_servers;
+  };
+  struct LostPack {
+    std::vector<Extent> extents;  // Without its index, the last ones of all that it may have had.
+    bool has_index = false;
   };
 
   Result<void> copy_tombstones();
@@ -62,11 +72,20 @@ class GarbageCollector {
   // Returns whether no pack of `servers` has such commits any longer.
   Result<bool> erase_from_packs(const std::vector<Erasure>& erasures,
                                 const std::vector<std::string>& servers);
+
+  // garbage_collector_checks.cpp
   Result<void> check_packs(bool includes_checked_packs);
+  Result<LostPack> describe_lost_pack(const std::string& key);
+  // Asks the owners for the segments that are missing. Returns whether there are none.
+  Result<bool> repair_lost_pack(const std::string& key, const LostPack& pack, DeletionCheck& check);
+
   Result<void> delete_garbage();
   // Returns the time of the oldest one that remains, if any does.
   Result<std::optional<WallTime>> delete_old_packs(const std::string& server);
   WallTime get_old_pack_time() const;
+  Result<bool> is_first_server();
+  // nullopt if this server is not the first one.
+  Result<std::optional<std::set<std::string>>> list_registered_servers();
   // Those whose packs this server maintains besides its own. nullopt if it is not the first one.
   Result<std::optional<std::vector<std::string>>> list_removed_servers();
   void forget_pack(const std::string& key);
@@ -84,7 +103,7 @@ class GarbageCollector {
   TimePoint check_time_;
   TimePoint full_check_time_;
   TimePoint deletion_time_;
-  std::map<std::string, TimePoint> lost_packs_;  // With the time of the discovery.
+  std::map<std::string, LostPack> lost_packs_;
   bool has_scanned_packs_ = false;  // `uploaded_accounts_` covers earlier processes too.
 
   mutable Mutex mutex_;

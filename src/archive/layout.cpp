@@ -100,6 +100,8 @@ AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects)
       listing.confirmations.push_back({Sequence{(*found)[0]}, (*found)[1], (*found)[2] != 0});
     } else if (const auto creation = parse_name(key, "created", 1)) {
       listing.creation_time = decode_time(creation->front());
+    } else if (const auto supersession = parse_name(key, "superseded", 1)) {
+      listing.supersession_time = decode_time(supersession->front());
     } else if (key == make_tombstone_key(account)) {
       listing.is_purged = true;
     }
@@ -186,6 +188,19 @@ std::string make_damage_key(AccountId account, std::string_view damaged_key) {
 
 std::string make_creation_key(AccountId account, WallTime time) {
   return get_account_prefix(account) + format_name("created", {encode_time(time)});
+}
+
+std::string make_supersession_key(AccountId account, WallTime time) {
+  return get_account_prefix(account) + format_name("superseded", {encode_time(time)});
+}
+
+std::string make_repair_key(AccountId account) {
+  return kErasurePrefix + format_name("repair", {to_number(account)});
+}
+
+std::optional<AccountId> parse_repair_key(const std::string& key) {
+  const auto fields = parse_name(key, "repair", 1);
+  return fields ? std::optional(AccountId{fields->front()}) : std::nullopt;
 }
 
 std::string make_tombstone_key(AccountId account) {

@@ -85,6 +85,8 @@ struct AccountListing {
   bool is_purged = false;
   // Known only for an account that a restore has created. Its commits can be older.
   WallTime creation_time = WallTime::min();
+  // When a restore replaced the account, which had no copy left to archive its drop.
+  std::optional<WallTime> supersession_time;
   std::vector<Confirmation> confirmations;
   std::vector<ObjectInfo> objects;  // Of all kinds.
 
@@ -127,6 +129,11 @@ std::string make_segment_key(const Extent& extent, std::uint64_t nonce);
 std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor);
 std::string make_damage_key(AccountId account, std::string_view damaged_key);
 std::string make_creation_key(AccountId account, WallTime time);
+std::string make_supersession_key(AccountId account, WallTime time);
+// Asks the account's owner for segments of its packed commits. It is among the erasures, which
+// every server lists regularly.
+std::string make_repair_key(AccountId account);
+std::optional<AccountId> parse_repair_key(const std::string& key);
 std::string make_tombstone_key(AccountId account);
 
 // A key's last component is a kind, and hexadecimal numbers that each follow a '-'.

@@ -26,9 +26,9 @@ Result<ArchivedAccount> find_state(Repository& repository, const AccountListing&
   ArchivedAccount account;
   TDB_ASSIGN(account.chain, find_chain(repository, listing, tip.head, tip.timeline));
   for (const Snapshot& snapshot : account.chain.snapshots) {
-    if (snapshot.time <= time && snapshot.upload_time <= time &&
-        (!account.base || snapshot.head != account.base->head ||
-         snapshot.upload_time > account.base->upload_time)) {
+    // A later upload may have a later name, but expiry can leave no other base.
+    if (snapshot.time <= time &&
+        (snapshot.upload_time <= time || (!account.base && account.chain.floor > Sequence{0}))) {
       account.base = snapshot;
     }
   }
@@ -86,7 +86,7 @@ std::string describe_name(Repository& repository, const AccountListing& listing,
   return name.empty() ? "" : fmt::format("account={} ", name);
 }
 
-Result<void> add_account(Repository& repository, AccountListing listing,
+Result<void> add_account(Repository& repository, AccountId id, AccountListing listing,
                          const std::vector<PackEntry>& packed, const RestoreEvidence& evidence,
                          WallTime time, RestorePlan& plan) {
   if (listing.is_purged || listing.creation_time > time) {
@@ -99,6 +99,12 @@ Result<void> add_account(Repository& repository, AccountListing listing,
   }
   const Tip tip = find_attested_tip(listing, evidence);
   TDB_ASSIGN(ArchivedAccount account, find_state(repository, listing, tip, time));
+  Result<SnapshotManifest> manifest = SnapshotManifest();
+  do {
+    manifest = account.base ? read_manifest(repository, *account.base) : SnapshotManifest();
+  } while (is_object_lost(manifest) && account.choose_earlier_base());
+  TDB_TRY(manifest);
+  account.id = id;
   account.damaged_pack_key = evidence.damaged_pack_key;
   account.last_intact_time = evidence.last_intact_time;
   const Extent* last = nullptr;
@@ -111,8 +117,8 @@ Result<void> add_account(Repository& repository, AccountListing listing,
   }
   std::string name;
   if (account.base) {  // Every change of the name has a snapshot.
-    TDB_ASSIGN(const SnapshotManifest manifest, read_manifest(repository, *account.base));
-    name = manifest.account_name;
+    name = account.base->upload_time <= time ? manifest->account_name
+                                             : remove_drop_suffix(manifest->account_name);
   } else if (last == nullptr) {
     if (!account.chain.gaps.empty()) {
       return make_error(ErrorCode::kCorruption, "the archive lacks {}",
@@ -131,8 +137,14 @@ Result<void> add_account(Repository& repository, AccountListing listing,
   }
   TDB_TRY(update_name(repository, listing, evidence, time,
                       account.base ? account.base->upload_time : last->last_time, name));
-  account.name_time = std::max(listing.creation_time,
-                               last != nullptr ? last->first_time : account.base->upload_time);
+  if (listing.supersession_time && *listing.supersession_time <= time &&
+      name == remove_drop_suffix(name)) {
+    return {};
+  }
+  const WallTime known_time = last != nullptr                     ? last->first_time
+                              : account.base->upload_time <= time ? account.base->upload_time
+                                                                  : account.base->time;
+  account.name_time = std::max(listing.creation_time, known_time);
   account.placement_key = find_placement_key(listing);
   // The drop of a name's earlier holder may be within the archive's lag.
   if (account.name_time >= plan.accounts[name].name_time) {
@@ -143,8 +155,23 @@ Result<void> add_account(Repository& repository, AccountListing listing,
 
 }  // namespace
 
+bool ArchivedAccount::choose_earlier_base() {
+  if (!base) {
+    return false;
+  }
+  const auto current = std::ranges::find(chain.snapshots, base->id, &Snapshot::id);
+  if (current == chain.snapshots.begin() && chain.floor > Sequence{0}) {
+    return false;
+  }
+  base = current == chain.snapshots.begin() ? std::nullopt : std::optional(*std::prev(current));
+  return true;
+}
+
 Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
-  TDB_TRY(repository.read_object(kMarkerKey));
+  if (const auto marker = repository.read_object(kMarkerKey);
+      !marker.has_error(ErrorCode::kCorruption)) {
+    TDB_TRY(marker);  // It only shows that this is an archive, and that the key fits.
+  }
   TDB_ASSIGN(const auto states, read_published_states(repository));
   // Packs come next: one that is deleted meanwhile has its commits in segments.
   TDB_ASSIGN(PackCatalog catalog, read_pack_catalog(repository));
@@ -167,7 +194,8 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
   }
   for (const auto& [id, packed] : catalog.accounts) {
     const AccountListing listing = parse_listing(id, account_objects[id]);
-    const Result<void> result = add_account(repository, listing, packed, evidence[id], time, plan);
+    const Result<void> result =
+        add_account(repository, id, listing, packed, evidence[id], time, plan);
     if (!result.ok()) {
       plan.errors.push_back(make_error(result.error().code, "{}account_id={:016x}: {}",
                                        describe_name(repository, listing, packed, evidence[id]),

@@ -10,6 +10,7 @@
 namespace tenantdb::archive {
 
 struct ArchivedAccount {
+  AccountId id{};  // Only in a RestorePlan.
   Chain chain;
   std::optional<Snapshot> base;  // Otherwise the history begins with the empty account.
   WallTime name_time;            // When it was last known to have its name.
@@ -20,6 +21,8 @@ struct ArchivedAccount {
   WallTime last_intact_time = WallTime::max();
 
   Head get_base_head() const { return base ? base->head : Head{}; }
+  // Gives up a damaged base for an earlier one. Returns false if there is none.
+  bool choose_earlier_base();
 };
 
 struct RestorePlan {

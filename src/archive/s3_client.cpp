@@ -115,6 +115,7 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
   curl_easy_setopt(handle, CURLOPT_PASSWORD, service_.secret_access_key.c_str());
   if (!service_.authority_file.empty()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, service_.authority_file.c_str());
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // The default names the system's.
   }
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kStallTimeoutSeconds);

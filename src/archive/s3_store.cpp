@@ -10,6 +10,15 @@ namespace {
 constexpr long kHttpPartialContent = 206;
 constexpr long kHttpForbidden = 403;
 constexpr long kHttpRangeNotSatisfiable = 416;
+constexpr long kHttpTooManyRequests = 429;
+constexpr int kMaxAttemptCount = 6;
+constexpr Duration kFirstRetryDelay = 25ms;
+
+// A timeout is not repeated, since it has already hidden an outage for its duration.
+bool is_transient(const Result<S3Response>& response) {
+  return response.ok() ? response->status / 100 == 5 || response->status == kHttpTooManyRequests
+                       : response.has_error(ErrorCode::kUnavailable);
+}
 
 Result<void> check_response(const S3Request& request, const S3Response& response) {
   if (response.status / 100 == 2) {
@@ -94,8 +103,17 @@ class S3Store final : public ObjectStore {
  private:
   std::string get_path(const std::string& key) const { return bucket_ + '/' + prefix_ + key; }
 
+  // Every request is idempotent.
   Result<S3Response> send_request(const S3Request& request) {
-    return runtime_.run_blocking([&] { return client_.send_request(request); });
+    Duration delay = kFirstRetryDelay;
+    for (int attempt_count = 1;; ++attempt_count, delay *= 2) {
+      Result<S3Response> response =
+          runtime_.run_blocking([&] { return client_.send_request(request); });
+      if (!is_transient(response) || attempt_count == kMaxAttemptCount) {
+        return response;
+      }
+      runtime_.sleep_for(delay + Duration(runtime_.generate_random() % delay.count()));
+    }
   }
 
   Result<std::string> send_checked_request(const S3Request& request) {

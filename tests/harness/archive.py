@@ -30,6 +30,21 @@ def wait_until_archived(cluster: Cluster) -> None:
         "lag_seconds": 0, "pending_erasures": [], "accounts": [], "problems": []})
 
 
+def create_packed_shop(cluster: Cluster, server: str = "s0") -> Account:
+    """Returns the account acme, whose last commit inserts row 1 and is only in a pack."""
+    account = create_shop(cluster, "acme", server)
+    wait_until_archived(cluster)
+    insert_row(account, 1)
+    wait_until_archived(cluster)
+    return account
+
+
+def hand_over(account: Account) -> None:
+    """Moves the account to its standby, which continues from the packs and writes no segment."""
+    account.move_to(wait_until(lambda: account.get_status()["standby"]))
+    wait_until_archived(account.cluster)
+
+
 def read_problems(cluster: Cluster) -> str:
     return "\n".join(cluster.run_json("archive", "status")["problems"])
 

@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import CommandError, wait_until
-from harness.archive import (create_shop, damage_object, insert_row, read_ids, read_problems,
-                             restore_all, wait_until_archived)
+from harness.archive import (create_packed_shop, create_shop, damage_object, hand_over, insert_row,
+                             read_ids, read_problems, restore_all, wait_until_archived)
 
 
 @pytest.fixture
@@ -33,15 +33,6 @@ def discard_log(account):
 
 def get_shop(account):
     return account.cluster.run_json("account", "show", account.name)["databases"][0]
-
-
-def create_packed_shop(cluster):
-    """Returns an account of s0, whose last commit is only in a pack."""
-    account = create_shop(cluster, "acme", "s0")
-    wait_until_archived(cluster)
-    insert_row(account, 1)
-    wait_until_archived(cluster)
-    return account
 
 
 def wait_for_new_state(directory, server):
@@ -109,12 +100,6 @@ def test_discard_during_an_outage_removes_a_damaged_log(make_source, directory):
     discard_log(account)
     shop = get_shop(account)
     assert shop["oldest_position"] > shop["position"]
-
-
-def hand_over(account):
-    """Moves the account to its standby, which continues from the packs and writes no segment."""
-    account.move_to(wait_until(lambda: account.get_status()["standby"]))
-    wait_until_archived(account.cluster)
 
 
 @pytest.mark.parametrize("is_first_owner_restarted", [False, True])

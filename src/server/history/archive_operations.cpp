@@ -8,18 +8,74 @@
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
 #include "server/units.h"
+#include "sql/inspect/restore_origin.h"
 #include "sql/inspect/restored_events.h"
+#include "sql/inspect/restored_logins.h"
 
 namespace tenantdb::server {
 namespace {
 
 constexpr std::size_t kRestoreConcurrency = 8;
+constexpr Duration kUploadTimeout = 60s;
+
+Result<void> create_archived_account(const ServerParts& server, const Request& request,
+                                     archive::Repository& repository, const std::string& name,
+                                     const archive::ArchivedAccount& source,
+                                     changelog::Head target) {
+  cluster::AccountSeed seed{.fill = [&](txn::Account& copy) {
+    return archive::fill_copy(repository, source, target.sequence, server.store, copy,
+                              [&] { return request.check_connected(); });
+  }};
+  if (source.base) {
+    seed.snapshot_head = source.base->head;
+  }
+  if (name != archive::remove_drop_suffix(name)) {
+    seed.drop_time = source.base ? source.base->upload_time : source.name_time;
+  }
+  TDB_ASSIGN(seed.copy_count, archive::read_copy_count(repository, source.placement_key));
+  const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
+    TDB_ASSIGN(const auto transactions, account->get_transactions());
+    TDB_ASSIGN(const txn::AccountContents contents, account->get_contents());
+    TDB_TRY(sql::begin_successor_account(
+        *transactions,
+        {source.id, archive::remove_drop_suffix(name), target.sequence, contents.time}));
+    return target == source.chain.end
+               ? Result<void>()
+               : sql::skip_past_event_times(*account, server.runtime.get_wall_time());
+  };
+  TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + 24h, seed));
+  return {};
+}
+
+// In the cluster's own archive, a lost account would keep its name, and return once its successor
+// is dropped. The marker follows the successor's upload, so that one of them is always restorable.
+Result<void> supersede_lost_account(const ServerParts& server, archive::Repository& repository,
+                                    const std::string& name, AccountId lost_id) {
+  if (server.archiver == nullptr ||
+      !repository.check_marker(server.archive->get_cluster_id()).ok()) {
+    return {};
+  }
+  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
+  const AccountId id = copy.status.record.id;
+  const Sequence sequence = copy.account->get_progress().applied;
+  TDB_ASSIGN(const bool is_successor,
+             id == lost_id ? false : sql::is_restored_from(*copy.account, lost_id, Sequence{0}));
+  if (!is_successor) {
+    return {};
+  }
+  if (server.archiver->wait_until_archived(id, sequence, server.runtime.now() + kUploadTimeout) <
+      sequence) {
+    return Error{ErrorCode::kUnavailable,
+                 "it is restored but not yet archived; repeat the command"};
+  }
+  return server.archive->put_marker(
+      archive::make_supersession_key(lost_id, server.runtime.get_wall_time()));
+}
 
 // Returns the account's row of the report, which is empty if another server handles the account.
 OperationResult restore_archived_account(const ServerParts& server, const Request& request,
                                          archive::Repository& repository, const std::string& name,
-                                         const archive::ArchivedAccount& source, WallTime time,
-
+                                         const archive::ArchivedAccount& planned, WallTime time,
                                          bool is_assigned) {
   const auto existing = cluster::Registry(*server.directory)
                             .get_account(name, server.runtime.now() + kOperationTimeout);
@@ -30,7 +86,7 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
     return json::object();
   }
   TDB_TRY(request.check_connected());
-  TDB_ASSIGN(const changelog::Head target, archive::find_restore_target(repository, source, time));
+  TDB_ASSIGN(changelog::Head target, archive::find_restore_target(repository, planned, time));
   if (existing.ok()) {
     TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
     if (auto history = open_history(server, copy); !check_history_continues(history, target).ok()) {
@@ -39,25 +95,18 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
                         to_number(target.sequence));
     }
   } else {
-    cluster::AccountSeed seed{.fill = [&](txn::Account& copy) {
-      return archive::fill_copy(repository, source, target.sequence, server.store, copy,
-                                [&] { return request.check_connected(); });
-    }};
-    if (source.base) {
-      seed.snapshot_head = source.base->head;
+    archive::ArchivedAccount source = planned;
+    Result<void> result =
+        create_archived_account(server, request, repository, name, source, target);
+    // The log has been read already, so the damage is in the snapshot.
+    while (archive::is_object_lost(result) && source.choose_earlier_base()) {
+      TDB_ASSIGN(target, archive::find_restore_target(repository, source, time));
+      result = create_archived_account(server, request, repository, name, source, target);
     }
-    if (name != archive::remove_drop_suffix(name)) {
-      seed.drop_time = source.base ? source.base->upload_time : source.name_time;
-    }
-    TDB_ASSIGN(seed.copy_count, archive::read_copy_count(repository, source.placement_key));
-    const auto initialize = [&](const std::shared_ptr<txn::Account>& account) {
-      return target == source.chain.end
-                 ? Result<void>()
-                 : sql::skip_past_event_times(*account, server.runtime.get_wall_time());
-    };
-    TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + 24h, seed));
+    TDB_TRY(result);
   }
   TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
+  TDB_TRY(supersede_lost_account(server, repository, name, planned.id));
   return json::object{{"name", name},
                       {"server", server.name},
                       {"sequence", to_number(target.sequence)},
@@ -72,6 +121,7 @@ OperationResult get_archive_status(const ServerParts& server, Request& /*request
   if (server.archiver == nullptr) {
     return Error{ErrorCode::kFailedPrecondition, "archive.url is not set"};
   }
+  server.archiver->review_erasures();
   const archive::ArchiveStatus status = server.archiver->get_status();
   json::array accounts;
   json::array problems;

@@ -89,6 +89,15 @@ class Verification {
 
   OperationResult run(bool has_snapshot) {
     OperationResult result = compare_with_replay(has_snapshot);
+    if (result.has_error(ErrorCode::kCorruption)) {
+      if (const Result<bool> is_outdated = history_.is_outdated();
+          is_outdated.ok() && *is_outdated) {
+        // The command repeats the request.
+        return make_error(ErrorCode::kUnavailable,
+                          "archived objects expired or were replaced during the verification: {}",
+                          result.error().message);
+      }
+    }
     if (!result.ok() && !has_scanned_copy_) {
       return check_copy_after_error(*copy_.account, result.error());
     }

@@ -49,8 +49,7 @@ std::vector<Login> list_all_logins(txn::Transaction& transaction, txn::LockMode 
   return logins;
 }
 
-void record_origin(txn::Transaction& transaction, const RestoredCommit& commit,
-                   const std::vector<RestoredLogin>& transferable_logins) {
+stored::RestoreOrigin extend_origin(txn::Transaction& transaction, const RestoredCommit& commit) {
   stored::RestoreOrigin origin = lock_restore_origin(transaction);
   if (origin.ancestors().empty()) {
     origin.set_original_name(commit.account_name);
@@ -60,6 +59,12 @@ void record_origin(txn::Transaction& transaction, const RestoredCommit& commit,
   ancestor.set_last_shared_sequence(to_number(commit.sequence));
   origin.set_request_id(commit.request_id);
   origin.set_commit_time(commit.time.time_since_epoch().count());
+  return origin;
+}
+
+void record_origin(txn::Transaction& transaction, const RestoredCommit& commit,
+                   const std::vector<RestoredLogin>& transferable_logins) {
+  stored::RestoreOrigin origin = extend_origin(transaction, commit);
   origin.clear_transferable_logins();
   for (const RestoredLogin& login : transferable_logins) {
     origin.add_transferable_logins(login.name);
@@ -129,6 +134,14 @@ Result<std::vector<RestoredLogin>> begin_restored_account(
   };
   TDB_TRY(run_system_transaction(transactions, kRestoreAnnotation, replace_logins));
   return restored;
+}
+
+Result<void> begin_successor_account(txn::TransactionManager& transactions,
+                                     const RestoredCommit& commit) {
+  return run_system_transaction(
+      transactions, kRestoreAnnotation, [&](txn::Transaction& transaction) {
+        put_restore_origin(transaction, extend_origin(transaction, commit));
+      });
 }
 
 Result<BegunRestore> find_begun_restore(txn::TransactionManager& transactions,

@@ -55,6 +55,9 @@ Result<std::vector<RestoredLogin>> begin_restored_account(
     txn::TransactionManager& transactions, const std::string& account_name,
     const RestoredCommit& commit, const std::optional<std::string>& main_password,
     const std::optional<LatestCredentials>& latest, WallTime now);
+// Commits the first change of an account that takes over its original's name and logins.
+Result<void> begin_successor_account(txn::TransactionManager& transactions,
+                                     const RestoredCommit& commit);
 // kNotFound unless the restore with `request_id` has created the account.
 Result<BegunRestore> find_begun_restore(txn::TransactionManager& transactions,
                                         std::uint64_t request_id);
@@ -66,7 +69,7 @@ Result<void> activate_restored_login(txn::TransactionManager& transactions,
 Result<bool> deactivate_transferable_login(txn::TransactionManager& transactions,
                                            const std::string& login_name,
                                            std::string_view original_name);
-// Whether begin_restored_account() has committed `record`.
+// Whether begin_restored_account() or begin_successor_account() has committed `record`.
 Result<bool> is_restore_record(const changelog::Record& record);
 // The time of the last such commit that the copy can read, which created the account.
 Result<std::optional<WallTime>> find_restore_time(txn::Account& account);

@@ -1,0 +1,104 @@
+"""The archive repairs damaged objects, and a restore does without those that it does not need."""
+
+import fcntl
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+from harness.archive import (create_packed_shop, damage_object, hand_over, insert_row, read_ids,
+                             read_problems, restore_all, wait_until_archived)
+
+SETTINGS = {"archive.upload_interval": "100ms"}
+
+
+def list_objects(cluster, pattern):
+    return sorted((cluster.directory / "archive").glob(pattern))
+
+
+def restore_into_new_cluster(make_cluster, cluster):
+    target = make_cluster(server_count=1)
+    restore_all(target, f"file://{cluster.directory}/archive")
+    return target
+
+
+def test_damaged_marker_is_replaced_and_stops_no_restore(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    damage_object(cluster.directory / "archive/cluster")
+    insert_row(account, 2)
+    wait_until_archived(cluster)
+    cluster.stop()
+    damage_object(cluster.directory / "archive/cluster")
+    assert read_ids(restore_into_new_cluster(make_cluster, cluster), "acme") == [1, 2]
+
+
+@pytest.mark.parametrize("kind", ["part", "snapshot"])
+def test_restore_falls_back_from_damaged_snapshots(make_cluster, kind):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    for command in ("drop", "undrop", "drop", "undrop"):  # Each uploads a snapshot.
+        cluster.run("account", command, "acme")
+        wait_until_archived(cluster)
+    insert_row(account, 2)
+    wait_until_archived(cluster)
+    cluster.stop()
+    assert len(list_objects(cluster, "accounts/*/snapshot-*")) == 4
+    for path in list_objects(cluster, f"accounts/*/{kind}-*"):
+        damage_object(path)
+    assert read_ids(restore_into_new_cluster(make_cluster, cluster), "acme") == [1, 2]
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+def test_new_owner_replaces_a_damaged_pack_of_its_predecessor(make_cluster, has_index):
+    cluster = make_cluster(server_count=2, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    pack = list_objects(cluster, "packs/s0/*")[-1]
+    hand_over(account)
+    # The state that s0 writes at its start names the pack's accounts.
+    states = list_objects(cluster, "states/s0/*")
+    cluster.servers[0].restart()
+    wait_until(lambda: list_objects(cluster, "states/s0/*") != states)
+    damage_object(pack) if has_index else pack.write_bytes(b"")
+    cluster.servers[0].configure({"archive.check_interval": "500ms"})
+    cluster.servers[0].restart()
+    wait_until(lambda: not pack.exists())
+    wait_until(lambda: not read_problems(cluster) and not list_objects(cluster, "erasures/*"))
+    cluster.stop(force=True)
+    assert read_ids(restore_into_new_cluster(make_cluster, cluster), "acme") == [1]
+
+
+@pytest.mark.parametrize("owner", ["s0", "s1"])
+def test_erasure_includes_the_packs_of_a_server_that_is_removed_later(make_cluster, owner):
+    cluster = make_cluster(server_count=3, settings=SETTINGS)
+    account = create_packed_shop(cluster, owner)
+    hand_over(account)
+    cluster.get_server(owner).kill()
+    wait_until(lambda: account.get_status()["standby"] != owner)
+    cluster.run("account", "drop", "acme", "--purge")
+    wait_until(lambda: list_objects(cluster, "erasures/*"))
+    time.sleep(1)  # The other servers do their part, which no command shows while one is down.
+    assert list_objects(cluster, f"packs/{owner}/*")
+
+    cluster.run("remove-server", owner, "--force")
+    wait_until_archived(cluster)
+    assert not list_objects(cluster, f"packs/{owner}/*")
+
+
+def test_verify_starts_again_if_objects_are_replaced_under_it(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": "100ms"})
+    account = create_packed_shop(cluster)
+    cluster.run("log", "discard", "acme", "--accept-history-loss")
+    wait_until(lambda: not list_objects(cluster, "packs/*/*"))
+    first, *_, last = list_objects(cluster, "accounts/*/commits-*")
+
+    with ThreadPoolExecutor() as pool, open(first) as file:
+        # The lease makes the server wait when it opens the file, which is after its listing.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        verification = pool.submit(account.verify)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        last.rename(last.with_name(last.name.rsplit("-", 1)[0] + "-1"))  # Another nonce
+    assert verification.result()["copies"][0]["origin"] == "empty"

@@ -1,0 +1,110 @@
+"""Which account `restore --all` gives a name, and what that account knows of its origin."""
+
+import shutil
+from datetime import datetime, timezone
+
+import pytest
+
+from harness import Account, CommandError, wait_until
+from harness.archive import (create_packed_shop, create_shop, hand_over, insert_row, read_ids,
+                             restore_all, wait_until_archived)
+
+SETTINGS = {"archive.upload_interval": "100ms"}
+
+
+def get_url(cluster):
+    return f"file://{cluster.directory}/archive"
+
+
+def format_current_time():
+    return datetime.now(timezone.utc).isoformat()
+
+
+def restore_lost_account(cluster, account):
+    cluster.servers[1].kill()
+    shutil.rmtree(cluster.servers[1].data_directory)
+    cluster.servers[1].start()
+    cluster.run("drain", "s1", "--cancel")
+    cluster.run("account", "drop", account.name)
+    assert restore_all(cluster, get_url(cluster)) == {account.name: "restored"}
+
+
+def test_successor_replaces_a_lost_account_for_good(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    time_before_loss = format_current_time()
+    restore_lost_account(cluster, account)
+    insert_row(account, 2)
+    wait_until_archived(cluster)
+    latest, earlier = make_cluster(server_count=1), make_cluster(server_count=1)
+    restore_all(latest, get_url(cluster))
+    restore_all(earlier, get_url(cluster), "--to-time", time_before_loss)
+    assert (read_ids(latest, "acme"), read_ids(earlier, "acme")) == ([1, 2], [1])
+
+    cluster.run("account", "drop", "acme", "--purge")
+    wait_until_archived(cluster)
+    assert restore_all(cluster, get_url(cluster)) == {}
+
+
+def test_restored_account_knows_its_origin(make_cluster, tmp_path):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    cluster.run("snapshot", "create", "acme", "--output", tmp_path / "snapshot")
+    insert_row(account, 2)
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    first_time = format_current_time()
+    insert_row(account, 3)
+    skipped_time = format_current_time()
+    wait_until_archived(cluster)
+
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", first_time)
+    insert_row(Account(target, "acme", account.password), 4)
+    with pytest.raises(CommandError, match="lacks the history in between"):
+        target.run("restore", "acme", "--in-place", "--to-time", skipped_time)
+    target.run("restore", "acme", "--in-place", "--snapshot", tmp_path / "snapshot")
+    assert read_ids(target, "acme") == [1]
+
+
+def test_earlier_time_has_the_earlier_names(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    staging = create_shop(cluster, "staging")
+    wait_until_archived(cluster)
+    insert_row(staging, 2)
+    wait_until_archived(cluster)
+    target_time = format_current_time()
+    cluster.servers[0].configure({"archive.upload_interval": "3s"})  # Skips the dropped name.
+    cluster.servers[0].restart()
+    cluster.run("account", "drop", "acme")
+    cluster.run("account", "drop", "staging")
+    cluster.run("account", "undrop", "staging", "--as", "acme")
+    wait_until_archived(cluster)
+
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", target_time)
+    assert (read_ids(target, "acme"), read_ids(target, "staging")) == ([1], [2])
+
+
+def test_undrop_is_archived_after_the_epoch_has_gained_a_digit(make_cluster):
+    cluster = make_cluster(server_count=2, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    hand_over(account)
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    while account.get_status()["epoch"] < 20:
+        account.move_to(wait_until(lambda: account.get_status()["standby"]))
+    for command in ("drop", "undrop"):
+        cluster.run("account", command, "acme")
+        wait_until_archived(cluster)
+    assert restore_all(make_cluster(server_count=1), get_url(cluster)) == {"acme": "restored"}
+
+
+def test_idle_account_is_restored_to_a_time_before_its_only_snapshot(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    target_time = format_current_time()
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    wait_until_archived(cluster)
+    target = make_cluster(server_count=1)
+    assert restore_all(target, get_url(cluster), "--to-time", target_time) == {"acme": "restored"}
+    assert read_ids(target, "acme") == [1]
