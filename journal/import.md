@@ -78,6 +78,9 @@ failed comparison all discard the table's copy, and the next round copies it aga
 copy, but needs each intermediate definition to decode rows. The tests of the tail therefore assert that no table
 was copied twice; otherwise the repair would hide every decoding bug.
 
+Rollbacks to savepoints are the exception, because an application can have them in every request. Their rows are removed from the unsent batch,
+which may grow to 4 MiB while the group has a savepoint. Savepoints at the destination would cost round trips for each, and would release the batch's own.
+
 ## What went wrong
 
 - libmariadb 3.3 misreads the file name and the offset of each rotation but the first. With the wrong offset, the tail

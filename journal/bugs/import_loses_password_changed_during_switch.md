@@ -1,7 +1,7 @@
 # An import lost a password change during the switch
 
 - Status: fixed
-- Kind: data loss
+- Kind: loss
 - Reproducer: `import/import_loses_password_changed_during_switch.py`
 - Found by: the independent check of `c7f2cd31`
 - Symptom: tenantdb accepted only the old password.

@@ -1,7 +1,7 @@
 # An import lost the writes that followed `RESET MASTER`
 
 - Status: fixed
-- Kind: data loss
+- Kind: loss
 - Reproducer: `import/import_loses_writes_after_reset_master.py`
 - Found by: the independent check of `c7f2cd31`
 - Symptom: It switched without them, and reported success.

@@ -1,7 +1,7 @@
 # An import left out views that call stored functions
 
 - Status: fixed
-- Kind: data loss
+- Kind: loss
 - Reproducer: `import/import_omits_valid_views_that_call_functions.py`
 - Found by: the independent check of `c7f2cd31`
 - Symptom: With the documented grants, it called them invalid and switched.

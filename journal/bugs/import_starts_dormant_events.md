@@ -1,7 +1,7 @@
 # An import started events that never ran at the source
 
 - Status: fixed
-- Kind: data loss
+- Kind: loss
 - Reproducer: `import/import_starts_dormant_events.py`
 - Found by: the independent check of `c7f2cd31`
 - Symptom: With `event_scheduler=OFF` at the source, a forgotten event deleted rows after the switch.

@@ -1,7 +1,7 @@
 # An import sealed another server that it had not copied
 
 - Status: fixed
-- Kind: data loss
+- Kind: loss
 - Reproducer: `import/import_takes_other_source_for_finished_one.py`
 - Found by: the independent check of `c7f2cd31`
 - Symptom: With a reused account name and a server from the same template, it locked the customer out and ran `--on-switch`.

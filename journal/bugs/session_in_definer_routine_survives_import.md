@@ -1,7 +1,7 @@
 # A session in a routine of another definer survived an import's switch
 
 - Status: fixed
-- Kind: data loss
+- Kind: loss
 - Reproducer: `import/session_in_definer_routine_survives_import.py`
 - Found by: the independent check of `c7f2cd31`
 - Symptom: It read stale rows, and the source acknowledged its `TRUNCATE` and its writes to new tables.

@@ -1,7 +1,7 @@
 # The source's events kept writing after an interrupted switch
 
 - Status: fixed
-- Kind: data loss
+- Kind: loss
 - Reproducer: `import/source_event_writes_after_interrupted_switch.py`
 - Found by: the independent check of `c7f2cd31`
 - Symptom: Rows that events wrote after the command had died were not in tenantdb.

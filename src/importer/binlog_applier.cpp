@@ -1,5 +1,7 @@
 #include "importer/binlog_applier.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "importer/binlog/row_statements.h"
@@ -12,6 +14,8 @@ namespace {
 constexpr std::size_t kBatchBytes = 256 << 10;
 // A larger batch ends with a large row, which may just fit in max_allowed_packet.
 constexpr std::size_t kMaxCompoundBatchBytes = 2 * kBatchBytes;
+// Rows that follow a savepoint are held back up to this size, so that a rollback can remove them.
+constexpr std::size_t kMaxRevocableBatchBytes = 4 << 20;
 // Heartbeats accumulate while the stream is not read.
 constexpr Duration kVerificationInterval = 500ms;
 
@@ -73,9 +77,11 @@ Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
     if (std::holds_alternative<GroupStartEvent>(event)) {
       decoders_.clear();
       written_tables_.clear();
-      if (sent_bytes_ > 0) {
+      savepoints_.clear();
+      if (sent_bytes_ > 0 || batch_.size() >= kBatchBytes) {
         TDB_TRY(commit_batch({stream_->get_position().file, start_offset}));
       }
+      add_savepoint(std::nullopt);
     } else if (const auto* statement = std::get_if<StatementEvent>(&event)) {
       TDB_TRY(apply_statement(*statement));
     } else if (const auto* map = std::get_if<TableMapEvent>(&event)) {
@@ -94,6 +100,13 @@ Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
 Result<void> BinlogApplier::apply_statement(const StatementEvent& statement) {
   using Kind = StatementEffect::Kind;
   const StatementEffect effect = classify_statement(statement, context_.databases);
+  if (effect.kind == Kind::kSavepoint) {
+    add_savepoint(effect.savepoint_name);
+    return {};
+  }
+  if (effect.kind == Kind::kRollback && try_rollback(effect.savepoint_name)) {
+    return {};
+  }
   if (effect.kind == Kind::kXaEnd && decoders_.empty()) {
     unrelated_xa_ids_.insert(effect.xa_id);
   }
@@ -126,6 +139,34 @@ Result<void> BinlogApplier::apply_statement(const StatementEvent& statement) {
   return reject_tables(std::move(tables), reason);
 }
 
+void BinlogApplier::add_savepoint(std::optional<std::string> name) {
+  savepoints_.push_back({std::move(name), sent_bytes_, batch_.size(), expected_outcomes_.size(),
+                         expected_outcomes_.empty() ? 0 : expected_outcomes_.back().row_count,
+                         checks_foreign_keys_});
+}
+
+bool BinlogApplier::try_rollback(const std::optional<std::string>& savepoint_name) {
+  // The source compares names without regard to accents, and undoes only InnoDB's rows.
+  const auto is_ascii = [](const std::optional<std::string>& name) {
+    return std::ranges::all_of(name.value_or(""), absl::ascii_isascii);
+  };
+  const auto entry =
+      std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), savepoint_name, &Savepoint::name);
+  if (entry == savepoints_.rend() || entry->sent_bytes != sent_bytes_ ||
+      !std::ranges::all_of(savepoints_, is_ascii, &Savepoint::name) ||
+      !std::ranges::all_of(written_tables_, &Table::has_snapshots)) {
+    return false;
+  }
+  batch_.resize(entry->batch_bytes);
+  expected_outcomes_.resize(entry->outcome_count);
+  if (!expected_outcomes_.empty()) {
+    expected_outcomes_.back().row_count = entry->last_row_count;
+  }
+  checks_foreign_keys_ = entry->checks_foreign_keys;
+  savepoints_.erase(entry.base(), savepoints_.end());
+  return true;
+}
+
 void BinlogApplier::map_table(const TableMapEvent& map) {
   decoders_.erase(map.table_id);
   const auto entry = schema_.tables.find({std::string(map.database), std::string(map.table)});
@@ -154,6 +195,9 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
   const CopiedTable* const copy = context_.state.find_table(table.name);
   if (copy == nullptr || stream_->get_position() <= copy->schema_position) {
     return {};
+  }
+  if (!rows.is_readable) {
+    return reject_tables({&table}, "libmariadb cannot expand a compressed event of its rows");
   }
   if (std::exchange(checks_foreign_keys_, rows.checks_foreign_keys) != rows.checks_foreign_keys) {
     begin_statement({}) += format_foreign_key_setting(checks_foreign_keys_);
@@ -190,9 +234,9 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
       append_generated_check(begin_statement({&table, 1}), table, after);
     }
     written_tables_.insert(&table);
-    TDB_TRY(batch_.size() >= kBatchBytes ? send_batch() : Result<void>());
+    TDB_TRY(send_batch_if_full());
   }
-  return batch_.size() >= kBatchBytes ? send_batch() : Result<void>();
+  return send_batch_if_full();
 }
 
 void BinlogApplier::add_insert(const Table& table, const RowImage& row) {
@@ -215,6 +259,11 @@ std::string& BinlogApplier::begin_statement(const ExpectedOutcome& expected) {
   expected_outcomes_.back().end_offset = batch_.size();
   expected_outcomes_.push_back(expected);
   return batch_ += ';';
+}
+
+Result<void> BinlogApplier::send_batch_if_full() {
+  const std::size_t limit = savepoints_.size() > 1 ? kMaxRevocableBatchBytes : kBatchBytes;
+  return batch_.size() >= limit ? send_batch() : Result<void>();
 }
 
 Result<void> BinlogApplier::send_batch() {

@@ -44,9 +44,22 @@ class BinlogApplier {
     std::size_t end_offset = 0;  // Of the statement in `batch_`.
   };
 
+  // The state of the unsent batch at a savepoint of the source, or at the start of the group.
+  struct Savepoint {
+    std::optional<std::string> name;
+    std::size_t sent_bytes = 0;
+    std::size_t batch_bytes = 0;
+    std::size_t outcome_count = 0;
+    std::uint64_t last_row_count = 0;
+    bool checks_foreign_keys = false;
+  };
+
   Result<void> verify_continuity();
   Result<void> apply_events(const BinlogPosition& target);
   Result<void> apply_statement(const StatementEvent& statement);
+  void add_savepoint(std::optional<std::string> name);
+  // Removes the later rows from the batch. Returns false if that cannot be done exactly.
+  bool try_rollback(const std::optional<std::string>& savepoint_name);
   void map_table(const TableMapEvent& map);
   Result<void> apply_rows(const RowsEvent& rows);
   // Whether the range of `row` was read before the current event.
@@ -54,6 +67,7 @@ class BinlogApplier {
   void add_insert(const Table& table, const RowImage& row);
   // Returns the batch, to which the caller appends the statement.
   std::string& begin_statement(const ExpectedOutcome& expected);
+  Result<void> send_batch_if_full();
   Result<void> send_batch();
   // Returns false, with the batch rolled back, unless each statement has its expected outcome.
   Result<bool> try_compound_statement();
@@ -80,6 +94,7 @@ class BinlogApplier {
   // These describe the current group of events.
   std::map<std::uint64_t, RowDecoder> decoders_;
   std::set<const Table*> written_tables_;
+  std::vector<Savepoint> savepoints_;
 
   // These describe the destination's open transaction.
   std::string batch_;

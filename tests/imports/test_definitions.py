@@ -109,6 +109,34 @@ def test_blocked_import_creates_no_account(customer, cluster, source, setting):
     assert cluster.run("account", "show", customer.name, check=False).returncode == 1
 
 
+def test_init_connect_is_a_blocker(customer, cluster, source):
+    with override_globals(source, init_connect="SET NAMES utf8mb4"):
+        assert "init_connect" in read_import_result(customer.start_import(cluster), 1)
+    assert cluster.run("account", "show", customer.name, check=False).returncode == 1
+
+
+def test_logins_without_access_at_the_source_get_none(customer, cluster, source):
+    name, port = customer.name, cluster.servers[0].sql_port
+    customer.execute_as_administrator(
+        "CREATE TABLE t SELECT 1 AS n", f"CREATE USER {name}_barred WITH MAX_USER_CONNECTIONS -1",
+        f"CREATE USER {name}_recent", "SET timestamp = UNIX_TIMESTAMP() - 40 * 86400",
+        f"CREATE USER {name}_own PASSWORD EXPIRE INTERVAL 30 DAY", f"CREATE USER {name}_default",
+        f"CREATE USER {name}_never PASSWORD EXPIRE NEVER",
+        *(f"GRANT SELECT ON {customer.databases[0]}.* TO {name}_{suffix}"
+          for suffix in ["barred", "recent", "own", "default", "never"]))
+    with override_globals(source, default_password_lifetime=35):
+        customer.run_import(cluster)
+
+    def read_table(suffix):
+        with open_connection(port, f"{name}_{suffix}", "") as connection:
+            return query_rows(connection, f"SELECT * FROM {customer.databases[0]}.t")
+
+    assert read_table("recent") == read_table("never") == [(1,)]
+    for suffix, error in [("barred", "4151"), ("own", "1820|1862"), ("default", "1820|1862")]:
+        with pytest.raises(pymysql.Error, match=error):
+            read_table(suffix)
+
+
 @pytest.mark.parametrize("setting", [{"autocommit": 0}, {"sql_mode": "NO_BACKSLASH_ESCAPES"}])
 def test_default_that_the_greeting_cannot_announce_is_a_blocker(customer, cluster, source, setting):
     with override_globals(source, **setting):
@@ -127,10 +155,15 @@ def test_shared_login_blocks_until_it_is_skipped(customer, cluster, source):
     customer.execute_as_administrator(
         "CREATE TABLE t (n INT)", f"GRANT ALL ON {customer.databases[0]}.* TO {neighbour.login}")
     assert neighbour.databases[0] in read_import_result(customer.start_import(cluster), 1)
+    command = customer.start_import(cluster, "--skip-logins", neighbour.login)
+    assert "cannot stop TRUNCATE" in read_import_result(command, 1)
+    customer.execute_as_administrator(
+        f"REVOKE CREATE, DROP, ALTER, TRIGGER ON {customer.databases[0]}.* FROM {neighbour.login}")
     with neighbour.connect() as connection:
         customer.run_import(cluster, "--skip-logins", neighbour.login)
         assert get_error_number(connection, "CREATE TABLE t SELECT 1") is None
         assert get_error_number(connection, f"INSERT {customer.databases[0]}.t VALUES (1)") == 1290
+        assert get_error_number(connection, f"TRUNCATE {customer.databases[0]}.t") == 1142
 
 
 def test_check_of_a_whole_server(cluster, tmp_path):
@@ -140,6 +173,22 @@ def test_check_of_a_whole_server(cluster, tmp_path):
         "engine CSV": ["CREATE TABLE t (n INT NOT NULL) ENGINE=CSV"],
         "SEQUENCE": ["CREATE SEQUENCE s"],
         "--max-locked-size": ["CREATE TABLE t ENGINE=MyISAM SELECT * FROM seq_1_to_9999"],
+        "first column divides it": [
+            "CREATE TABLE t (a INT, seq INT, PRIMARY KEY (a, seq)) ENGINE=MyISAM "
+            "SELECT LEAST(seq, 999) AS a, seq FROM seq_1_to_20000",
+            "CREATE TABLE u (a INT, seq INT, PRIMARY KEY (a, seq)) ENGINE=MyISAM "
+            "SELECT seq % 100 AS a, seq FROM seq_1_to_20000"],
+        "PUBLIC": ["GRANT SELECT ON {0}_0.* TO PUBLIC"],
+        "anonymous": ["INSERT mysql.db (host, db, select_priv) VALUES ('%', '{0}_0', 'Y')"],
+        "function uuid_short": [
+            "CREATE TABLE t (n SERIAL)", "CREATE FUNCTION st_own() RETURNS INT RETURN 1",
+            "CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW "
+            "SET NEW.n = UUID_SHORT() + st_own() + ST_X(POINT(1, 2)) + (SELECT COUNT(*) FROM t)"],
+        "function st_buffer": ["CREATE PROCEDURE p() DO ST_BUFFER(POINT(1, 2), 1)"],
+        "database `audit`": [
+            "CREATE TABLE t (n INT)", "CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW "
+            "INSERT audit.log SELECT * FROM {0}_1.u, information_schema.tables"],
+        "database `shared`": ["CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO CALL shared.p()"],
         "privileges on tables": ["CREATE TABLE t (n INT)", "GRANT SELECT ON t TO {0}_web"],
         "has a role": ["CREATE ROLE r", "GRANT SELECT ON {0}_0.* TO r", "GRANT r TO {0}_web"],
         "plugin unix_socket": ["ALTER USER {0}_web IDENTIFIED VIA unix_socket"],
@@ -187,16 +236,18 @@ def test_account_gets_the_defaults_of_the_source(cluster, tmp_path, monkeypatch,
         tmp_path, *BINLOG_OPTIONS, "--sql-mode=", "--character-set-server=latin1",
         "--collation-server=latin1_german1_ci", "--div-precision-increment=7",
         "--transaction-isolation=READ-COMMITTED", "--lc-time-names=de_DE",
+        "--auto-increment-increment=5", "--max-sp-recursion-depth=9", "--ft-min-word-len=2",
     )) as source:
         customer = HostedAccount(source)
         query = ("SELECT t, MONTHNAME(t), 1 / 3, @@sql_mode, @@character_set_server, "
+                 "@@auto_increment_increment, @@max_sp_recursion_depth, "
                  "@@collation_server, @@tx_isolation FROM t ORDER BY t")
         expected = customer.execute(
             "CREATE EVENT e ON SCHEDULE AT '2036-07-01' DO DO 1",
             "CREATE TABLE t (t TIMESTAMP)", "INSERT t VALUES ('1978-07-01'), ('2024-07-01')", query)
         if arguments:
             assert "--system-time-zone" in read_import_result(customer.start_import(cluster), 1)
-        customer.run_import(cluster, *arguments)
+        assert "ft_min_word_len=2" in str(customer.run_import(cluster, *arguments)["warnings"])
         assert customer.execute(query, port=cluster.servers[0].sql_port) == expected
         assert customer.execute(
             "SELECT time_zone = @@time_zone, execute_at = '2036-07-01'"

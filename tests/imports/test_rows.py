@@ -122,7 +122,10 @@ def test_rows_that_move_between_ranges_during_the_copy(customer, cluster, engine
     (["TRUNCATE t", "INSERT t SET id = 5"], 1, "statement TRUNCATE"),
     (["XA START 'x'", "DELETE FROM t", "XA END 'x'", "XA PREPARE 'x'", "XA ROLLBACK 'x'"],
      1, "may not have been committed"),
-    (["BEGIN", "INSERT t SET id = 3", "SAVEPOINT a", "DELETE FROM t", "INSERT u VALUES (1)",
+    (["BEGIN", "INSERT t SET id = 3", "SAVEPOINT é", "DELETE FROM t", "INSERT u VALUES (1)",
+      "ROLLBACK TO e", "COMMIT"], 1, "may not have been committed"),
+    (["BEGIN", "INSERT t SET id = 3", "SAVEPOINT a", "UPDATE t SET s = SPACE(60000)",
+      "INSERT t SELECT seq, SPACE(60000), 1 FROM seq_4_to_99", "INSERT u VALUES (1)",
       "ROLLBACK TO a", "COMMIT"], 1, "may not have been committed"),
     (["DELETE FROM t", "FLUSH BINARY LOGS", "DO SLEEP(1.1)", "PURGE BINARY LOGS BEFORE NOW()"],
      2, "binlog is unreadable"),
@@ -179,6 +182,56 @@ def test_reset_of_the_binlog_after_the_comparison(
     assert_same_contents(customer, cluster)
 
 
+def test_rollbacks_to_savepoints_are_replayed(customer, cluster):
+    customer.execute("CREATE TABLE t (id INT PRIMARY KEY, s TEXT)",
+                     "CREATE TABLE u (n INT) ENGINE=MyISAM")
+    customer.run_import(cluster, "--no-switch")
+    # The MyISAM rows make the source log the rollbacks. Their total size spans several batches.
+    for start in range(0, 200, 10):
+        customer.execute(
+            "BEGIN", "SAVEPOINT first", f"INSERT t SET id = {start}", "INSERT u VALUES (1)",
+            "ROLLBACK TO first", f"INSERT t SET id = {start + 1}", "SAVEPOINT a",
+            f"INSERT t VALUES ({start + 2}, SPACE(40000))", "SAVEPOINT A", "SAVEPOINT `b c`",
+            f"INSERT t VALUES ({start + 3}, SPACE(40000))", "SET foreign_key_checks = 0",
+            f"DELETE FROM t WHERE id > {start}", "ROLLBACK TO `b c`", "UPDATE t SET id = -id",
+            "ROLLBACK TO a", f"INSERT t SET id = {start + 4}", "COMMIT")
+    finish_without_copying(customer, cluster)
+
+
+@pytest.mark.parametrize("statement", [
+    "CREATE TEMPORARY TABLE x SELECT increment() AS n", "CREATE TABLE x SELECT increment() AS n",
+    "CREATE TABLE x AS VALUES (increment())", "ANALYZE UPDATE t SET n = 1"])
+def test_write_within_another_statement_after_the_comparison(customer, cluster, proxy, statement):
+    customer.execute("CREATE TABLE t SELECT 0 AS n", "CREATE FUNCTION increment() RETURNS INT "
+                     "DETERMINISTIC BEGIN UPDATE t SET n = n + 1; RETURN 1; END")
+    proxy.intercept_statement("` WRITE", lambda: customer.execute_as_administrator(
+        "SET binlog_format = STATEMENT", statement))
+    result = customer.run_import(cluster, port=proxy.port)
+    assert "may predate binlog_format=ROW" in result["retries"][0]
+    assert customer.execute("SELECT n > 0 FROM t", port=cluster.servers[0].sql_port) == [(1,)]
+    assert_same_contents(customer, cluster)
+
+
+def test_events_that_libmariadb_rejects_affect_only_their_tables(
+    customer, cluster, source, tmp_path
+):
+    neighbour = HostedAccount(source)
+    (tmp_path / "rows").write_text("text\n" * 100_000)
+    customer.execute("CREATE TABLE t SELECT 1 AS n", "CREATE TABLE large (s LONGTEXT)")
+    customer.run_import(cluster, "--no-switch")
+    neighbour.execute_as_administrator(
+        "CREATE TABLE t (s LONGTEXT)", "SET binlog_format = STATEMENT",
+        f"LOAD DATA INFILE '{tmp_path}/rows' INTO TABLE t", "TRUNCATE t")
+    with override_globals(source, log_bin_compress=1):
+        for account, table in [(neighbour, "t"), (customer, "large")]:
+            account.execute(f"INSERT {table} VALUES (REPEAT('a', 9 << 20))",
+                            f"UPDATE {table} SET s = REPEAT('b', 9 << 20)")
+    customer.execute("UPDATE t SET n = 2")
+    result = customer.run_import(cluster)
+    assert result["tables_copied"] == 1 and "`large`" in result["retries"][0]
+    assert_same_contents(customer, cluster)
+
+
 def test_other_reset_statement_causes_no_retry(customer, cluster, proxy):
     customer.execute_as_administrator("CREATE TABLE t SELECT 1 AS n", "DO SLEEP(1)")
     proxy.intercept_statement(
@@ -213,6 +266,26 @@ def test_lasting_difference_stops_the_import(customer, cluster):
     assert "The source is unchanged" in read_import_result(command, 1)
     customer.execute("DELETE FROM t")
     assert customer.run_import(cluster)["state"] == "completed"
+
+
+@pytest.mark.xfail(strict=True, reason="The destination checks the copied rows: error 4025")
+def test_rows_that_violate_a_check_at_the_source(customer, cluster):
+    customer.execute("CREATE TABLE t SELECT 1 AS n", "ALTER TABLE t ADD settings JSON NOT NULL")
+    customer.run_import(cluster)
+    assert_same_contents(customer, cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="A statement that names only other databases is ignored")
+def test_write_through_a_trigger_of_another_database(customer, cluster, proxy, source):
+    neighbour = HostedAccount(source)
+    customer.execute("CREATE TABLE t (n INT)")
+    neighbour.execute_as_administrator(
+        "CREATE TABLE u (n INT)", "CREATE TRIGGER copy AFTER INSERT ON u FOR EACH ROW "
+        f"INSERT {customer.databases[0]}.t VALUES (NEW.n)")
+    proxy.intercept_statement("` WRITE", lambda: neighbour.execute_as_administrator(
+        "SET binlog_format = STATEMENT", "INSERT u VALUES (1)"))
+    customer.run_import(cluster, port=proxy.port)
+    assert_same_contents(customer, cluster)
 
 
 def test_large_rows(customer, cluster, source):

@@ -177,7 +177,9 @@ def test_cancellation_keeps_the_fence_of_another_import(customer, cluster):
     customer.execute("CREATE TABLE t (n INT)")
     abandoned = copy.copy(customer)
     abandoned.name += "x"
+    customer.execute_as_administrator(f"ALTER USER {customer.login} ACCOUNT LOCK")
     abandoned.run_import(cluster, "--no-switch", "--skip-logins", customer.login)
+    customer.execute_as_administrator(f"ALTER USER {customer.login} ACCOUNT UNLOCK")
     customer.run_import(cluster)
     assert abandoned.run_import(cluster, "--cancel")["state"] == "cancelled"
     with pytest.raises(pymysql.Error, match="1290"):

@@ -40,13 +40,14 @@ bool may_contain(const std::set<std::string>& identifiers, const std::string& na
 // The effect if the statement concerns the account.
 Kind classify_tokens(const std::vector<Token>& tokens) {
   const Token& verb = tokens[0];
-  if (matches_any(verb, {"BEGIN", "COMMIT", "SAVEPOINT", "RELEASE", "GRANT", "REVOKE", "FLUSH",
-                         "ANALYZE", "OPTIMIZE"}) ||
+  // ANALYZE UPDATE, for example, runs its statement.
+  if (matches_any(verb, {"BEGIN", "COMMIT", "RELEASE", "GRANT", "REVOKE", "FLUSH", "OPTIMIZE"}) ||
+      (verb.matches("ANALYZE") && matches_any(tokens[1], {"TABLE", "TABLES"})) ||
       (verb.matches("SET") && matches_any(tokens[1], {"PASSWORD", "DEFAULT"}))) {
     return Kind::kNone;
   }
-  if (verb.matches("ROLLBACK")) {
-    return Kind::kRollback;
+  if (matches_any(verb, {"SAVEPOINT", "ROLLBACK"})) {
+    return verb.matches("SAVEPOINT") ? Kind::kSavepoint : Kind::kRollback;
   }
   if (verb.matches("XA")) {
     return tokens[1].matches("END")      ? Kind::kXaEnd
@@ -59,7 +60,14 @@ Kind classify_tokens(const std::vector<Token>& tokens) {
   if (!matches_any(verb, {"CREATE", "ALTER", "DROP", "RENAME"})) {
     return Kind::kAnyTable;
   }
+  // In row format, the query of CREATE TABLE is not logged. Its functions can write to any table.
+  const bool has_query = std::ranges::any_of(tokens, [](const Token& token) {
+    return matches_any(token, {"SELECT", "VALUES"});
+  });
   for (const Token& token : tokens) {
+    if (verb.matches("CREATE") && has_query && matches_any(token, {"TEMPORARY", "TABLE"})) {
+      return Kind::kAnyTable;
+    }
     if (matches_any(token, {"TEMPORARY", "USER", "ROLE", "SERVER"})) {
       return Kind::kNone;
     }
@@ -92,12 +100,18 @@ StatementEffect classify_statement(const StatementEvent& statement,
   if (effect.kind == Kind::kXaEnd || effect.kind == Kind::kXaCommit) {
     effect.xa_id.assign(tokens[1].text.end(), statement.text.end());
   }
+  sql::Arena arena;
+  const std::size_t name_index = tokens[1].matches("TO") ? 2 : 1;
+  if ((effect.kind == Kind::kSavepoint || effect.kind == Kind::kRollback) &&
+      tokens[name_index].type != TokenType::kEnd) {
+    effect.savepoint_name = absl::AsciiStrToLower(
+        std::string(sql::decode_token(tokens[name_index], statement.dialect, arena)));
+  }
   if (effect.kind < Kind::kObjects) {
     return effect;
   }
   // A statement about a database is logged with that database as its default.
   std::set<std::string> qualifiers{std::string(statement.default_database)};
-  sql::Arena arena;
   bool is_after_target = false;
   for (std::size_t index = 0; index + 1 < tokens.size(); ++index) {
     const Token& token = tokens[index];

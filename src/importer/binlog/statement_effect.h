@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -14,6 +15,7 @@ namespace tenantdb::importer {
 struct StatementEffect {
   enum class Kind : std::uint8_t {
     kNone,
+    kSavepoint,
     kRollback,  // It may undo row events of its group.
     kXaEnd,     // A later group decides whether this group's row events count.
     kXaCommit,
@@ -25,6 +27,7 @@ struct StatementEffect {
   Kind kind = Kind::kNone;
   std::string verb;
   std::string xa_id;
+  std::optional<std::string> savepoint_name;  // In lower case. Absent for a complete ROLLBACK.
   std::set<std::string> identifiers;
 
   bool may_change(const ObjectName& table) const;

@@ -1,5 +1,6 @@
 #include "importer/binlog/stream.h"
 
+#include <errmsg.h>
 #include <mysql.h>
 // This header needs the previous one.
 #include <mariadb_rpl.h>
@@ -18,6 +19,8 @@ namespace {
 constexpr std::string_view kReplicaSettings =
     "SET @mariadb_slave_capability = 4, @master_binlog_checksum = 'NONE', "
     "@master_heartbeat_period = 1000000000, net_write_timeout = 86400";
+
+constexpr std::size_t kHeaderBytes = 19;
 
 // The source disconnects a replica whose id another one presents, so this avoids the usual ones.
 std::uint32_t generate_server_id() {
@@ -43,7 +46,6 @@ sql::Dialect read_dialect(std::string_view status_variables) {
 
 // libmariadb 3.3 misreads both fields of every rotation but the stream's first.
 BinlogPosition read_rotation(const MARIADB_RPL_EVENT& event) {
-  constexpr std::size_t kHeaderBytes = 19;
   const std::string_view bytes =
       make_view(event.raw_data, event.raw_data_size).substr(event.raw_data_ofs);
   const std::size_t checked_bytes = bytes.size() - sizeof(std::uint32_t);
@@ -151,24 +153,66 @@ std::int64_t BinlogStream::get_event_time() const {
 Result<BinlogEvent> BinlogStream::read_event(const BinlogPosition& target) {
   event_.reset(mariadb_rpl_fetch(replication_.get(), nullptr));
   if (event_ == nullptr) {
-    return describe_failure();
+    return read_rejected_event(target);
   }
   if (event_->event_type == INCIDENT_EVENT) {
     return make_error(ErrorCode::kCorruption, "the binlog reports lost events at position={}",
                       position_.to_string());
   }
-  if (event_->event_type == ROTATE_EVENT) {
+  const bool is_rotation = event_->event_type == ROTATE_EVENT;
+  if (is_rotation) {
     position_ = read_rotation(*event_);
-  } else if (event_->event_type != HEARTBEAT_LOG_EVENT && event_->next_event_pos != 0) {
-    // The header has only the low 32 bits of the offset.
-    position_.offset += event_->next_event_pos - static_cast<std::uint32_t>(position_.offset);
+  }
+  const bool has_offset = !is_rotation && event_->event_type != HEARTBEAT_LOG_EVENT;
+  TDB_TRY(advance_position(has_offset ? event_->next_event_pos : 0, target));
+  return convert_event(*event_);
+}
+
+// An event's header has the low 32 bits of `end_offset`, or 0 if it is not part of the file.
+Result<void> BinlogStream::advance_position(std::uint32_t end_offset,
+                                            const BinlogPosition& target) {
+  if (end_offset != 0) {
+    position_.offset += end_offset - static_cast<std::uint32_t>(position_.offset);
   }
   // A target is a position that the source has reported, so an event must end exactly there.
   if (position_ > target) {
     return make_error(ErrorCode::kCorruption, "no event of the binlog ends at position={}: next={}",
                       target.to_string(), position_.to_string());
   }
-  return convert_event(*event_);
+  return {};
+}
+
+// libmariadb 3.3 rejects the file blocks of LOAD DATA, some GTID events, and rows that expand
+// beyond 16 MiB. The packet is still in its buffer, after a status byte, and the header suffices.
+Result<BinlogEvent> BinlogStream::read_rejected_event(const BinlogPosition& target) {
+  const MYSQL* const handle = connection_.get_handle();
+  const unsigned error_number = mysql_errno(connection_.get_handle());
+  if ((error_number != CR_BINLOG_ERROR && error_number != CR_UNKNOWN_BINLOG_EVENT &&
+       error_number != CR_ERR_BINLOG_UNCOMPRESS) ||
+      handle->net.read_pos[0] != 0) {
+    return describe_failure();
+  }
+  const char* const header = reinterpret_cast<const char*>(handle->net.read_pos) + 1;
+  ByteReader reader({header, kHeaderBytes});
+  reader.read_fixed<std::uint32_t>();  // The time.
+  const auto type = reader.read_fixed<std::uint8_t>();
+  reader.read_fixed<std::uint32_t>();  // The server's id.
+  const auto size = reader.read_fixed<std::uint32_t>();
+  const auto end_offset = reader.read_fixed<std::uint32_t>();
+  BinlogEvent event;
+  if (type == GTID_EVENT) {
+    event = GroupStartEvent();
+  } else if (type >= WRITE_ROWS_COMPRESSED_EVENT_V1 && type <= DELETE_ROWS_COMPRESSED_EVENT &&
+             size >= kHeaderBytes + sizeof(std::uint64_t)) {
+    constexpr std::uint64_t kTableIdMask = (std::uint64_t{1} << 48) - 1;
+    event = RowsEvent{.table_id = load_fixed<std::uint64_t>(header + kHeaderBytes) & kTableIdMask,
+                      .is_readable = false};
+  } else if (type != BEGIN_LOAD_QUERY_EVENT && type != APPEND_BLOCK_EVENT &&
+             type != DELETE_FILE_EVENT) {
+    return describe_failure();
+  }
+  TDB_TRY(advance_position(end_offset, target));
+  return event;
 }
 
 }  // namespace tenantdb::importer

@@ -43,6 +43,7 @@ struct RowsEvent {
   std::string_view first_columns;
   std::string_view second_columns;
   std::string_view images;
+  bool is_readable = true;  // Otherwise only `table_id` is set.
 };
 
 // The source has had nothing to send for a second.
@@ -72,6 +73,8 @@ class BinlogStream {
   };
 
   Error describe_failure() const;
+  Result<void> advance_position(std::uint32_t end_offset, const BinlogPosition& target);
+  Result<BinlogEvent> read_rejected_event(const BinlogPosition& target);
 
   Connection connection_;
   std::unique_ptr<st_mariadb_rpl, Deleter> replication_;

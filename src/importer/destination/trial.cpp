@@ -8,6 +8,7 @@
 
 #include "base/task_group.h"
 #include "importer/destination/definitions.h"
+#include "importer/destination/program_check.h"
 #include "importer/row_text.h"
 #include "importer/source/events.h"
 #include "sql/inspect.h"
@@ -40,6 +41,9 @@ void create_definitions(sql::InternalSession& session, SourceAccount& account) {
   }
   for (const Error& error : create_stored_objects(run, account)) {
     record_failure(error);
+  }
+  if (account.findings.blockers.empty()) {
+    check_program_bodies(account);
   }
   // The import does this after the switch, where it must not fail. The trial has no scheduler.
   for (const StoredObject& event : account.objects) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "importer/source/table_scan.h"
+
 namespace tenantdb::importer {
 
 std::uint64_t SourceAccount::estimate_bytes() const {
@@ -30,10 +32,12 @@ Result<SourceAccount> read_account(Connection& source, const GrantTables& grants
   TDB_ASSIGN(account.objects,
              read_stored_objects(source, scope.databases, account.logins.names, account.findings));
   for (const auto& [name, table] : account.schema.tables) {
-    if (!table.has_snapshots && !table.range_column && table.estimated_bytes > max_locked_bytes) {
+    TDB_ASSIGN(const bool is_bounded, has_bounded_ranges(source, table, max_locked_bytes));
+    if (!is_bounded) {
       account.findings.add_blocker(
-          "table {} is not InnoDB and has no integer primary key, so its writers would wait while "
-          "{} bytes are read; convert it to InnoDB, or raise --max-locked-size",
+          "table {} is not InnoDB, and has no integer primary key whose first column divides it, "
+          "so its writers would wait while up to {} bytes are read; convert it to InnoDB, or raise "
+          "--max-locked-size",
           table.quoted_name, table.estimated_bytes);
     }
   }

@@ -68,6 +68,8 @@ class LoginAttributes {
 
   std::string get_password_hash() const { return get_text("authentication_string"); }
   bool requires_tls() const { return get_number("ssl_type") >= kRequiresTls; }
+  // MAX_USER_CONNECTIONS -1 refuses every connection.
+  bool is_disabled() const { return is_locked() || get_number("max_user_connections") < 0; }
   bool is_password_expired() const { return get_number("password_last_changed", 1) == 0; }
 
  private:
@@ -84,6 +86,9 @@ void check_attributes(const std::string& login, const LoginAttributes& attribute
   }
   if (attributes.get_number("ssl_type") > kRequiresTls) {
     findings.add_blocker("login {} requires a client certificate, which is not supported", login);
+  }
+  if (attributes.get_number("password_lifetime") > 0 && !attributes.is_password_expired()) {
+    findings.add_warning("the password of login {} does not keep its expiry date", login);
   }
   if (attributes.get_number("access") != 0) {
     findings.add_warning("the global privileges of login {} are not imported", login);
@@ -119,7 +124,7 @@ std::string format_privileges(std::string_view flags) {
 void set_main_login(const std::string& login, const LoginAttributes& attributes,
                     AccountLogins& logins, Findings& findings) {
   const std::string hash = attributes.get_password_hash();
-  if (hash.empty() || attributes.is_locked() || attributes.is_password_expired() ||
+  if (hash.empty() || attributes.is_disabled() || attributes.is_password_expired() ||
       logins.main_password_hash.value_or(hash) != hash) {
     findings.add_blocker(
         "login {} cannot become the main login: it is locked, or its password is empty, expired or "
@@ -157,12 +162,22 @@ Result<GrantTables> GrantTables::read(Connection& source,
       tables.databases_.push_back(row[0]);
     }
   }
-  // The low four bits of `access` are SELECT, INSERT, UPDATE and DELETE.
-  TDB_ASSIGN(const auto logins,
-             source.query_rows("SELECT User, Host, Priv, "
-                               "CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & 15 > 0, "
-                               "JSON_REMOVE(Priv, '$.account_locked') "
-                               "FROM mysql.global_priv WHERE User <> '' AND Host <> ''"));
+  // The low four bits of `access` are SELECT, INSERT, UPDATE and DELETE. The attributes get the
+  // effective password lifetime, and the time 0 for a password that has outlived it.
+  TDB_ASSIGN(const auto logins, source.query_rows(R"(
+      WITH lifetimes AS (
+        SELECT User, Host, Priv,
+               IFNULL(NULLIF(CAST(JSON_VALUE(Priv, '$.password_lifetime') AS SIGNED), -1),
+                      @@global.default_password_lifetime) AS days,
+               CAST(JSON_VALUE(Priv, '$.password_last_changed') AS SIGNED) AS change_time
+        FROM mysql.global_priv WHERE User <> '' AND Host <> ''),
+      logins AS (
+        SELECT User, Host, JSON_SET(Priv, '$.password_lifetime', days, '$.password_last_changed',
+          IF(days > 0 AND UNIX_TIMESTAMP() >= change_time + days * 86400, 0, change_time)) AS Priv
+        FROM lifetimes)
+      SELECT User, Host, Priv, CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & 15 > 0,
+             JSON_REMOVE(Priv, '$.account_locked')
+      FROM logins)"));
   for (const Row& row : logins) {
     User& user = tables.users_[row[0]];
     const bool is_fenced = std::ranges::count(fenced_logins, quote_login(row[0], row[1])) > 0;
@@ -176,20 +191,28 @@ Result<GrantTables> GrantTables::read(Connection& source,
   // A role is a user without a host. The databases of table and routine grants are not patterns.
   TDB_ASSIGN(const auto grants, source.query_rows(fmt::format(
                                     R"(WITH RECURSIVE direct AS (
-           SELECT User, Host, Db, CONCAT({}) AS flags FROM mysql.db
-           UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '' FROM mysql.tables_priv
-           UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '' FROM mysql.procs_priv),
+           SELECT User, Host, Db, CONCAT({}) AS flags,
+             'Y' IN (Create_priv, Drop_priv, Alter_priv, Trigger_priv) AS allows_ddl FROM mysql.db
+           UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '',
+             Table_priv REGEXP 'Create|Drop|Alter|Trigger' FROM mysql.tables_priv
+           UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '', FALSE FROM mysql.procs_priv
+           UNION ALL SELECT User, Host, '%', '', FALSE FROM mysql.global_priv
+             WHERE (User = '' OR (User = 'PUBLIC' AND Host = ''))
+               AND CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & 15 > 0),
          roles AS (
            SELECT User, Host, Role FROM mysql.roles_mapping
            UNION SELECT roles.User, roles.Host, nested.Role FROM roles
              JOIN mysql.roles_mapping nested ON nested.User = roles.Role AND nested.Host = '')
-         SELECT * FROM direct WHERE Host <> ''
-         UNION ALL SELECT roles.User, roles.Host, Db, '' FROM roles
+         SELECT * FROM direct WHERE Host <> '' OR User IN ('', 'PUBLIC')
+         UNION ALL SELECT roles.User, roles.Host, Db, '', allows_ddl FROM roles
            JOIN direct ON direct.User = roles.Role AND direct.Host = '')",
                                     flags)));
   for (const Row& row : grants) {
-    if (const auto user = tables.users_.find(row[0]); user != tables.users_.end()) {
-      user->second.grants.push_back({row[1], row[2], row[3]});
+    const Grant grant{row[1], row[2], row[3], row[4] == "1"};
+    if (row[0].empty() || (row[0] == "PUBLIC" && row[1].empty())) {
+      tables.public_user_.grants.push_back(grant);
+    } else if (const auto user = tables.users_.find(row[0]); user != tables.users_.end()) {
+      user->second.grants.push_back(grant);
     }
   }
   return tables;
@@ -232,11 +255,41 @@ void GrantTables::add_user(const std::string& name, const User& user, bool is_ma
                                   quote_identifier(grant.pattern), login);
       }
     }
-    logins.other_logins.push_back({login, attributes.is_locked(), std::move(definition)});
+    logins.other_logins.push_back({login, attributes.is_disabled(), std::move(definition)});
+  }
+}
+
+// Only a locked login is kept from reading stale rows, and from DDL, which fires no trigger.
+void GrantTables::check_unfenced_access(const AccountScope& scope, Findings& findings) const {
+  for (const std::string& database : scope.databases) {
+    if (public_user_.can_use(database)) {
+      findings.add_blocker(
+          "PUBLIC or the anonymous user has privileges on database {}; grant them to the "
+          "account's logins instead",
+          quote_identifier(database));
+    }
+    const auto allows_ddl = [&database](const Grant& grant) {
+      return grant.allows_ddl && sql::matches_pattern(database, grant.pattern);
+    };
+    const auto is_locked = [](const auto& entry) {
+      return LoginAttributes(entry.second).is_locked();
+    };
+    for (const std::string& name : scope.skipped_logins) {
+      if (const auto user = users_.find(name);
+          user != users_.end() && !user->second.is_administrator &&
+          std::ranges::any_of(user->second.grants, allows_ddl) &&
+          !std::ranges::all_of(user->second.attributes_by_host, is_locked)) {
+        findings.add_blocker(
+            "the seal cannot stop TRUNCATE or DDL of the skipped login {}; lock it, or revoke its "
+            "CREATE, DROP, ALTER and TRIGGER on database {}",
+            quote_identifier(name), quote_identifier(database));
+      }
+    }
   }
 }
 
 AccountLogins GrantTables::select_logins(const AccountScope& scope, Findings& findings) const {
+  check_unfenced_access(scope, findings);
   AccountLogins logins;
   for (const auto& entry : users_) {
     const auto& [name, user] = entry;

@@ -61,6 +61,7 @@ class GrantTables {
     std::string pattern;
     // One letter, Y or N, for each database privilege. Empty for a grant that cannot be imported.
     std::string flags;
+    bool allows_ddl = false;
   };
 
   struct User {
@@ -74,8 +75,11 @@ class GrantTables {
   static void add_user(const std::string& name, const User& user, bool is_main,
                        AccountLogins& logins, Findings& findings);
 
+  void check_unfenced_access(const AccountScope& scope, Findings& findings) const;
+
   std::vector<std::string> databases_;
   std::map<std::string, User> users_;
+  User public_user_;  // It has the grants of PUBLIC and of anonymous users, which any login gets.
 };
 
 }  // namespace tenantdb::importer

@@ -28,6 +28,23 @@ constexpr RequiredSetting kRequiredSettings[] = {
     {"lower_case_table_names", "0", "table names are case-sensitive in tenantdb"},
     {"wsrep_on", "OFF", "the other nodes of a Galera cluster cannot be fenced"},
     {"Slaves_running", "0", "import from the primary, because a replica cannot be fenced"},
+    {"init_connect", "", "tenantdb does not run it; let the applications do so, and clear it"},
+};
+
+struct FixedSetting {
+  const char* name;
+  std::string_view value;
+};
+
+// They change some results, and an account cannot choose them.
+constexpr FixedSetting kFixedSettings[] = {
+    {"explicit_defaults_for_timestamp", "ON"},
+    {"ft_min_word_len", "4"},
+    {"innodb_ft_min_token_size", "3"},
+    {"innodb_ft_enable_stopword", "ON"},
+    {"check_constraint_checks", "ON"},
+    {"sql_auto_is_null", "OFF"},
+    {"sql_safe_updates", "OFF"},
 };
 
 Result<void> check_privileges(Connection& source) {
@@ -73,6 +90,13 @@ Result<Findings> check_server(Connection& source) {
         entry != settings.end() && entry->second != required.value) {
       findings.add_blocker("the source has {}={}; {}", required.name, entry->second,
                            required.remedy);
+    }
+  }
+  for (const FixedSetting& fixed : kFixedSettings) {
+    if (const auto entry = settings.find(fixed.name);
+        entry != settings.end() && entry->second != fixed.value) {
+      findings.add_warning("the source has {}={}, and tenantdb always has {}", fixed.name,
+                           entry->second, fixed.value);
     }
   }
   if (settings["log_bin_compress"] == "ON" && settings["binlog_checksum"] == "NONE") {

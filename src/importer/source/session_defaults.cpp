@@ -20,8 +20,13 @@ constexpr const char* kZoneTablePath = "/usr/share/zoneinfo/zone1970.tab";
 // Besides time_zone, these change the results of an application that does not set them.
 constexpr std::string_view kTextVariables[] = {"sql_mode", "collation_server", "tx_isolation",
                                                "lc_time_names"};
-constexpr std::string_view kNumberVariables[] = {"autocommit", "div_precision_increment",
-                                                 "default_week_format", "group_concat_max_len"};
+constexpr std::string_view kNumberVariables[] = {"autocommit",
+                                                 "div_precision_increment",
+                                                 "default_week_format",
+                                                 "group_concat_max_len",
+                                                 "auto_increment_increment",
+                                                 "auto_increment_offset",
+                                                 "max_sp_recursion_depth"};
 
 std::vector<absl::TimeZone> load_time_zones() {
   std::vector zones{absl::UTCTimeZone()};

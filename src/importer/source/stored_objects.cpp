@@ -98,6 +98,7 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
   const std::size_t index = is_view ? 1 : is_event ? 3 : 2;
   object.definition = row.at(index);
   object.sql_mode = is_view ? "" : row[1];
+  object.client_charset = row.at(index + 1);
   object.database_collation = is_view ? "" : row.at(index + 3);
   // The account's default zone stands for the source's system zone; see read_session_defaults().
   const bool has_system_zone = is_event && row[2] == "SYSTEM";
@@ -113,7 +114,7 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
   }
   object.settings = fmt::format(
       "SET sql_mode = {}, time_zone = {}, character_set_client = {}, collation_connection = {}",
-      quote_string(object.sql_mode), zone, quote_string(row.at(index + 1)),
+      quote_string(object.sql_mode), zone, quote_string(object.client_charset),
       quote_string(row.at(index + 2)));
   if (is_event) {
     if (const sql::Token status = skip_past(object.definition, "PRESERVE").read_token();

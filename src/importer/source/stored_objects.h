@@ -18,6 +18,7 @@ struct StoredObject {
   std::string kind;  // As in DROP statements.
   ObjectName name;
   std::string sql_mode;
+  std::string client_charset;
   std::string settings;    // The SET statement for the session that creates it.
   std::string definition;  // It creates an event disabled, and with ON COMPLETION PRESERVE.
   // That of its database when it was created, which its variables have. Empty for a view.

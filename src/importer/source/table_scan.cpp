@@ -115,6 +115,33 @@ RangeKey parse_range_key(const std::string& text) {
                                : RangeKey{std::strtoull(text.c_str(), nullptr, 10)};
 }
 
+Result<bool> has_bounded_ranges(Connection& source, const Table& table,
+                                std::uint64_t max_locked_bytes) {
+  if (table.has_snapshots || table.estimated_bytes <= max_locked_bytes) {
+    return true;
+  }
+  if (!table.range_column || std::ranges::count(table.columns, true, &Column::is_key) == 1) {
+    return table.range_column.has_value();
+  }
+  // Rows with one value of the key's first column stay together. A step through the index that
+  // finds its start again has found too many of them.
+  const std::uint64_t step =
+      table.estimated_row_count / (table.estimated_bytes / (max_locked_bytes + 1) + 1) + 1;
+  for (RangeKey start = kLowestKey;;) {
+    TDB_ASSIGN(
+        const auto rows,
+        source.query_rows(fmt::format(
+            "SELECT {0} FROM {1} WHERE {0} >= {2} ORDER BY {0} LIMIT {3}, 1",
+            table.columns[*table.range_column].quoted_name, table.quoted_name, start, step)));
+    if (rows.empty()) {
+      return true;
+    }
+    if (const RangeKey key = parse_range_key(rows[0][0]); std::exchange(start, key) == key) {
+      return false;
+    }
+  }
+}
+
 Result<std::vector<TableRange>> plan_ranges(Connection& source,
                                             std::span<const Table* const> tables) {
   std::vector<TableRange> ranges;

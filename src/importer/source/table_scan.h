@@ -29,6 +29,10 @@ struct TableRange {
 Result<std::vector<TableRange>> plan_ranges(Connection& source,
                                             std::span<const Table* const> tables);
 
+// Whether `table` can be read without holding a lock for more than about `max_locked_bytes`.
+Result<bool> has_bounded_ranges(Connection& source, const Table& table,
+                                std::uint64_t max_locked_bytes);
+
 // Receives one range. If concurrent DDL prevents reading it, finish_range() is not called.
 class RangeSink {
  public:
