@@ -74,8 +74,7 @@ Result<void> ClientChannel::reserve_command(std::size_t byte_count,
 }
 
 Result<std::optional<std::string>> ClientChannel::read_file(std::size_t max_bytes,
-                                                            BufferReservation& reservation,
-                                                            SpooledFile& large_file) {
+                                                            BufferReservation& reservation) {
   TDB_TRY(flush());
   std::optional<std::string> contents(std::in_place);
   std::uint64_t file_bytes = 0;
@@ -87,26 +86,18 @@ Result<std::optional<std::string>> ClientChannel::read_file(std::size_t max_byte
       break;
     }
     file_bytes += part.size();
-    if (contents && file_bytes > max_bytes) {
-      large_file.append_bytes(std::exchange(*contents, {}).append(part));
-      reservation.try_resize(0);
-    } else if (contents && reservation.try_resize(file_bytes) &&
-               SessionMeter::get_current()->admit_request(file_bytes)) {
+    if (contents && file_bytes <= max_bytes && reservation.try_resize(file_bytes) &&
+        SessionMeter::get_current()->admit_request(file_bytes)) {
       contents->append(part);
     } else {
       contents.reset();
     }
   }
   if (!contents) {
-    write_error(get_writer(), kOutOfResources,
-                fmt::format("The file of LOAD DATA exceeds the account's buffers: file_bytes={} "
-                            "max_account_bytes={}",
-                            file_bytes, context_.buffer_budget.get_max_account_bytes()));
-  } else if (!large_file.get_status()) {
-    write_error(get_writer(), kOutOfResources,
-                fmt::format("Cannot store the file of LOAD DATA: file_bytes={}: {}", file_bytes,
-                            large_file.get_status().error().message));
-    contents.reset();
+    write_error(get_writer(), file_bytes > max_bytes ? kPacketTooLarge : kOutOfResources,
+                fmt::format("The file of LOAD DATA exceeds 'max_allowed_packet' or the account's "
+                            "buffers: file_bytes={} max_bytes={} max_account_bytes={}",
+                            file_bytes, max_bytes, context_.buffer_budget.get_max_account_bytes()));
   }
   return contents;
 }

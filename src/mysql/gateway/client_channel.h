@@ -9,7 +9,6 @@
 
 #include "mysql/backend.h"
 #include "mysql/context.h"
-#include "mysql/gateway/spooled_file.h"
 #include "mysql/protocol/packet_reader.h"
 #include "mysql/protocol/replies.h"
 #include "net/network.h"
@@ -29,12 +28,10 @@ class ClientChannel final : public ReplyChannel {
   // The next two require a SessionMeter::Request.
   // Reads the packet that starts a command, having reserved its memory.
   Result<std::string_view> read_command(BufferReservation& reservation);
-  // Sends the pending request for a file, and returns the file. One above `max_bytes` goes into
-  // `large_file` instead. If it exceeds the account's budget, discards it, writes the error packet
-  // and returns nothing.
+  // Sends the pending request for a file, and reads the file. If it exceeds `max_bytes` or the
+  // account's budget, discards it, writes the error packet and returns nothing.
   Result<std::optional<std::string>> read_file(std::size_t max_bytes,
-                                               BufferReservation& reservation,
-                                               SpooledFile& large_file);
+                                               BufferReservation& reservation);
   Result<void> flush() override;
 
   // Requires: the server has a TLS context.
