@@ -263,11 +263,6 @@ Result<Response> HostedSession::admit_login(const Request& request, ReplyChannel
   TDB_ASSIGN(resume_token_, compute_required_token());
   const std::size_t max_count =
       limits.max_connections.value_or(context_.sql_options.max_connections);
-  TDB_ASSIGN(const std::optional<LoginRefusal> refusal,
-             check_login_connections(*transactions_, context_.registry, header_));
-  if (refusal) {
-    return reply_with_error(channel, refusal->number, refusal->message);
-  }
   const Result<void> created = create_session({.max_count = max_count});
   if (created.has_error(ErrorCode::kResourceExhausted)) {
     context_.counters.increment(&ServerStatistics::refused_connection_count);

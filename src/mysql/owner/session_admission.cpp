@@ -52,29 +52,6 @@ Result<LoginVerdict> authenticate_login(txn::TransactionManager& transactions, R
   });
 }
 
-Result<std::optional<LoginRefusal>> check_login_connections(txn::TransactionManager& transactions,
-                                                            SessionRegistry& registry,
-                                                            const SessionHeader& header) {
-  const auto catalog = sql::CatalogCache::get_current(transactions);
-  const std::string& name = header.identity.login_name;
-  return sql::catch_errors([&]() -> std::optional<LoginRefusal> {
-    const sql::Login* const login =
-        sql::find_cached_login(*catalog, name, header.identity.client_host);
-    if (login == nullptr || login->max_connections == 0) return std::nullopt;
-    const auto is_other_session = [&](const sql::ProcessInfo& process) {
-      return process.login_name == name && process.connection_id != header.identity.connection_id;
-    };
-    if (std::ranges::count_if(registry.list_processes(header.account_id), is_other_session) <
-        login->max_connections)
-      return std::nullopt;
-    return LoginRefusal{
-        kLoginLimitReached,
-        fmt::format(
-            "User '{}' has exceeded the 'max_user_connections' resource (current value: {})", name,
-            login->max_connections)};
-  });
-}
-
 Result<Admission> admit_session(KillTable& kills, AccountId account,
                                 txn::TransactionManager& transactions,
                                 const sql::KillSubject& subject) {

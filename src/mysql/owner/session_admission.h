@@ -6,7 +6,6 @@
 
 #include "mysql/backend.h"
 #include "mysql/owner/kill_table.h"
-#include "mysql/owner/session_registry.h"
 #include "mysql/protocol/replies.h"
 #include "net/host_name_cache.h"
 
@@ -36,10 +35,5 @@ enum class Admission : std::uint8_t {
 Result<Admission> admit_session(KillTable& kills, AccountId account,
                                 txn::TransactionManager& transactions,
                                 const sql::KillSubject& subject);
-
-// Refuses a new session if its login has reached its own MAX_USER_CONNECTIONS.
-Result<std::optional<LoginRefusal>> check_login_connections(txn::TransactionManager& transactions,
-                                                            SessionRegistry& registry,
-                                                            const SessionHeader& header);
 
 }  // namespace tenantdb::mysql

@@ -35,7 +35,6 @@ inline constexpr ErrorNumber kPacketsOutOfOrder{1156, "08S01"};
 inline constexpr ErrorNumber kTooManyAccountConnections{1203, "42000"};
 inline constexpr ErrorNumber kWrongArguments{1210, "HY000"};
 inline constexpr ErrorNumber kTransactionLost{1213, "40001"};
-inline constexpr ErrorNumber kLoginLimitReached{1226, "42000"};
 inline constexpr ErrorNumber kNotSupported{1235, "42000"};
 inline constexpr ErrorNumber kUnknownStatement{1243, "HY000"};
 inline constexpr ErrorNumber kTooManyPlaceholders{1390, "HY000"};

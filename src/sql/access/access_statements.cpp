@@ -20,7 +20,6 @@ constexpr std::size_t kMaxLoginNameBytes = 80;
 constexpr std::size_t kMaxHostBytes = 60;
 constexpr std::size_t kMaxPatternBytes = 256;
 constexpr std::size_t kMaxLoginCount = 1000;
-constexpr double kMaxStatementSeconds = 31'536'000;
 constexpr std::size_t kMaxGrantsPerLogin = 4096;
 
 ast::UserName resolve_user(SessionContext& context, const ast::UserName& user) {
@@ -46,17 +45,6 @@ std::string format_password_clause(const Login& login) {
 
 std::string format_authentication_clauses(const Login& login) {
   return format_password_clause(login) + (login.credentials.requires_tls ? " REQUIRE SSL" : "");
-}
-
-// Empty if there is no option.
-std::string format_with_clause(const Login& login, Privileges privileges) {
-  std::string options = (privileges & kGrantPrivilege) != 0 ? " GRANT OPTION" : "";
-  if (login.max_connections != 0)
-    options += fmt::format(" MAX_USER_CONNECTIONS {}", login.max_connections);
-  if (login.max_statement_time != Duration())
-    options += fmt::format(" MAX_STATEMENT_TIME {:.6f}",
-                           std::chrono::duration<double>(login.max_statement_time).count());
-  return options.empty() ? "" : " WITH" + options;
 }
 
 void validate_user(const ast::UserName& user) {
@@ -153,15 +141,8 @@ class LoginChange {
     context_.get_session_login().require_account_privilege(kCreateUserPrivilege);
     if (login.is_main &&
         (!context_.get_session_login().get_login().is_main || options.is_locked == true ||
-         options.expires_password || options.password_lifetime_days > 0 ||
-         options.max_statement_seconds > 0)) {
+         options.expires_password || options.password_lifetime_days > 0)) {
       throw_failure({login.name, login.host}, ": the account's main login cannot be locked out");
-    }
-    login.max_connections = options.max_connections.value_or(login.max_connections);
-    if (options.max_statement_seconds) {
-      login.max_statement_time =
-          std::chrono::round<std::chrono::microseconds>(std::chrono::duration<double>(
-              std::min(*options.max_statement_seconds, kMaxStatementSeconds)));
     }
     Credentials& credentials = login.credentials;
     credentials.requires_tls = options.requires_tls.value_or(credentials.requires_tls);
@@ -449,8 +430,8 @@ Login get_visible_login(SessionContext& context, const ast::UserName& user) {
 
 std::string format_create_user(const Login& login) {
   const Credentials& credentials = login.credentials;
-  std::string text = "CREATE USER " + quote_user(login.name, login.host) +
-                     format_authentication_clauses(login) + format_with_clause(login, 0);
+  std::string text =
+      "CREATE USER " + quote_user(login.name, login.host) + format_authentication_clauses(login);
   if (credentials.is_locked) {
     text += " ACCOUNT LOCK";
   }
@@ -464,19 +445,16 @@ std::string format_create_user(const Login& login) {
 }
 
 std::vector<std::string> format_grants(const Login& login) {
-  const std::string user = quote_user(login.name, login.host);
-  std::vector<std::string> lines{fmt::format(
-      "GRANT {} ON *.* TO {}{}{}", format_privileges(login.account_privileges, kAccountPrivileges),
-      user, format_authentication_clauses(login),
-      format_with_clause(login, login.account_privileges))};
-  const auto add_line = [&](std::string_view subject, Privileges privileges) {
-    lines.push_back(fmt::format("GRANT {} TO {}{}", subject, user,
+  std::vector<std::string> lines;
+  const auto add_line = [&](Privileges privileges, Privileges all, std::string_view database,
+                            std::string_view authentication) {
+    lines.push_back(fmt::format("GRANT {} ON {}.* TO {}{}{}", format_privileges(privileges, all),
+                                database, quote_user(login.name, login.host), authentication,
                                 (privileges & kGrantPrivilege) != 0 ? " WITH GRANT OPTION" : ""));
   };
+  add_line(login.account_privileges, kAccountPrivileges, "*", format_authentication_clauses(login));
   for (const auto& [pattern, privileges] : login.database_privileges) {
-    add_line(fmt::format("{} ON {}.*", format_privileges(privileges, kDatabasePrivileges),
-                         quote_identifier(pattern)),
-             privileges);
+    add_line(privileges, kDatabasePrivileges, quote_identifier(pattern), "");
   }
   return lines;
 }

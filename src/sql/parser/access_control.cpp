@@ -1,10 +1,8 @@
 // Logins and grants.
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 #include <string>
 
@@ -70,30 +68,18 @@ void parse_password_expiry(TokenStream& tokens, ast::LoginOptions& options) {
   }
 }
 
-double parse_seconds(TokenStream& tokens) {
-  double seconds = 0;
-  if (!absl::SimpleAtod(std::string(tokens.get_token().text), &seconds) || !std::isfinite(seconds))
-    tokens.throw_syntax_error();
-  tokens.advance();
-  return seconds;
-}
-
-// After WITH. An hourly limit must be 0, which is unlimited. Returns whether GRANT OPTION occurs.
-bool parse_resource_options(TokenStream& tokens, ast::LoginOptions& options,
-                            bool allows_grant_option) {
+// After WITH. A resource limit must be 0, which is unlimited. Returns whether GRANT OPTION occurs.
+bool parse_resource_options(TokenStream& tokens, bool allows_grant_option) {
   bool has_grant_option = false;
   while (true) {
     if (allows_grant_option && tokens.accept("GRANT", "OPTION")) {
       has_grant_option = true;
-    } else if (tokens.accept("MAX_USER_CONNECTIONS")) {
-      options.max_connections = tokens.read_length();
-    } else if (tokens.accept("MAX_STATEMENT_TIME")) {
-      options.max_statement_seconds = parse_seconds(tokens);
-    } else if (!tokens.accept_any(
-                   {"MAX_QUERIES_PER_HOUR", "MAX_UPDATES_PER_HOUR", "MAX_CONNECTIONS_PER_HOUR"})) {
+    } else if (!tokens.accept_any({"MAX_QUERIES_PER_HOUR", "MAX_UPDATES_PER_HOUR",
+                                   "MAX_CONNECTIONS_PER_HOUR", "MAX_USER_CONNECTIONS"})) {
+      tokens.reject_any({"MAX_STATEMENT_TIME"}, "login option ");
       return has_grant_option;
     } else if (tokens.read_unsigned() != 0) {
-      throw_not_supported("hourly limits of a login");
+      throw_not_supported("resource limits of a login");
     }
   }
 }
@@ -107,7 +93,7 @@ bool parse_login_options(TokenStream& tokens, ast::LoginOptions& options,
     tokens.expect_any({"SSL", "NONE"});
   }
   const bool has_grant_option =
-      tokens.accept("WITH") && parse_resource_options(tokens, options, allows_grant_option);
+      tokens.accept("WITH") && parse_resource_options(tokens, allows_grant_option);
   while (true) {
     if (tokens.accept("ACCOUNT")) {
       options.is_locked = tokens.is_at("LOCK");

@@ -155,8 +155,6 @@ struct LoginOptions {
   std::optional<bool> is_locked;
   std::optional<std::uint16_t> password_lifetime_days;
   bool expires_password = false;
-  std::optional<std::uint32_t> max_connections;
-  std::optional<double> max_statement_seconds;
 
   bool operator==(const LoginOptions&) const = default;
 };
