@@ -15,7 +15,6 @@
 #include "mysql/owner/session_registry.h"
 #include "mysql/owner/table_migrator.h"
 #include "mysql/server.h"
-#include "net/host_name_cache.h"
 
 namespace tenantdb::mysql {
 
@@ -59,7 +58,6 @@ struct Context : Server::Dependencies {
   HandoverTracker handovers{runtime, rpc, registry};
   LoginQueue login_queue{runtime, options.max_login_backlog};
   SetResultCache set_results;
-  net::HostNameCache host_names{runtime};
   LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
   ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes};

@@ -3,7 +3,6 @@
 #include <netdb.h>
 #include <sys/un.h>
 
-#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -75,24 +74,6 @@ Result<std::vector<SocketAddress>> resolve_address(Runtime& runtime, const std::
     return numeric;
   }
   return runtime.run_blocking([&] { return look_up_host(target, 0); });
-}
-
-Result<std::string> find_confirmed_name(const std::string& host) {
-  TDB_ASSIGN(const std::vector<SocketAddress> numeric, look_up_host({host, "0"}, AI_NUMERICHOST));
-  const SocketAddress& address = numeric.front();
-  std::array<char, NI_MAXHOST> name{};
-  const int error = getnameinfo(address.get_pointer(), address.length, name.data(), name.size(),
-                                nullptr, 0, NI_NAMEREQD);
-  if (error == EAI_AGAIN) {
-    return make_error(ErrorCode::kUnavailable, "cannot find the name of host={}", host);
-  }
-  // The owner of an address chooses its name, so only the name's own records prove it.
-  const auto candidates =
-      error == 0 ? look_up_host({name.data(), "0"}, 0) : std::vector<SocketAddress>();
-  return candidates &&
-                 std::ranges::count(*candidates, address.to_string(), &SocketAddress::to_string) > 0
-             ? name.data()
-             : "";
 }
 
 }  // namespace tenantdb::net

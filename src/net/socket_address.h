@@ -26,8 +26,5 @@ struct SocketAddress {
 bool has_host_name(const std::string& address);
 // Returns at least one address. A host name is looked up off the event loop.
 Result<std::vector<SocketAddress>> resolve_address(Runtime& runtime, const std::string& address);
-// Returns the name of the IP address `host` if that name resolves to it again, and else an empty
-// one. kUnavailable: no name server has answered. Blocks the thread.
-Result<std::string> find_confirmed_name(const std::string& host);
 
 }  // namespace tenantdb::net

@@ -1,4 +1,4 @@
-"""Host names of servers and in logins. Each scenario has its own network and mount namespaces."""
+"""Servers that advertise host names. Each scenario has its own network and mount namespaces."""
 
 import os
 import socket
@@ -6,12 +6,10 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pymysql
 import pytest
 
 from faults.partitions import enable_private_loopback, run_nft
-from harness import Cluster, query_rows, query_value
-from harness.sql import open_connection
+from harness import Cluster, query_rows
 
 HOST_NAME = "db.example.test"
 
@@ -41,36 +39,15 @@ def check_silent_name_server(cluster):
         check_commit(account)
 
 
-def check_host_names_in_logins(cluster):
-    account = cluster.create_account(server="s0")
-    account.execute(*(f"CREATE USER web@'{host}'" for host in [
-        "Web1.Example.Test", "%.example.test", "localhost", "10.0.0.%"]))
-
-    def connect_from(address):
-        return open_connection(cluster.gateways[0].sql_port, "web", "", bind_address=address)
-
-    for address, host in [("127.0.0.11", "web1.example.test"), ("127.0.0.12", "%.example.test"),
-                          ("127.0.0.1", "localhost")]:
-        with connect_from(address) as connection:
-            account.move_to(account.get_status()["standby"])
-            assert query_value(connection, "SELECT CURRENT_USER()") == f"web@{host}"
-    for address in ["127.0.0.13", "127.0.0.14"]:
-        with pytest.raises(pymysql.Error, match="1045"):
-            connect_from(address)
-
-
 SCENARIOS = {
     scenario.__name__: scenario
-    for scenario in [
-        check_unreachable_first_address, check_silent_name_server, check_host_names_in_logins]
+    for scenario in [check_unreachable_first_address, check_silent_name_server]
 }
 
 
 def run_scenario(directory, name):
     enable_private_loopback()
-    override_file(directory, "hosts", f"::1 {HOST_NAME}\n127.0.0.1 {HOST_NAME} localhost\n"
-                  "127.0.0.11 WEB1.example.test\n127.0.0.12 web2.example.test\n"
-                  "127.0.0.13 10.0.0.5.other.test\n")
+    override_file(directory, "hosts", f"::1 {HOST_NAME}\n127.0.0.1 {HOST_NAME} localhost\n")
     override_file(directory, "host.conf", "multi on\n")
     override_file(directory, "nsswitch.conf", "hosts: dns files\n")
     override_file(directory, "resolv.conf", "nameserver 127.0.0.53\noptions timeout:3 attempts:1\n")

@@ -103,7 +103,7 @@ def test_login_cannot_change_its_own_options(tenant, user):
 
 
 @pytest.mark.parametrize("host, option", [
-    ("web1.example.com/24", ""), ("%", "REQUIRE X509"), ("%", "WITH MAX_USER_CONNECTIONS 5"),
+    ("web1.example.com", ""), ("%", "REQUIRE X509"), ("%", "WITH MAX_USER_CONNECTIONS 5"),
 ])
 def test_refused_restriction_creates_no_login(account, user, host, option):
     login = f"{user}@'{host}'"

@@ -252,8 +252,7 @@ Result<Response> HostedSession::log_in(const Request& request, ReplyChannel& cha
 
 Result<Response> HostedSession::admit_login(const Request& request, ReplyChannel& channel) {
   TDB_ASSIGN(const LoginVerdict verdict,
-             authenticate_login(*transactions_, context_.runtime, context_.host_names, header_,
-                                request.data));
+             authenticate_login(*transactions_, context_.runtime, header_, request.data));
   if (const auto* refusal = std::get_if<LoginRefusal>(&verdict)) {
     return reply_with_error(channel, refusal->number, refusal->message);
   }

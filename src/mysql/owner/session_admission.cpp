@@ -41,13 +41,12 @@ LoginVerdict check_login(const sql::Login* login, Runtime& runtime, const Sessio
 }  // namespace
 
 Result<LoginVerdict> authenticate_login(txn::TransactionManager& transactions, Runtime& runtime,
-                                        net::HostNameCache& host_names, const SessionHeader& header,
+                                        const SessionHeader& header,
                                         std::string_view request_data) {
   const auto catalog = sql::CatalogCache::get_current(transactions);
   return sql::catch_errors([&] {
-    const sql::Login* const login = sql::find_cached_login(
-        *catalog, header.identity.login_name, header.identity.client_host,
-        [&] { return host_names.find_host_name(header.identity.client_host); });
+    const sql::Login* const login =
+        sql::find_cached_login(*catalog, header.identity.login_name, header.identity.client_host);
     return check_login(login, runtime, header, ByteReader(request_data));
   });
 }

@@ -7,7 +7,6 @@
 #include "mysql/backend.h"
 #include "mysql/owner/kill_table.h"
 #include "mysql/protocol/replies.h"
-#include "net/host_name_cache.h"
 
 // Decides whether a session may run on its account's owner.
 namespace tenantdb::mysql {
@@ -20,8 +19,7 @@ using LoginVerdict = std::variant<sql::LoginIdentity, LoginRefusal>;
 
 // `request_data` is that of RequestKind::kLogIn.
 Result<LoginVerdict> authenticate_login(txn::TransactionManager& transactions, Runtime& runtime,
-                                        net::HostNameCache& host_names, const SessionHeader& header,
-                                        std::string_view request_data);
+                                        const SessionHeader& header, std::string_view request_data);
 
 enum class Admission : std::uint8_t {
   kAdmitted,

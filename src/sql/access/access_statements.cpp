@@ -61,7 +61,7 @@ void validate_user(const ast::UserName& user) {
                 "The user name '{}' is reserved, because clients use it by default", user.name);
   }
   if (!is_supported_host(user.host)) {
-    throw_not_supported("a host that is no name, IP address, pattern or IPv4 netmask");
+    throw_not_supported("host names in logins; use an IP address, a pattern or a netmask");
   }
 }
 

@@ -73,9 +73,7 @@ bool is_host_name_pattern(std::string_view pattern) {
 }
 
 bool is_supported_host(std::string_view pattern) {
-  return !is_host_name_pattern(pattern) ||
-         pattern.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-.%_\\") ==
-             std::string_view::npos;
+  return !is_host_name_pattern(pattern);
 }
 
 bool matches_host(std::string_view client_host, std::string_view pattern) {

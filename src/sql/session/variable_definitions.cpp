@@ -469,7 +469,7 @@ constexpr NamedValue kConstants[] = {
     {"read_only", "OFF"},
     {"secure_file_priv", ""},
     {"server_id", "1"},
-    {"skip_name_resolve", "OFF"},
+    {"skip_name_resolve", "ON"},
     {"skip_networking", "OFF"},
     {"socket", ""},
     {"system_time_zone", "UTC"},
