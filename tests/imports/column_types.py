@@ -34,8 +34,6 @@ VALUES_BY_TYPE = {
     "SET(" + ",".join(f"'m{index}'" for index in range(64)) + ")": [0, "'m0,m63'"],
     "POINT": ["POINT(1, -2.5)"], "GEOMETRY": ["ST_GeomFromText('LINESTRING(0 0,1 1)', 4326)"],
     "UUID": ["'123e4567-e89b-12d3-a456-426655440000'", "'018f3c1e-0000-7000-8000-0000000000ff'"],
-    "INET4": ["'10.0.0.0'", "'255.1.2.3'"],
-    "INET6": ["'2001:db8::'", "'::ffff:1.2.3.4'"],
 }
 
 

@@ -62,8 +62,6 @@ constexpr auto kTypeKeywords = std::to_array<TypeKeyword>({
     {"SET", TypeName::kSet},
     {"JSON", TypeName::kJson},
     {"UUID", TypeName::kUuid},
-    {"INET4", TypeName::kInet4},
-    {"INET6", TypeName::kInet6},
     {"POINT", TypeName::kPoint},
     {"LINESTRING", TypeName::kLineString},
     {"POLYGON", TypeName::kPolygon},
@@ -116,7 +114,7 @@ TypeName parse_type_name(TokenStream& tokens) {
       return is_varying ? TypeName::kVarChar : keyword.name;
     }
   }
-  tokens.reject_any({"VECTOR"}, "type ");
+  tokens.reject_any({"INET4", "INET6", "VECTOR"}, "type ");
   tokens.throw_syntax_error();
 }
 
@@ -220,9 +218,8 @@ ast::DataType parse_cast_type(TokenStream& tokens) {
     return type;
   }
   if (!tokens.is_at_any({"BINARY", "CHAR", "CHARACTER", "NCHAR", "VARCHAR", "DATE", "DATETIME",
-                         "TIME", "DECIMAL", "DEC", "DOUBLE", "FLOAT", "JSON", "UUID", "INET4",
-                         "INET6"})) {
-    tokens.reject_any({"INTERVAL"}, "CAST to ");
+                         "TIME", "DECIMAL", "DEC", "DOUBLE", "FLOAT", "JSON", "UUID"})) {
+    tokens.reject_any({"INTERVAL", "INET4", "INET6"}, "CAST to ");
     tokens.throw_syntax_error();
   }
   type = parse_column_type(tokens);
