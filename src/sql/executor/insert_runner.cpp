@@ -10,6 +10,7 @@
 #include "sql/executor/query_runner.h"
 #include "sql/executor/write_runner.h"
 #include "sql/scoped_value.h"
+#include "sql/stack_check.h"
 #include "sql/storage_error.h"
 #include "sql/types/comparison.h"
 
@@ -73,6 +74,7 @@ class InsertRunner {
   // Whether the query reads only rows that a unique key or an index's end identifies. MariaDB
   // reads those while it optimizes the statement.
   bool is_constant_lookup(const Query& query) {
+    check_stack();
     if (query.kind != Query::Kind::kBlock) return false;
     const auto& block = static_cast<const QueryBlock&>(query);
     return has_ordered_extrema(block, execution_) ||
@@ -85,6 +87,7 @@ class InsertRunner {
   }
 
   void run_constant_lookups(const Expression& expression) {
+    check_stack();
     for (const ExpressionPtr& argument : expression.arguments()) run_constant_lookups(*argument);
     if (expression.kind() != ExpressionKind::kSubquery ||
         expression.volatility() != Volatility::kPerRow)

@@ -8,8 +8,10 @@
 #include <utility>
 
 #include "base/fiber.h"
+#include "base/stack_limit.h"
 #include "sql/error.h"
 #include "sql/planner/plan.h"
+#include "sql/stack_check.h"
 
 // The expression nodes that refer to a plan's slots, parameters and queries.
 namespace tenantdb::sql {
@@ -23,7 +25,8 @@ class PlanContext : public EvaluationContext {
   // error 1436 beyond kMaxStackBytes: an operator's consumer runs on top of the operator's frames,
   // so the height of the plan does not bound the stack.
   void poll() {
-    if (stack_start_ - get_frame_address() > kMaxStackBytes) [[unlikely]] {
+    if (get_frame_address() < stack_limit_) [[unlikely]] {
+      check_stack();
       throw_error(ErrorNumber::kNestingTooDeep,
                   "The statement's nested queries need more than {} bytes of stack",
                   kMaxStackBytes);
@@ -74,13 +77,14 @@ class PlanContext : public EvaluationContext {
  private:
   static constexpr std::uint32_t kPollInterval = 256;
   // The rest of the stack is for one expression and the storage engine.
-  static constexpr std::intptr_t kMaxStackBytes = kFiberStackBytes * 3 / 8;
+  static constexpr std::uintptr_t kMaxStackBytes = kFiberStackBytes * 3 / 8;
 
-  static std::intptr_t get_frame_address() {
-    return reinterpret_cast<std::intptr_t>(__builtin_frame_address(0));
+  static std::uintptr_t get_frame_address() {
+    return reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
   }
 
-  const std::intptr_t stack_start_ = get_frame_address();
+  const std::uintptr_t stack_limit_ =
+      std::max(get_frame_address() - kMaxStackBytes, get_stack_limit());
 
   std::uint32_t poll_countdown_ = kPollInterval;
 };

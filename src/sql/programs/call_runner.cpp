@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "sql/preemption.h"
 #include "sql/programs/nested_programs.h"
 #include "sql/scoped_value.h"
 #include "sql/session/crash_guard.h"
@@ -13,10 +14,10 @@
 namespace tenantdb::sql {
 namespace {
 
+// The export of a call cannot fail, and copies its values this often.
+constexpr std::size_t kExportCopyCount = 3;
 // Bounds a batch's trace, and the time until the gateway notices a closed client or a new route.
 constexpr std::size_t kMaxBatchInputBytes = 32 << 10;
-// The gateway holds a copy of them.
-constexpr std::size_t kMaxValueBytes = std::size_t{64} << 20;
 
 std::uint16_t to_warning_count(std::uint64_t count) {
   return static_cast<std::uint16_t>(std::min<std::uint64_t>(count, UINT16_MAX));
@@ -83,6 +84,8 @@ const Reply& CallRunner::run_request() {
     const ProgramPtr first_program = call_->stack.activations.front()->program;
     const CrashGuard guard(first_program->get_definition().body);
     if (interpreter_->run() == Interpreter::Status::kSuspended) {
+      admit_input(kExportCopyCount *
+                  std::min(call_->count_value_bytes(), CallState::kMaxValueBytes));
       suspend_call(Outcome::kSuspended);
     } else {
       finish_call();
@@ -136,12 +139,12 @@ void CallRunner::record_final_state() {
 // gateway therefore first gets a suspension, which it records, and the loss with the next request.
 void CallRunner::suspend_call(Outcome outcome) {
   context_.get_memory_limits().lift_limits();
-  if (call_->count_value_bytes() > kMaxValueBytes) {
+  if (call_->count_value_bytes() > CallState::kMaxValueBytes) {
     request_.must_close |= outcome != Outcome::kSuspended;
     return fail_call(
         {ErrorNumber::kOutOfMemory,
          fmt::format("Out of memory: the variables and cursors of a CALL can hold {} bytes",
-                     kMaxValueBytes)},
+                     CallState::kMaxValueBytes)},
         false);
   }
   if (outcome != Outcome::kSuspended && !context_.is_replaying() &&

@@ -5,9 +5,11 @@
 #include <openssl/sha.h>
 
 #include <array>
+#include <map>
 #include <set>
 
 #include "sql/catalog/stored_form.h"
+#include "sql/preemption.h"
 #include "sql/programs/call_state.pb.h"
 #include "sql/session/exported_state.pb.h"
 #include "sql/types/encoding.h"
@@ -60,6 +62,18 @@ ExpressionType decode_type(std::string_view bytes) {
   return type;
 }
 
+// Consecutive equal types, as those of one declaration, share their members.
+std::vector<ExpressionType> decode_types(
+    const google::protobuf::RepeatedPtrField<std::string>& encodings) {
+  std::vector<ExpressionType> types;
+  for (int index = 0; index < encodings.size(); ++index) {
+    admit_input(encodings[index].size());
+    const bool is_repeated = index > 0 && encodings[index] == encodings[index - 1];
+    types.push_back(is_repeated ? types.back() : decode_type(encodings[index]));
+  }
+  return types;
+}
+
 std::string encode_source(const ProgramSource& source) {
   EncodedCall::Source output;
   output.set_definition(encode_program(*source.definition));
@@ -80,8 +94,7 @@ ProgramSource decode_source(std::string_view bytes) {
       .database = message.database(),
       .marker_variables = {message.marker_variables().begin(), message.marker_variables().end()},
       .sends_out_parameters = message.sends_out_parameters()};
-  std::ranges::transform(message.variable_types(), std::back_inserter(source.variable_types),
-                         decode_type);
+  source.variable_types = decode_types(message.variable_types());
   return source;
 }
 
@@ -96,7 +109,7 @@ void encode_cursor(const CursorState& state, EncodedCall::Cursor& output) {
 
 CursorState decode_cursor(const EncodedCall::Cursor& input) {
   CursorState state{.is_open = input.is_open(), .fetched_bytes = input.fetched_bytes()};
-  std::ranges::transform(input.types(), std::back_inserter(state.types), decode_type);
+  state.types = decode_types(input.types());
   return state;
 }
 
@@ -108,16 +121,31 @@ std::string_view remove_signature(std::string_view encoding) {
   return encoding.substr(0, encoding.size() - std::min(encoding.size(), kSignatureBytes));
 }
 
+// An exported call repeats the ENUM or SET members of each variable and of each cursor's column.
+std::size_t count_member_bytes(std::span<const ExpressionType> types) {
+  std::size_t byte_count = 0;
+  for (const ExpressionType& type : types) {
+    if (type.has_members() && byte_count <= CallState::kMaxValueBytes) {
+      for (const std::string& member : *type.members) {
+        byte_count += 1 + member.size();
+      }
+    }
+  }
+  return byte_count;
+}
+
 class Encoder {
  public:
   Encoder(SessionContext& context, const std::string& signing_key)
       : context_(context), signing_key_(signing_key) {}
 
   void encode_activation(Activation& activation, EncodedCall::Activation& output) {
-    if (activation.encoded_source.empty()) {
-      activation.encoded_source = encode_source(activation.program->get_source());
+    Activation& outermost =
+        *outermost_activations_.try_emplace(activation.program.get(), &activation).first->second;
+    if (outermost.encoded_source.empty()) {
+      outermost.encoded_source = encode_source(activation.program->get_source());
     }
-    set_bytes(activation.encoded_source, activation.source_key, *output.mutable_source());
+    set_bytes(outermost.encoded_source, outermost.source_key, *output.mutable_source());
     output.set_position(activation.position);
     output.set_instruction_count(activation.program->get_syntax().instructions.size());
     output.set_sql_mode(activation.environment.sql_mode.flags);
@@ -171,6 +199,8 @@ class Encoder {
   SessionContext& context_;
   const std::string& signing_key_;
   std::set<std::uint64_t> used_keys_;
+  // The levels of a recursion share the encoded source of the first.
+  std::map<const CompiledProgram*, Activation*> outermost_activations_;
 };
 
 class Decoder {
@@ -190,17 +220,23 @@ class Decoder {
   }
 
   std::unique_ptr<Activation> decode_activation(const EncodedCall::Activation& input,
-                                                std::string_view invoker) const {
+                                                std::string_view invoker) {
     const std::string& source = get_bytes(input.source());
     CatalogCache& catalog = context_.get_catalog();
-    auto activation = std::make_unique<Activation>(
-        std::make_shared<const CompiledProgram>(decode_source(source), nullptr, context_, catalog),
-        invoker, catalog);
+    ProgramPtr& program = programs_[source];
+    const bool is_outermost = program == nullptr;
+    if (is_outermost) {
+      program = std::make_shared<const CompiledProgram>(decode_source(source), nullptr, context_,
+                                                        catalog);
+    }
+    auto activation = std::make_unique<Activation>(program, invoker, catalog);
     if (input.instruction_count() != activation->program->get_syntax().instructions.size() ||
         std::cmp_not_equal(input.cursors_size(), activation->cursors.size())) {
       throw_invalid_state("this server compiles it differently");
     }
-    activation->encoded_source = source;
+    if (is_outermost) {
+      activation->encoded_source = source;
+    }
     activation->position = input.position();
     activation->environment.sql_mode = {input.sql_mode()};
     activation->diagnostics_version = input.diagnostics_version();
@@ -208,7 +244,9 @@ class Decoder {
     Arena arena;
     for (std::string_view values = input.variables();
          OwnedValue & variable : activation->variables) {
-      variable.assign(read_value(values, arena));
+      const Value value = read_value(values, arena);
+      admit_input(value.get_external_bytes().size());
+      variable.assign(value);
     }
     for (std::size_t index = 0; const EncodedCall::Cursor& cursor : input.cursors()) {
       (activation->cursors[index++] = decode_cursor(cursor)).rows = get_bytes(cursor.rows());
@@ -239,6 +277,7 @@ class Decoder {
 
   SessionContext& context_;
   const std::string& signing_key_;
+  std::map<std::string_view, ProgramPtr> programs_;  // By encoded source.
 };
 
 // A loop over a large cursor may assign a user variable for each row. `blob_version` is the
@@ -273,7 +312,11 @@ std::size_t CallState::count_value_bytes() const {
       byte_count += variable.get().get_external_bytes().size();
     }
     for (const CursorState& cursor : activation->cursors) {
-      byte_count += cursor.rows.size();
+      byte_count += cursor.rows.size() + count_member_bytes(cursor.types);
+    }
+    byte_count += count_member_bytes(activation->program->get_variable_types());
+    if (byte_count > kMaxValueBytes) {
+      break;
     }
   }
   return byte_count;
@@ -303,7 +346,7 @@ void CallState::encode_state(SessionContext& context) {
 }
 
 void CallState::decode_state(SessionContext& context) {
-  const Decoder decoder(context, signing_key);
+  Decoder decoder(context, signing_key);
   const SuspendedCall& suspended = *context.get_progress().call;
   const EncodedCall message = decoder.decode_message(suspended.state);
   for (const EncodedCall::Activation& activation : message.activations()) {

@@ -13,9 +13,13 @@ namespace tenantdb::sql {
 // once. Both are signed with the account's session key, because they decide which code runs with a
 // definer's privileges. Methods throw SqlError.
 struct CallState {
+  // For the variables and cursors of a suspended call, of which the gateway holds a copy.
+  static constexpr std::size_t kMaxValueBytes = std::size_t{64} << 20;
+
   explicit CallState(SessionContext& context);
 
-  std::size_t count_value_bytes() const;  // Of variables and cursors.
+  // Of variables and cursors. It may stop counting beyond kMaxValueBytes.
+  std::size_t count_value_bytes() const;
   void encode_state(SessionContext& context);
   void decode_state(SessionContext& context);
   // Restores the saved variables of a suspended call that ends without having been decoded.

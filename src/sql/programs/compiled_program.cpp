@@ -7,7 +7,6 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/column_dependencies.h"
 #include "sql/binder/scope.h"
-#include "sql/ddl/columns.h"
 #include "sql/ddl/program_checks.h"
 #include "sql/ddl/schema_change.h"
 
@@ -71,8 +70,9 @@ CompiledProgram::CompiledProgram(ProgramSource source, TableDefinitionPtr table,
       arena_({context.get_memory_limits().get_memory_limit().byte_count}),
       syntax_(parse_definition(get_definition(), arena_, source_.marker_variables.size())) {
   const ProgramDefinition& definition = get_definition();
+  VariableTypeFactory types(*definition.database_collation);
   for (std::uint32_t index = 0; index < syntax_.variables.size(); ++index) {
-    add_variable(index, catalog);
+    add_variable(index, types, catalog);
   }
 
   ProgramEnvironment environment{
@@ -95,7 +95,8 @@ bool CompiledProgram::matches_settings(const SystemVariables& variables, SqlMode
          typing_.has_time_zone_transitions == variables.time_zone.has_transitions();
 }
 
-void CompiledProgram::add_variable(std::uint32_t index, CatalogCache& catalog) {
+void CompiledProgram::add_variable(std::uint32_t index, VariableTypeFactory& types,
+                                   CatalogCache& catalog) {
   const ast::VariableDeclaration& variable = syntax_.variables[index];
   if (index < source_.variable_types.size()) {
     return;
@@ -120,7 +121,7 @@ void CompiledProgram::add_variable(std::uint32_t index, CatalogCache& catalog) {
     }
     type = ExpressionType(table->definition->columns[*column].type);
   } else {
-    type = make_declared_type(variable.type, *get_definition().database_collation, variable.name);
+    type = types.make_type(variable);
   }
   source_.variable_types.push_back(type.with_nullable(true));
 }

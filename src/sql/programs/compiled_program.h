@@ -10,6 +10,8 @@
 
 namespace tenantdb::sql {
 
+class VariableTypeFactory;
+
 // A parsed program with typed variables. Any number of sessions may run it at once.
 class CompiledProgram {
  public:
@@ -43,11 +45,11 @@ class CompiledProgram {
   // Whether Code::direct_expressions are valid with these settings.
   bool matches_settings(const SystemVariables& variables, SqlMode sql_mode) const;
 
-  // ProgramCache computes this on first use, and guards it.
+  // ProgramCache computes this on first use, and CachedPrograms guards it.
   mutable std::shared_ptr<const ProgramDependencies> dependencies;
 
  private:
-  void add_variable(std::uint32_t index, CatalogCache& catalog);
+  void add_variable(std::uint32_t index, VariableTypeFactory& types, CatalogCache& catalog);
   Code compile_instruction(const ast::Instruction& instruction, const StatementContext& context);
   const ast::Statement* make_select(ast::ExpressionList expressions);
 

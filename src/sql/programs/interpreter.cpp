@@ -17,7 +17,6 @@ using StepKind = StepRunner::StepKind;
 
 // A program may be suspended after this many instructions without a step, which take about 20 ms.
 constexpr std::uint32_t kMaxInstructionCount = 1 << 20;
-constexpr std::size_t kMinAdmittedBytes = 1024;
 
 // In MariaDB, the other instructions add their error to the conditions of the last such one.
 bool is_separate_statement(Operation operation) {
@@ -337,10 +336,7 @@ void Interpreter::store_variable(Activation& activation, std::uint32_t index, Va
     clear_failed_variable(activation, index);
     throw;
   }
-  if (const std::size_t byte_count = value.get_external_bytes().size();
-      byte_count >= kMinAdmittedBytes) [[unlikely]] {
-    admit_input(byte_count);
-  }
+  admit_input(value.get_external_bytes().size());
   activation.variables[index].assign(value);
   if (!activation.is_assigned.empty()) {
     activation.is_assigned[index] = true;

@@ -1,22 +1,23 @@
 #include "sql/programs/program_cache.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 #include <set>
 
+#include "base/resources/session_meter.h"
 #include "sql/binder/scope.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/lock_space.h"
 #include "sql/ddl/definers.h"
 #include "sql/parser/parser.h"
+#include "sql/programs/cached_programs.h"
 
 namespace tenantdb::sql {
 namespace {
 
-// It bounds the text of the cached programs. A compiled program takes about 30 times as much.
-constexpr std::size_t kMaxCachedBytes = std::size_t{1} << 20;
-constexpr std::size_t kBytesPerEntry = 128;
+std::int64_t get_session_bytes() {
+  const SessionMeter* const meter = SessionMeter::get_current();
+  return meter != nullptr ? meter->get_required_bytes() : 0;
+}
 
 bool changes_named_locks(const ast::Call& call) {
   return call.name == "get_lock" || call.name == "release_lock" || call.name == "release_all_locks";
@@ -29,17 +30,11 @@ bool is_definition_error(const SqlError& error) {
 
 }  // namespace
 
-struct ProgramCache::Entries {
-  mutable ThreadMutex mutex;
-  mutable absl::flat_hash_map<std::string, ProgramPtr> programs TDB_GUARDED_BY(mutex);
-  mutable std::size_t byte_count TDB_GUARDED_BY(mutex) = 0;
-};
-
 ProgramCache::ProgramCache(SessionContext& context, CatalogCache& catalog)
     : context_(context),
       catalog_(catalog),
-      entries_(*catalog.find_entry<Entries>(
-          "P", [](txn::Transaction&) { return std::make_shared<const Entries>(); })) {}
+      entries_(*catalog.find_entry<CachedPrograms>(
+          "P", [](txn::Transaction&) { return std::make_shared<const CachedPrograms>(); })) {}
 
 // The key has the session's settings that the types of expressions depend on.
 std::string ProgramCache::make_key(ProgramKind kind, std::string_view database,
@@ -50,33 +45,19 @@ std::string ProgramCache::make_key(ProgramKind kind, std::string_view database,
   return key.append(database).append(1, '\0').append(name);
 }
 
-ProgramPtr ProgramCache::find_entry(const std::string& key) const {
-  const std::lock_guard lock(entries_.mutex);
-  const auto entry = entries_.programs.find(key);
-  return entry != entries_.programs.end() ? entry->second : nullptr;
-}
-
 ProgramPtr ProgramCache::add_entry(const std::string& key, ProgramSource source,
                                    TableDefinitionPtr table) {
-  const std::size_t byte_count =
-      kBytesPerEntry + source.definition->parameters.size() + source.definition->body.size();
+  const std::int64_t initial_bytes = get_session_bytes();
   auto program = std::make_shared<const CompiledProgram>(std::move(source), std::move(table),
                                                          context_, catalog_);
-  absl::flat_hash_map<std::string, ProgramPtr> evicted;  // It is destroyed outside the lock.
-  const std::lock_guard lock(entries_.mutex);
-  if (entries_.byte_count > kMaxCachedBytes) {
-    evicted.swap(entries_.programs);
-    entries_.byte_count = 0;
-  }
-  entries_.byte_count += byte_count;
-  entries_.programs[key] = program;
+  entries_.add_program(key, program, get_session_bytes() - initial_bytes);
   return program;
 }
 
 ProgramPtr ProgramCache::find_routine(ProgramKind kind, std::string_view database,
                                       std::string_view name) {
   const std::string key = make_key(kind, database, name);
-  if (ProgramPtr program = find_entry(key)) {
+  if (ProgramPtr program = entries_.find_program(key)) {
     return program;
   }
   const auto definition = std::static_pointer_cast<const ProgramDefinition>(
@@ -108,7 +89,7 @@ ProgramPtr ProgramCache::get_routine(ProgramKind kind, std::string_view database
 
 ProgramPtr ProgramCache::get_trigger(const Table& table, const ProgramDefinitionPtr& trigger) {
   const std::string key = make_key(ProgramKind::kTrigger, table.database_name, trigger->name);
-  ProgramPtr program = find_entry(key);
+  ProgramPtr program = entries_.find_program(key);
   return program && program->get_source().definition == trigger &&
                  program->get_table() == table.definition
              ? program
@@ -238,16 +219,10 @@ class ProgramCache::DependencySearch {
 
 std::shared_ptr<const ProgramDependencies> ProgramCache::get_dependencies(
     const ProgramPtr& program) {
-  if (const std::lock_guard lock(entries_.mutex); program->dependencies) {
-    return program->dependencies;
+  if (auto dependencies = entries_.find_dependencies(program)) {
+    return dependencies;
   }
-  auto dependencies = std::make_shared<const ProgramDependencies>(
-      DependencySearch(*this).find_dependencies(program));
-  const std::lock_guard lock(entries_.mutex);
-  if (!program->dependencies) {
-    program->dependencies = std::move(dependencies);
-  }
-  return program->dependencies;
+  return entries_.add_dependencies(program, DependencySearch(*this).find_dependencies(program));
 }
 
 }  // namespace tenantdb::sql

@@ -6,6 +6,8 @@
 
 namespace tenantdb::sql {
 
+class CachedPrograms;
+
 // Finds the compiled programs of one catalog version. The account's sessions share them, in a cache
 // of bounded size. Cheap to construct. Methods throw SqlError.
 class ProgramCache {
@@ -21,17 +23,14 @@ class ProgramCache {
   std::shared_ptr<const ProgramDependencies> get_dependencies(const ProgramPtr& program);
 
  private:
-  struct Entries;
-
   class DependencySearch;
 
   std::string make_key(ProgramKind kind, std::string_view database, std::string_view name) const;
-  ProgramPtr find_entry(const std::string& key) const;
   ProgramPtr add_entry(const std::string& key, ProgramSource source, TableDefinitionPtr table);
 
   SessionContext& context_;
   CatalogCache& catalog_;
-  const Entries& entries_;
+  const CachedPrograms& entries_;
 };
 
 }  // namespace tenantdb::sql
