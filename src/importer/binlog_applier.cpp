@@ -99,7 +99,12 @@ Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
 
 Result<void> BinlogApplier::apply_statement(const StatementEvent& statement) {
   using Kind = StatementEffect::Kind;
-  const StatementEffect effect = classify_statement(statement, context_.databases);
+  StatementEffect effect = classify_statement(statement, context_.databases);
+  if (!effect.other_databases.empty()) {
+    TDB_ASSIGN(const bool reaches_account,
+               references_.can_reach(control_, effect.other_databases, context_.databases));
+    effect.kind = reaches_account ? Kind::kAnyTable : Kind::kNone;
+  }
   if (effect.kind == Kind::kSavepoint) {
     add_savepoint(effect.savepoint_name);
     return {};

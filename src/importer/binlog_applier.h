@@ -11,6 +11,7 @@
 #include "importer/binlog/row_decoder.h"
 #include "importer/binlog/stream.h"
 #include "importer/context.h"
+#include "importer/source/database_references.h"
 
 namespace tenantdb::importer {
 
@@ -87,6 +88,7 @@ class BinlogApplier {
   Connection& control_;
   bool is_schema_outdated_ = false;
   std::optional<BinlogStream> stream_;
+  DatabaseReferences references_;
   std::set<const Table*> rejected_tables_;
   // The prepared XA transactions that have not written to the account.
   std::set<std::string> unrelated_xa_ids_;

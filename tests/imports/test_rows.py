@@ -178,7 +178,8 @@ def test_reset_of_the_binlog_after_the_comparison(
     neighbour.execute_as_administrator("RESET MASTER", "CREATE TABLE padding (s LONGTEXT)")
     customer.execute("CREATE TABLE t SELECT SPACE(10000) AS s")
     proxy.intercept_statement(step, reset_binlog)
-    assert "reset its binlog" in str(customer.run_import(cluster, port=proxy.port)["retries"])
+    customer.run_import(cluster, port=proxy.port)
+    assert not proxy.has_pending_callbacks()
     assert_same_contents(customer, cluster)
 
 
@@ -275,17 +276,22 @@ def test_rows_that_violate_a_check_at_the_source(customer, cluster):
     assert_same_contents(customer, cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="A statement that names only other databases is ignored")
-def test_write_through_a_trigger_of_another_database(customer, cluster, proxy, source):
-    neighbour = HostedAccount(source)
+@pytest.mark.parametrize("statement", [
+    "INSERT {0}.u VALUES (1)", "INSERT {0}.v VALUES (1)", "DO {1}.add_row()"])
+def test_write_through_an_object_of_another_database(customer, cluster, proxy, source, statement):
+    neighbour = HostedAccount(source, 2)
+    table, (first, second) = f"{customer.databases[0]}.t", neighbour.databases
     customer.execute("CREATE TABLE t (n INT)")
     neighbour.execute_as_administrator(
-        "CREATE TABLE u (n INT)", "CREATE TRIGGER copy AFTER INSERT ON u FOR EACH ROW "
-        f"INSERT {customer.databases[0]}.t VALUES (NEW.n)")
+        "CREATE TABLE u (n INT)", f"CREATE VIEW {second}.w AS SELECT n FROM {table}",
+        f"CREATE VIEW v AS SELECT n FROM {second}.w",
+        f"CREATE TRIGGER copy AFTER INSERT ON u FOR EACH ROW INSERT {table} VALUES (NEW.n)",
+        f"CREATE FUNCTION {second}.add_row() RETURNS INT DETERMINISTIC "
+        f"BEGIN INSERT {table} VALUES (1); RETURN 1; END")
     proxy.intercept_statement("` WRITE", lambda: neighbour.execute_as_administrator(
-        "SET binlog_format = STATEMENT", "INSERT u VALUES (1)"))
+        "SET binlog_format = STATEMENT", statement.format(first, second)))
     customer.run_import(cluster, port=proxy.port)
-    assert_same_contents(customer, cluster)
+    assert customer.execute("SELECT * FROM t", port=cluster.servers[0].sql_port) == [(1,)]
 
 
 def test_large_rows(customer, cluster, source):

@@ -37,6 +37,23 @@ bool may_contain(const std::set<std::string>& identifiers, const std::string& na
   return is_ascii(name) ? identifiers.contains(name) : !std::ranges::all_of(identifiers, is_ascii);
 }
 
+bool is_name(const Token& token) {
+  return token.type >= TokenType::kWord && token.type <= TokenType::kQuotedIdentifier;
+}
+
+// A statement about a database is logged with that database as its default.
+std::set<std::string> collect_qualifiers(const StatementEvent& statement,
+                                         const std::vector<Token>& tokens) {
+  std::set<std::string> qualifiers{std::string(statement.default_database)};
+  sql::Arena arena;
+  for (std::size_t index = 0; index + 1 < tokens.size(); ++index) {
+    if (is_name(tokens[index]) && tokens[index + 1].matches(".")) {
+      qualifiers.emplace(sql::decode_token(tokens[index], statement.dialect, arena));
+    }
+  }
+  return qualifiers;
+}
+
 // The effect if the statement concerns the account.
 Kind classify_tokens(const std::vector<Token>& tokens) {
   const Token& verb = tokens[0];
@@ -92,6 +109,10 @@ bool StatementEffect::may_change(const ObjectName& table) const {
          (kind == Kind::kNamedTables && may_contain(identifiers, table.name));
 }
 
+std::set<std::string> list_qualifiers(const StatementEvent& statement) {
+  return collect_qualifiers(statement, read_tokens(statement));
+}
+
 StatementEffect classify_statement(const StatementEvent& statement,
                                    std::span<const std::string> databases) {
   const std::vector<Token> tokens = read_tokens(statement);
@@ -110,8 +131,6 @@ StatementEffect classify_statement(const StatementEvent& statement,
   if (effect.kind < Kind::kObjects) {
     return effect;
   }
-  // A statement about a database is logged with that database as its default.
-  std::set<std::string> qualifiers{std::string(statement.default_database)};
   bool is_after_target = false;
   for (std::size_t index = 0; index + 1 < tokens.size(); ++index) {
     const Token& token = tokens[index];
@@ -119,17 +138,18 @@ StatementEffect classify_statement(const StatementEvent& statement,
     is_after_target |= tokens[0].matches("CREATE") && matches_any(token, {"(", "LIKE"});
     if (token.type == TokenType::kInvalid) {
       effect.kind = Kind::kAnyTable;
-    } else if (token.type >= TokenType::kWord && token.type <= TokenType::kQuotedIdentifier) {
-      const std::string_view name = sql::decode_token(token, statement.dialect, arena);
-      if (tokens[index + 1].matches(".")) {
-        qualifiers.emplace(name);
-      } else if (!is_after_target) {
-        effect.identifiers.emplace(name);
-      }
+    } else if (is_name(token) && !tokens[index + 1].matches(".") && !is_after_target) {
+      effect.identifiers.emplace(sql::decode_token(token, statement.dialect, arena));
     }
   }
+  std::set<std::string> qualifiers = collect_qualifiers(statement, tokens);
   const auto is_named = [&](const std::string& name) { return may_contain(qualifiers, name); };
-  return std::ranges::any_of(databases, is_named) ? effect : StatementEffect();
+  if (std::ranges::any_of(databases, is_named)) {
+    return effect;
+  }
+  const bool is_write = effect.kind == Kind::kAnyTable && !tokens[0].matches("DROP");
+  return {.verb = effect.verb,
+          .other_databases = is_write ? std::move(qualifiers) : std::set<std::string>()};
 }
 
 }  // namespace tenantdb::importer

@@ -29,9 +29,14 @@ struct StatementEffect {
   std::string xa_id;
   std::optional<std::string> savepoint_name;  // In lower case. Absent for a complete ROLLBACK.
   std::set<std::string> identifiers;
+  // Set for a write of kind kNone that names only other databases, whose objects it can invoke.
+  std::set<std::string> other_databases;
 
   bool may_change(const ObjectName& table) const;
 };
+
+// Returns the default database, and each name that precedes a period.
+std::set<std::string> list_qualifiers(const StatementEvent& statement);
 
 StatementEffect classify_statement(const StatementEvent& statement,
                                    std::span<const std::string> databases);
