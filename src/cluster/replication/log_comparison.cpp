@@ -55,8 +55,15 @@ AttachAction choose_candidate_action(const LogComparison& comparison) {
 }  // namespace
 
 AttachAction choose_attach_action(const LogComparison& comparison) {
-  return comparison.is_standby ? choose_standby_action(comparison)
-                               : choose_candidate_action(comparison);
+  if (!comparison.is_standby) {
+    return choose_candidate_action(comparison);
+  }
+  const AttachAction action = choose_standby_action(comparison);
+  const bool is_conclusive =
+      comparison.is_owner_current || comparison.replica.is_current || !comparison.has_other_standby;
+  return !is_conclusive && (action == AttachAction::kContinue || action == AttachAction::kSupersede)
+             ? AttachAction::kDefer
+             : action;
 }
 
 // Of two diverged logs, the later epoch was written by an owner that held all that the earlier one

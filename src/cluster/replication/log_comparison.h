@@ -26,6 +26,7 @@ struct ReplicaLog {
 struct LogComparison {
   ReplicaLog replica;
   bool is_standby = false;
+  bool has_other_standby = false;
   bool is_owner_current = false;
   bool is_owner_incomplete = false;  // See AccountRecord.
   Sequence owner_committed{};
@@ -44,6 +45,9 @@ enum class AttachAction : std::uint8_t {
   kRejectCopy,  // The copy cannot be continued.
   kSupersede,   // As kRejectCopy, and the restarted owner holds every committed record.
   kYield,       // The standby holds commits that the restarted owner lacks, and takes over.
+  // The restarted owner has all that this restarted standby has, but another standby may have more.
+  // A feed would make this one count as current.
+  kDefer,
 };
 
 AttachAction choose_attach_action(const LogComparison& comparison);

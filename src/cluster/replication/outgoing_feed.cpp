@@ -424,6 +424,7 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::AttachReply& attach_repl
   TDB_ASSIGN(LogComparison comparison, compare_logs(account_, attach_reply));
   comparison.is_standby =
       get_role(parameters_.record, parameters_.replica.server) == CopyRole::kStandby;
+  comparison.has_other_standby = parameters_.record.standbys.size() > 1;
   comparison.is_owner_current = parameters_.is_owner_current;
   comparison.is_owner_incomplete = parameters_.record.is_owner_incomplete;
   comparison.has_snapshot = parameters_.progress->transfer.has_value();
@@ -432,6 +433,9 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::AttachReply& attach_repl
   {
     const std::lock_guard status_guard(lock_);
     status_.action = action;
+  }
+  if (action == AttachAction::kDefer) {
+    return Error{ErrorCode::kAborted, "it has restarted too, so the other standby must answer"};
   }
   if (action == AttachAction::kRejectCopy || action == AttachAction::kSupersede ||
       action == AttachAction::kYield) {

@@ -109,6 +109,7 @@ void ReplicaTracker::poll_feed() {
   const FeedStatus previous = std::exchange(status_, feed_->get_status());
   const std::uint64_t copied_bytes = parameters_.progress->copied_bytes;
   supports_member_lists_ = status_.supports_member_lists.value_or(supports_member_lists_);
+  was_deferred_ |= status_.action == AttachAction::kDefer;
   witness_bytes_ = std::max(witness_bytes_, status_.witness_bytes);
   const bool is_following = status_.phase == FeedPhase::kFollowing;
   if (is_following || previous.phase == FeedPhase::kFollowing) {
@@ -277,6 +278,7 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .feed = status_,
           .following_feed = feed != nullptr ? std::optional(feed->get_id()) : std::nullopt,
           .has_followed = has_followed_,
+          .was_deferred = was_deferred_,
           .is_disk_degraded = context_.replication.disks.is_peer_degraded(get_location().server),
           // A slow standby delays no client of an idle account.
           .is_excluded = !describe_exclusion().empty() && !actor_.defer_until_use(),

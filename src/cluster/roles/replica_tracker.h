@@ -67,6 +67,7 @@ class ReplicaTracker {
   std::optional<Error> corruption_;
   int copy_failure_count_ = 0;
   bool has_followed_ = false;
+  bool was_deferred_ = false;
   bool supports_member_lists_ = false;
   bool is_destination_ = false;
   TimePoint retry_time_;

@@ -69,7 +69,8 @@ void RoleMachine::handle_serving_result(const Result<void>& result) {
   }
 }
 
-// A restarted owner learns from any standby's log whether it holds every committed record.
+// A restarted owner learns whether it holds every committed record from a standby that has kept
+// running, or else from all of them: any that has restarted may have come from an old image too.
 bool RoleMachine::compare_with_standbys() {
   if (const ReplicaView* longer = find_standby(
           [](const ReplicaView& standby) { return standby.feed.action == AttachAction::kYield; })) {
@@ -78,10 +79,16 @@ bool RoleMachine::compare_with_standbys() {
     require_confirmation(CopyHealth::kOutdated);
     return false;
   }
-  if (find_standby([](const ReplicaView& standby) {
-        return standby.feed.action == AttachAction::kContinue ||
-               standby.feed.action == AttachAction::kSupersede;
-      }) == nullptr) {
+  const bool are_all_compared =
+      !record_.standbys.empty() &&
+      std::ranges::all_of(record_.standbys, [this](const CopyLocation& standby) {
+        const ReplicaView* replica = find_replica(standby.server);
+        return replica != nullptr && replica->was_deferred;
+      });
+  if (!are_all_compared && find_standby([](const ReplicaView& standby) {
+                             return standby.feed.action == AttachAction::kContinue ||
+                                    standby.feed.action == AttachAction::kSupersede;
+                           }) == nullptr) {
     return true;
   }
   // Committed records that it has caught up on count only once they are durable. The standbys'

@@ -138,7 +138,8 @@ TEST(FormerMemberTest, LogThatARecoveryHasLeftOutIsSetAside) {
       cluster.root.sleep_for(3s);
       recover_shop(cluster, survivor);
       witness.start();
-      ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
+      // The next standby's first server may be the lost one, which takes `rebuild_delay`.
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }, 90s));
       cluster.root.sleep_for(20s);
       EXPECT_EQ(cluster.count_stored_copies(witness.get_name()), recovers_owner ? 1 : 2);
       witness.call("discard", [&](Server& server) {

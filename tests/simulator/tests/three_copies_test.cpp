@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "cluster/ownership.h"
 #include "simulator/tests/scripted_cluster.h"
 
@@ -37,6 +39,40 @@ TEST(ThreeCopiesTest, SurviveTheLossOfAnyTwoMachines) {
       writer.stop();
       EXPECT_LT(writer.get_longest_stall(), 1s);
       EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
+TEST(ThreeCopiesTest, TwoRestartedCopiesWaitForTheThird) {
+  for (const bool has_old_images : {false, true}) {
+    ScriptedCluster::run(make_scripted_scenario(3, 3), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.insert_key("shop", "before the images").value();
+      const AccountId id = cluster.get_record("shop").id;
+      cluster.cut_off_directory();  // No watermark reveals the images.
+      std::array images = {cluster.machines[0].get_disk().take_image(),
+                           cluster.machines[1].get_disk().take_image()};
+      cluster.insert_key_locally("s0", id, "after the images").value();
+      for (Machine& machine : cluster.machines) {
+        machine.cut_power(std::nullopt);
+      }
+      cluster.root.sleep_for(6s);  // Until the directory's delayed requests are lost.
+      cluster.fabric.unblock_all_links();
+      for (std::size_t index = 0; index < images.size(); ++index) {
+        if (has_old_images) {
+          cluster.machines[index].replace_disk(std::move(images[index]));
+        }
+        cluster.machines[index].start();
+      }
+      cluster.root.sleep_for(3s);
+      // The standby must not count as current for having answered the restarted owner.
+      cluster.machines[0].kill(2s);
+      cluster.root.sleep_for(5s);
+      EXPECT_EQ(cluster.get_record("shop").standbys.size(), 2);
+      cluster.machines[2].start();
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.insert_key("shop", "last").ok(); }));
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"before the images", "after the images"}), 0);
+      EXPECT_TRUE(wait_until_converged(cluster));
     });
   }
 }
