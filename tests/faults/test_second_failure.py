@@ -4,6 +4,7 @@ import itertools
 import shutil
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pymysql
@@ -123,6 +124,25 @@ def test_owner_without_a_second_server(make_cluster, allows_commits_alone):
     wait_until(lambda: get_placement(cluster)["standby"])
     account.execute("INSERT INTO shop.orders VALUES (2)")
     assert not get_placement(cluster)["commits_alone"]
+
+
+def test_restarted_owner_that_refuses_commits_acknowledges_no_waiting_commit(make_cluster):
+    cluster = make_cluster(
+        server_count=2, gateway_count=1, settings={"replication.allow_commits_alone": False}
+    )
+    account = create_shop(cluster)
+    owner, standby = cluster.get_server("s0"), cluster.get_server("s1")
+    with account.connect("shop", server="g0") as connection, ThreadPoolExecutor(1) as executor:
+        connection.cursor().execute("INSERT INTO orders VALUES (1)")
+        standby.pause()
+        insert = executor.submit(connection.cursor().execute, "INSERT INTO orders VALUES (2)")
+        wait_until(lambda: not get_placement(cluster)["standby"])
+        standby.kill()
+        owner.kill()
+        owner.start()
+        # If the statement arrived after the standby's removal, it was refused instead.
+        assert isinstance(insert.exception(), pymysql.MySQLError)
+    assert account.execute("SELECT id FROM shop.orders WHERE id = 1") == [(1,)]
 
 
 def test_new_owner_that_refuses_commits_fails_statements_with_internal_commits(make_cluster):

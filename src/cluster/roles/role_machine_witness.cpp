@@ -114,6 +114,10 @@ bool RoleMachine::add_witness(AccountRecord& next, const std::string& failed_ser
     ownership_->has_found_no_witness = !witness;
     ownership_->witness_time =
         witness ? TimePoint::min() : input_.now + options_.placement_interval;
+    // The owner may begin to serve before the write has its result, and must then refuse commits.
+    if (!witness) {
+      update_quorum();
+    }
   }
   if (witness || !next.commits_alone) {
     // Until it serves, a copy does not know which of its last records an owner has committed.
@@ -193,7 +197,7 @@ void RoleMachine::replace_witness() {
   }
   if (next == record_) {
     wake_time_ = input_.now;  // This advance() has set no timer for the next search.
-    return update_quorum();
+    return;
   }
   std::string message =
       fmt::format("the account has no standby: account={}{}", next.name, describe_protection(next));

@@ -21,15 +21,6 @@ constexpr std::size_t kWalShareBytes = std::size_t{128} << 10;
 constexpr std::uint64_t kStagingAmplification = 2;
 constexpr std::uint64_t kMaxIngestionFlushBytes = std::uint64_t{1} << 20;
 
-// Applies to internal commits too: one that cannot complete blocks every later locking statement.
-Result<void> check_redundancy(const AccountLog& log) {
-  if (log.get_redundancy().refuses_commits) {
-    return Error{ErrorCode::kResourceExhausted,
-                 "no second server can hold the commit: replication.allow_commits_alone=false"};
-  }
-  return {};
-}
-
 }  // namespace
 
 struct Sequencer::QueuedCommit {
@@ -131,6 +122,15 @@ bool Sequencer::requires_staging(std::uint64_t byte_count) const {
          (byte_count >= changelog::kPartBytes || !policy_.has_write_rate_limit());
 }
 
+// Applies to internal commits too: one that cannot complete blocks every later locking statement.
+Result<void> Sequencer::check_redundancy() const {
+  if (log_.get_redundancy().refuses_commits) {
+    return Error{ErrorCode::kResourceExhausted,
+                 "no second server can hold the commit: replication.allow_commits_alone=false"};
+  }
+  return {};
+}
+
 Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
                                      std::uint64_t max_commits_per_second) {
   if (max_commits_per_second == 0) {
@@ -176,7 +176,7 @@ Result<std::unique_ptr<StagedChanges>> Sequencer::stage_changes(const CommitRequ
 }
 
 Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {
-  TDB_TRY(check_redundancy(log_));
+  TDB_TRY(check_redundancy());
   if (request.staged != nullptr) {
     return sequence_staged(request, static_cast<FragmentWriter&>(*request.staged));
   }
@@ -251,7 +251,7 @@ Result<Sequence> Sequencer::sequence_staged(const CommitRequest& request, Fragme
 }
 
 Result<void> Sequencer::admit_fragment(std::size_t byte_count) {
-  TDB_TRY(check_redundancy(log_));
+  TDB_TRY(check_redundancy());
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
   // At twice this size, the sync would hold up the account's other commits.
   if (storage_->get_logs().get_fragments().get_unsynced_bytes() >=

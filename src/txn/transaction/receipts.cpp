@@ -157,6 +157,8 @@ Result<SessionHistory> ReceiptIndex::find_session_history(SessionId session_id,
   }
   if (const auto outcome = contents_.last_outcomes.find(session_id);
       outcome != contents_.last_outcomes.end() && outcome->second.sequence > after) {
+    // A new owner commits its whole log, whose end may be on no other disk.
+    TDB_TRY(pipeline_.check_redundancy());
     history.last_outcome = outcome->second.bytes;
   }
   return history;

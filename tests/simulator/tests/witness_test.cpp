@@ -379,6 +379,28 @@ TEST(WitnessTest, OwnerWithoutAnotherServerRecordsThatOrRefusesCommits) {
   }
 }
 
+TEST(WitnessTest, RestartedOwnerRefusesCommitsFromItsFirstStatementOn) {
+  Scenario scenario = make_scenario(2);
+  scenario.cluster.allows_commits_alone = false;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    const AccountId id = cluster.get_record("shop").id;
+    standby.cut_power(std::nullopt);
+    TaskGroup tasks(cluster.root);
+    tasks.spawn("insert", [&] { std::ignore = cluster.insert_key_locally("s0", id, "waiting"); });
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").standbys.empty(); }));
+    Machine& owner = cluster.get_machine("s0");
+    owner.kill(1ms);
+    ASSERT_TRUE(cluster.wait_until([&] { return owner.is_ready(); }));
+    cluster.directory.set_request_delay(100ms);
+    std::optional<Result<void>> result;
+    tasks.spawn("insert", [&] { result = cluster.insert_key_locally("s0", id, "refused"); });
+    EXPECT_TRUE(cluster.wait_until([&] { return result.has_value(); }, 4s));
+    EXPECT_TRUE(result && result->has_error(ErrorCode::kResourceExhausted));
+    owner.kill(std::nullopt);
+  });
+}
+
 TEST(WitnessTest, ServerThatHasReturnedIsEligibleAtOnce) {
   // After a minute, its registration is out of date too.
   for (const Duration downtime :
