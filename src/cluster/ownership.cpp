@@ -204,11 +204,6 @@ AccountRecord publish_candidate(AccountRecord record, const std::string& server,
   return raise_epoch(std::move(record));
 }
 
-bool can_rejoin(const AccountRecord& record, int default_copy_count) {
-  return get_copy_count(record, default_copy_count) > 1 && !record.standbys.empty() &&
-         !record.move && !record.witness && record.is_stored;
-}
-
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate) {
   record = retire_candidate(std::move(record), candidate.server);
   record.candidates.push_back(std::move(candidate));

@@ -68,10 +68,7 @@ AccountRecord retire_standby(AccountRecord record, const std::string& server);
 AccountRecord publish_candidate(AccountRecord record, const std::string& server,
                                 std::size_t standby_limit = 1,
                                 const std::string& replaced_server = "");
-// Whether a former member that still holds its copy may add that as a candidate. The write then
-// voids no hand-over, and creates no predecessor of a witness.
-bool can_rejoin(const AccountRecord& record, int default_copy_count);
-// By the owner, or as above. Replaces any candidate on the same server.
+// By the owner. Replaces any candidate on the same server.
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate);
 AccountRecord retire_candidate(AccountRecord record, const std::string& server);
 // By the owner, if the operator has decided for one copy: retires all others, which ends any move.

@@ -107,20 +107,6 @@ Result<void> RetiredCopies::delete_copies_if(
   return {};
 }
 
-std::optional<CopyId> RetiredCopies::find_reusable_copy(const AccountRecord& record) const {
-  if (copies_.size() != 1) {
-    return std::nullopt;
-  }
-  const txn::Account& copy = *copies_.front();
-  const auto epoch = member_epochs_.find(copy.get_key().copy);
-  if (epoch == member_epochs_.end() || is_recovered_between(epoch->second, record.epoch) ||
-      is_rebuilt_between(epoch->second, record.epoch) || has_diverged(copy) ||
-      copy.is_awaiting_snapshot() || copy.get_quarantine_reason() || copy.get_tolerated_damage()) {
-    return std::nullopt;
-  }
-  return epoch->first;
-}
-
 bool RetiredCopies::may_have_diverged(txn::Account& copy, const AccountRecord& record) {
   if (!may_have_lost_commits(member_epochs_[copy.get_key().copy], record.epoch)) {
     return false;

@@ -31,9 +31,6 @@ class RetiredCopies {
   bool has_diverged_copy() const;
   Result<void> delete_diverged_copies();
 
-  // The only copy, if it is an intact former member, and no recovery or rebuild lies in between.
-  std::optional<CopyId> find_reusable_copy(const AccountRecord& record) const;
-
   // Deletes the copies that are no longer needed. Returns when to call it again, unless only a
   // newer record can change that.
   TimePoint step(Actor& actor, const AccountRecord& record);

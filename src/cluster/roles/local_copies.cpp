@@ -48,12 +48,6 @@ std::optional<CopyId> LocalCopies::choose_recovery_copy(CopyRole role) const {
   return best ? std::optional(best->get_key().copy) : std::nullopt;
 }
 
-std::optional<CopyId> LocalCopies::find_reusable_copy(const AccountRecord& record) const {
-  return !named_copy_ && context_.check_admission().ok()
-             ? retired_copies_.find_reusable_copy(record)
-             : std::nullopt;
-}
-
 void LocalCopies::add_retired_copy(const std::shared_ptr<txn::Account>& copy) {
   if (std::ranges::count(retired_copies_.list_copies(), copy) == 0) {
     retired_copies_.add_copy(copy);

@@ -29,8 +29,6 @@ class LocalCopies {
   bool supplies_history() const { return retired_copies_.supplies_history(); }
   bool has_diverged_copy() const { return retired_copies_.has_diverged_copy(); }
   Result<void> delete_diverged_copies() { return retired_copies_.delete_diverged_copies(); }
-  // The retired copy that could catch up and be a member again, if this server may hold one.
-  std::optional<CopyId> find_reusable_copy(const AccountRecord& record) const;
   // The copy that an operator's recovery would serve from.
   std::optional<CopyId> choose_recovery_copy(CopyRole role) const;
 

@@ -159,9 +159,6 @@ void RoleExecutor::observe() {
     observation.durable = progress.durable;
     observation.committed = progress.committed;
   }
-  if (machine_.get_state() == RoleState::kRetired) {
-    observation.reusable_copy = copies_.find_reusable_copy(record);
-  }
   // This comes last, so that a feed that fails because of local damage costs no standby.
   observation.health = copies_.get_health();
   machine_.observe(std::move(observation));

@@ -32,7 +32,6 @@ struct Observation {
   Sequence durable{};
   Sequence committed{};
   Sequence acknowledged{};  // By an owner's required copies. Commits through it will complete.
-  std::optional<CopyId> reusable_copy;  // See LocalCopies; only while the copy is retired.
   bool is_disk_hung = false;
   bool is_idle = false;  // See Actor::defer_until_use(); only for an owner without another copy.
   bool has_unconfirmed_disk = false;  // See Registration.

@@ -62,7 +62,6 @@ RoleMachine::RoleMachine(const ClusterOptions& options, std::string server, Acco
       poll_time_(now + options.standby_timeout),
       poll_interval_(options.retry_interval) {
   if (get_role() == CopyRole::kRetired) {
-    may_rejoin_ = restart_health == CopyHealth::kIntact;
     enter_state(kRetired);
   }
 }
@@ -266,7 +265,6 @@ void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool 
     }
   }
   const CopyRole role = get_role();
-  may_rejoin_ &= role == CopyRole::kRetired;
   if (role == CopyRole::kRetired) {
     enter_state(kRetired);
   } else if (role != CopyRole::kOwner && state_ != kConfirming) {
@@ -530,11 +528,6 @@ void RoleMachine::take_over() {
 
 // No feed brings a retired copy newer records.
 void RoleMachine::advance_retired() {
-  may_rejoin_ &= input_.reusable_copy && can_rejoin(record_, options_.copy_count);
-  if (may_rejoin_) {
-    write_record(add_candidate(record_, {server_, *input_.reusable_copy}), RecordChange::kOther,
-                 fmt::format("reusing a retired copy: account={}", record_.name));
-  }
   if (check_timer(poll_time_) && can_send_request()) {
     poll_time_ = input_.now + options_.placement_interval;
     read_record();

@@ -272,8 +272,6 @@ class RoleMachine {
   bool is_dropped_ = false;
   bool is_stopped_ = false;
   bool is_current_ = false;
-  // This process has found its intact copy retired, and has yet to make it a candidate again.
-  bool may_rejoin_ = false;
   CopyHealth unconfirmed_health_;  // In kConfirming.
   bool has_diverged_ = false;      // In kConfirming.
   std::string successor_;  // In kConfirming: the standby whose log is ahead, if one is known.
