@@ -204,7 +204,7 @@ left leads (L) without a reproducer.
 | L | Derived emoji beside `utf8mb3` gives 1267 | Fixed: `definition_contexts.sql`, `derived_emoji.sql`. Unlike in MariaDB, the emoji does not equal a stored `?` |
 | L | `CREATE TABLE … FOREIGN KEY … SELECT` from its parent gives 1452 under `READ COMMITTED` | No bug: MariaDB gives 1452 too when a parent's `DELETE` commits meanwhile |
 | L | Crash in `PlanCache::remove_oldest_variant` | Fixed: `test_plan_cache.py` |
-| L | A backslash converted to `sjis` | [Fixed](bugs/sjis_backslash_has_other_code.md) |
+| L | A backslash converted to `sjis` | [Open](bugs/sjis_backslash_has_other_code.md) |
 | L | Error 1833 for a self-referencing cascade | Fixed in `cascade_into_not_null.sql`: making both columns nullable in one statement is refused, as in MariaDB. `foreign_key_checks=0` changes neither server's answer. |
 | L | Dropping a clustered key that a foreign key needs | Fixed where MariaDB gives error 1025. Where the statement also provides another clustered key, MariaDB succeeds and then refuses valid children with error 1452; error 1553 stays. |
 | L | `rate = 0.1 AND rate IN (0.1, 5)` matches a `FLOAT(7,3)` only in MariaDB | Not reproduced: MariaDB 10.11.19 found no row in 16 forms, with decimal, double and string constants, with and without an index. Three are in `fixed_float_comparisons.sql`. A match would contradict `rate IN (0.1, 5)` alone, which is false there. |

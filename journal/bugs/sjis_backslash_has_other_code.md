@@ -1,15 +1,18 @@
-# A backslash converted to `sjis` had another code than in MariaDB
+# A backslash converted to `sjis` has another code than in MariaDB
 
-- Status: fixed
+- Status: open
 - Kind: wrong answer
 - Reproducer: none; see the test
 - Found by: A comparison of the SQL leads with MariaDB.
-- Symptom: It was stored as `0x5C`, and by MariaDB as `0x815F`. A search for one missed a row that was imported with `0x815F`.
-- Cause: The conversion kept ASCII unchanged.
-- Fix: The conversion yields `0x815F`. No migration can convert existing rows, since a converted `0x5C` must change, one that an
-  `sjis` client sent must stay, and rows do not record which they hold. A build that changed the conversion everywhere missed such rows and
-  duplicated a key. So the tables of earlier releases have a hidden character set, `kLegacySjis`, with the same codes and the former
-  conversion. They keep it through alterations that stay in `sjis`. Between the two, bytes are copied and compared as between two `sjis` columns in MariaDB.
-- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[sjis_backslash]`, `tests/integration/test_legacy_sjis.py`
-- Cost: As in MariaDB, the default escape character of `LIKE` has no effect on a new `sjis` column unless the client uses `sjis`.
-  Release 0.3.0 refuses a new table with such a column.
+- Symptom: It is stored as `0x5C`, and by MariaDB as `0x815F`. `HEX`, `LENGTH` and an `sjis` client see the difference;
+  a Unicode client reads a backslash from both. Its search for one misses a row that was imported with `0x815F`.
+- Cause: The conversion keeps ASCII unchanged.
+- Fix: None. A build with MariaDB's conversion was tried on a table of f901cce: `=` missed the existing row, and its
+  primary key took a second copy. No migration can help, since a converted `0x5C` must become `0x815F`, one that an
+  `sjis` client sent must stay, and rows do not record which they hold. Converting only for new columns was built,
+  and [undone](upgrade_hides_sjis_rows_with_backslash.md). MariaDB's code also disables the default escape
+  character of `LIKE`: there, `CONVERT('a_' USING sjis) LIKE 'a\_'` is false.
+  An independent check reproduced that, and that MariaDB misses and duplicates a key with `0x5C` in the same way. It
+  still kept the bug open, because a search that worked before an import fails after it.
+- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[sjis_backslash_has_other_code]`
+- Cost: None.

@@ -1,4 +1,4 @@
-"""A table of release 0.3.0 keeps the code 0x5C for a backslash that is converted to sjis."""
+"""Searches find the backslashes that an earlier release has stored in an sjis column."""
 
 import uuid
 from pathlib import Path
@@ -25,7 +25,8 @@ def test_existing_rows_are_found(cluster: Cluster, alteration: str) -> None:
         assert get_error_number(connection, r"INSERT INTO paths VALUES ('a\\')") == 1062
         query_rows(connection, "CREATE TABLE files (path VARCHAR(9)) CHARSET sjis")
         query_rows(connection, r"INSERT INTO files SELECT path FROM paths")
-        query_rows(connection, r"INSERT INTO files VALUES ('a\\')")
-        assert query_rows(connection, "SELECT HEX(path) FROM files") == [("615C",), ("61815F",)]
-        assert query_rows(connection, "SELECT COUNT(*) FROM files NATURAL JOIN paths") == [(1,)]
+        query_rows(connection, "CREATE PROCEDURE find_file(name VARCHAR(9) CHARSET sjis) "
+                               "SELECT HEX(path) FROM paths WHERE path = name")
+        for query in (r"SELECT HEX(path) FROM files WHERE path = 'a\\'", r"CALL find_file('a\\')"):
+            assert query_rows(connection, query) == [("615C",)]
     account.verify()

@@ -16,6 +16,11 @@ from harness.sql import Connection
 from harness.tenant import Tenant
 
 SCRIPTS = sorted((Path(__file__).parent / "queries").glob("*.sql"))
+OPEN_BUG_SCRIPTS = [
+    pytest.param(script, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason=f"journal/bugs/{script.stem}.md"))
+    for script in sorted((Path(__file__).parents[1] / "known_bugs").glob("*.sql"))
+]
 
 
 def has_outer_order(statement: str) -> bool:
@@ -58,7 +63,7 @@ def read_statements(script: Path) -> list[str]:
     return [line.removesuffix(";") for line in lines if line and not line.startswith("--")]
 
 
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+@pytest.mark.parametrize("script", SCRIPTS + OPEN_BUG_SCRIPTS, ids=lambda script: script.stem)
 def test_script_matches_mariadb(script: Path, account: Account, mariadb: MariaDb) -> None:
     reference = Tenant.create_in_mariadb(mariadb)
     database, other = reference.database, f"{reference.database}_other"

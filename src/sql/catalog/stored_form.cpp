@@ -16,8 +16,7 @@ constexpr std::uint32_t kDatabaseFormatVersion = 1;
 // Version 1 is a subset, in which every table's engine is InnoDB.
 constexpr std::uint32_t kTableFormatVersion = 2;
 // Versions 3 and 4 have the same fields. 4 marks what an earlier reader would ignore: triggers,
-// spatial types, the current sjis and
-// TableDefinition::requires_current_expressions.
+// spatial types and TableDefinition::requires_current_expressions.
 constexpr std::uint32_t kLatestTableFormatVersion = 4;
 constexpr std::uint32_t kProgramFormatVersion = 1;
 
@@ -58,19 +57,6 @@ OwnedValue decode_value(std::string_view bytes) {
   return OwnedValue(read_value(bytes, arena));
 }
 
-bool has_current_sjis(const ColumnDefinition& column) {
-  return column.type.has_collation() && column.type.get_charset() == Charset::kSjis;
-}
-
-Type decode_column_type(const stored::Column& message) {
-  std::string_view bytes = message.type();
-  Type type = read_type(bytes).with_nullable(message.is_nullable());
-  if (type.has_collation() && !message.has_current_sjis()) {
-    type.collation = &get_legacy_collation(*type.collation);
-  }
-  return type;
-}
-
 void encode_column(const ColumnDefinition& column, stored::Column& message) {
   message.set_name(column.name);
   append_type(*message.mutable_type(), column.type);
@@ -87,12 +73,12 @@ void encode_column(const ColumnDefinition& column, stored::Column& message) {
   message.set_check_expression(column.check_expression);
   message.set_comment(column.comment);
   message.set_is_invisible(column.is_invisible);
-  message.set_has_current_sjis(has_current_sjis(column));
 }
 
 ColumnDefinition decode_column(const stored::Column& message) {
+  std::string_view type = message.type();
   return {.name = message.name(),
-          .type = decode_column_type(message),
+          .type = read_type(type).with_nullable(message.is_nullable()),
           .field_index = message.field_index(),
           .absent_value = decode_value(message.absent_value()),
           .default_kind = decode_enumeration(message.default_kind(), DefaultKind::kExpression),
@@ -189,7 +175,6 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_comment(definition.comment);
   message.set_has_current_expressions(!definition.has_legacy_expressions);
   message.set_requires_current_expressions(definition.requires_current_expressions);
-  message.set_has_current_sjis(definition.collation->charset == Charset::kSjis);
   message.set_has_verified_values(definition.has_generated_column() &&
                                   !definition.has_unverified_values);
   message.set_view_query_text(definition.view.query_text);
@@ -232,8 +217,6 @@ TableDefinition decode_definition(std::string_view bytes) {
   for (const stored::Check& check : message.checks()) {
     definition.checks.push_back({check.name(), check.expression()});
   }
-  if (!message.has_current_sjis())
-    definition.collation = &get_legacy_collation(*definition.collation);
   definition.has_unverified_values =
       definition.has_generated_column() && !message.has_verified_values();
   return definition;
@@ -283,9 +266,7 @@ std::uint32_t select_format_version(const Table& table) {
     return column.type.is_geometry() || column.type.is_address();
   };
   return table.definition->requires_current_expressions || !table.triggers.empty() ||
-
-                 std::ranges::any_of(table.definition->columns, has_later_type) ||
-                 std::ranges::any_of(table.definition->columns, has_current_sjis)
+                 std::ranges::any_of(table.definition->columns, has_later_type)
              ? kLatestTableFormatVersion
              : kTableFormatVersion;
 }

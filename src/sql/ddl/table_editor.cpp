@@ -314,22 +314,7 @@ void TableEditor::apply_column_changes(const ast::TableOptions& options,
       convert_column(context_, column, *definition_.collation);
     }
   }
-  keep_legacy_sjis();
   rename_in_expressions();
-}
-
-void TableEditor::keep_legacy_sjis() {
-  if (original_.collation->charset == Charset::kLegacySjis) {
-    definition_.collation = &get_legacy_collation(*definition_.collation);
-  }
-  for (std::size_t index = 0; index < definition_.columns.size(); ++index) {
-    const std::optional<std::uint32_t> source = draft_.source_columns[index];
-    Type& type = definition_.columns[index].type;
-    if (source && type.has_collation() &&
-        original_.columns[*source].type.get_charset() == Charset::kLegacySjis) {
-      type.collation = &get_legacy_collation(*type.collation);
-    }
-  }
 }
 
 // Columns that are only declared come first. A declared column that the query has too takes the

@@ -56,8 +56,6 @@ class TableEditor {
       std::optional<std::uint32_t> original_index) const;
   void rename_in_expressions();
   void update_expression_rules();
-  // Makes a column or a table that had Charset::kLegacySjis and is still sjis keep it.
-  void keep_legacy_sjis();
   // Returns `text` with the current names of the original columns.
   std::string rename_columns(const std::string& text) const;
   // Whether a name in `text`, an original expression, now means another column or another type.

@@ -160,14 +160,12 @@ ExpressionPtr ExpressionFactory::make_collate(ExpressionPtr operand,
                                               const Collation& collation) const {
   const ExpressionType& source = operand->type();
   if ((source.has_collation() || source.id == TypeId::kNull) &&
-      get_public_charset(source.get_charset()) != collation.charset) {
+      source.get_charset() != collation.charset) {
     throw_error(ErrorNumber::kCollationCharsetMismatch,
                 "COLLATION '{}' is not valid for CHARACTER SET '{}'", collation.name,
                 get_charset_name(source.get_charset()));
   }
-  ExpressionType type = make_string_type_for_length(
-      source.get_charset() == Charset::kLegacySjis ? get_legacy_collation(collation) : collation,
-      source.get_display_length());
+  ExpressionType type = make_string_type_for_length(collation, source.get_display_length());
   type.coercibility = Coercibility::kExplicit;
   type.is_nullable = false;
   return make_function(std::move(type), {std::move(operand)}, convert_argument);

@@ -33,12 +33,8 @@ const CodePage* find_code_page(Charset charset) {
 
 // The index in the lists of the other character sets.
 std::size_t get_list_index(Charset charset) {
-  return static_cast<std::size_t>(charset) - (is_multibyte(charset) ? std::size(kCodePages) : 0) -
-         (charset >= Charset::kLegacySjis ? 1 : 0);
+  return static_cast<std::size_t>(charset) - (is_multibyte(charset) ? std::size(kCodePages) : 0);
 }
-
-// MariaDB reads both this code and 0x5C as a backslash, and converts a backslash to this one.
-constexpr std::string_view kSjisBackslash = "\x81\x5F";
 
 // MySQL's latin1 is Windows-1252, which differs from Unicode in the bytes 0x80 to 0x9F.
 constexpr char32_t kWindows1252[] = {
@@ -87,7 +83,6 @@ std::vector<Charset> list_charsets() {
   std::vector<Charset> charsets(static_cast<std::size_t>(Charset::kUtf8mb4) + 1);
   for (std::size_t index = 0; index < charsets.size(); ++index)
     charsets[index] = static_cast<Charset>(index);
-  std::erase(charsets, Charset::kLegacySjis);
   return charsets;
 }
 
@@ -234,12 +229,10 @@ std::string_view get_prefix(std::string_view text, std::size_t character_count, 
 
 ConvertedText convert_charset(std::string_view text, Charset from, Charset to, Arena& arena) {
   if (to == Charset::kBinary) return {text};
-  if (from == Charset::kBinary || get_public_charset(from) == get_public_charset(to)) from = to;
+  if (from == Charset::kBinary) from = to;
   const bool shares_encoding = from == to || (is_utf8(from) && is_utf8(to));
   const std::size_t unchanged_length =
-      shares_encoding
-          ? get_valid_length(text, std::min(from, to))
-          : get_ascii_length(to == Charset::kSjis ? text.substr(0, text.find('\\')) : text);
+      shares_encoding ? get_valid_length(text, std::min(from, to)) : get_ascii_length(text);
   if (unchanged_length == text.size()) return {text};
 
   std::string output(text.substr(0, unchanged_length));
@@ -249,8 +242,6 @@ ConvertedText convert_charset(std::string_view text, Charset from, Charset to, A
                                                   : decode_character(text.substr(offset), from);
     if (character.is_valid && from == to) {
       output += text.substr(offset, character.length);
-    } else if (character.code_point == '\\' && to == Charset::kSjis) {
-      output += kSjisBackslash;
     } else if (!character.is_valid || !append_character(output, character.code_point, to)) {
       output += '?';
       error_offset = error_offset.value_or(offset);

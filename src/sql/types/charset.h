@@ -34,9 +34,6 @@ enum class Charset : std::uint8_t {
   kBig5,
   kGbk,
   kSjis,
-  // The sjis of tables from releases before 0.4.0, whose rows hold a converted backslash as 0x5C.
-  // No statement can name it.
-  kLegacySjis,
   kUtf8mb3,
   kUtf8mb4
 };
@@ -47,10 +44,6 @@ std::optional<Charset> find_charset(std::string_view name);
 std::string_view get_charset_name(Charset charset);
 std::string_view get_charset_description(Charset charset);
 
-// The character set that clients see, which has the same characters and codes.
-inline Charset get_public_charset(Charset charset) {
-  return charset == Charset::kLegacySjis ? Charset::kSjis : charset;
-}
 inline bool is_utf8(Charset charset) {
   return charset >= Charset::kUtf8mb3;
 }

@@ -55,8 +55,6 @@ const Collation& get_collation(std::string_view name);
 std::string qualify_collation_name(std::string_view name, Charset charset);
 // The collations of the FixedBinaryTypes, which no statement can name.
 std::span<const Collation> list_fixed_binary_collations();
-// Returns the counterpart in Charset::kLegacySjis of a collation of sjis, and any other unchanged.
-const Collation& get_legacy_collation(const Collation& collation);
 const Collation& get_default_collation(Charset charset);
 // The collation named <charset>_bin, or binary.
 const Collation& get_bin_collation(Charset charset);

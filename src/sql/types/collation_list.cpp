@@ -55,11 +55,6 @@ constexpr Collation kCollations[] = {
 #include "sql/types/uca_collations.inc"
 };
 
-constexpr Collation kLegacySjisCollations[] = {
-    {13, "sjis_japanese_ci", Charset::kLegacySjis, true, true, &kSjisDefault},
-    {88, "sjis_bin", Charset::kLegacySjis, false, true, nullptr},
-};
-
 constexpr Collation kFixedBinaryCollations[] = {
     {0x7FFF, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, &kUuidType},
     {0x7FFE, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, &kInet6Type},
@@ -177,14 +172,7 @@ std::span<const Collation> list_fixed_binary_collations() {
   return kFixedBinaryCollations;
 }
 
-const Collation& get_legacy_collation(const Collation& collation) {
-  return collation.charset == Charset::kSjis
-             ? *std::ranges::find(kLegacySjisCollations, collation.id, &Collation::id)
-             : collation;
-}
-
 const Collation& get_default_collation(Charset charset) {
-  if (charset == Charset::kLegacySjis) return kLegacySjisCollations[0];
   return *std::ranges::find(kCollations, charset, &Collation::charset);
 }
 

@@ -45,13 +45,13 @@ std::optional<UnifiedCollation> unify_pair(const UnifiedCollation& left,
   const Charset charset = left.collation->charset;
   const UnifiedCollation& stronger = right.coercibility < left.coercibility ? right : left;
   const bool is_tie = left.coercibility == right.coercibility;
-  if (get_public_charset(charset) != get_public_charset(right.collation->charset)) {
+  if (charset != right.collation->charset) {
     if (charset == Charset::kBinary) return is_tie ? left : stronger;
     if (right.collation->charset == Charset::kBinary) return is_tie ? right : stronger;
     if (absorbs_charset(left, right)) return left;
     return absorbs_charset(right, left) ? std::optional(right) : std::nullopt;
   }
-  if (!is_tie || left.collation->id == right.collation->id) return stronger;
+  if (!is_tie || left.collation == right.collation) return stronger;
   const bool is_left_bin = left.collation->weights == nullptr;
   const bool is_right_bin = right.collation->weights == nullptr;
   if (left.coercibility == Coercibility::kExplicit || (is_left_bin && is_right_bin)) {
