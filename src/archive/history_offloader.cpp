@@ -230,8 +230,14 @@ Result<SequenceRange> HistoryOffloader::find_shared_range(txn::Account& account,
   query.set_after_sequence(to_number(found.range.after));
   query.set_head_sequence(to_number(found.head.sequence));
   query.set_head_hash(found.head.hash);
-  TDB_TRY(rpc_.call(peer_address, net::Lane::kBulk, kRangeQueryMethod, query.SerializeAsString(),
-                    deadline));
+  TDB_ASSIGN(const std::string reply_bytes,
+             rpc_.call(peer_address, net::Lane::kBulk, kRangeQueryMethod, query.SerializeAsString(),
+                       deadline));
+  if (stored::RangeReply reply;
+      !reply.ParseFromString(reply_bytes) || !reply.supports_segment_suffixes()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the destination runs an earlier release: address={}", peer_address);
+  }
   TDB_PROBE("archive.history_omitted");
   return found.range;
 }
@@ -262,7 +268,9 @@ Result<std::string> HistoryOffloader::serve_range_query(std::string_view request
   TaskGroup(runtime_).spawn(
       "archive-query", [&] { result = check_range(); }, Placement::kBulkLoop);
   TDB_TRY(result);
-  return std::string();
+  stored::RangeReply reply;
+  reply.set_supports_segment_suffixes(true);
+  return reply.SerializeAsString();
 }
 
 void HistoryOffloader::trim_copies() {

@@ -1,4 +1,4 @@
-"""The documented rolling upgrade under load. $OLD_TENANTDB is the program of fa871b1."""
+"""The documented rolling upgrade under load. $OLD_TENANTDB is the program of c7f2cd31 (0.4.0)."""
 
 import os
 import time
@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from faults.admin import wait_until_healthy
+from harness.archive import wait_until_archived
 from harness.background import run_in_background
 from harness.polling import wait_until
 from harness.shop import create_shop, kill_owner, open_session
@@ -14,6 +15,7 @@ from harness.sql import get_error_number, query_rows
 from histories.checker import check_replies, check_rows
 from histories.clients import create_clients, create_schema, wait_for_progress
 from histories.record import GATEWAY, Record
+from integration.test_archived_history import MIN_OMITTED_AGE_SECONDS
 from integration.test_session_histories import read_rows
 
 pytestmark = pytest.mark.skipif("OLD_TENANTDB" not in os.environ, reason="OLD_TENANTDB is not set")
@@ -77,7 +79,7 @@ def test_transactions_survive_a_failover_between_versions(
     assert query_rows(reader, "SELECT amount FROM stock") == amounts
 
 
-def test_old_owner_refuses_tables_that_it_would_evaluate_differently(make_cluster, monkeypatch):
+def test_old_owner_writes_the_tables_of_an_upgraded_server(make_cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
         cluster = make_cluster(server_count=2)
@@ -96,12 +98,11 @@ def test_old_owner_refuses_tables_that_it_would_evaluate_differently(make_cluste
     for table, element in elements.items():
         account.execute(f"CREATE TABLE shop.{table} (id INT, {element})")
 
-    for server, expected in [(old_server, [1030] * 3 + [None] * 2), (new_server, [None] * 5)]:
+    for server in [old_server, new_server]:
         wait_until_healthy(cluster.directory)
         cluster.run("move", account.name, "--to", server.name)
-        with account.connect("shop") as connection:
-            assert [get_error_number(connection, f"INSERT INTO {table} (id) VALUES (1)")
-                    for table in elements] == expected
+        account.execute(*(f"INSERT INTO shop.{table} (id) VALUES (1)" for table in elements))
+    assert account.verify()["match"]
 
 
 def test_upgraded_table_applies_keys_in_index_order(make_cluster, monkeypatch):
@@ -125,7 +126,7 @@ def test_upgraded_table_applies_keys_in_index_order(make_cluster, monkeypatch):
     assert account.execute("SELECT * FROM shop.tokens") == []
 
 
-def test_old_server_is_neither_a_witness_nor_one_of_two_standbys(make_cluster, monkeypatch):
+def test_old_server_is_a_witness_and_one_of_two_standbys(make_cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
         cluster = make_cluster()
@@ -134,16 +135,31 @@ def test_old_server_is_neither_a_witness_nor_one_of_two_standbys(make_cluster, m
     for server in cluster.servers[:2]:
         server.restart()
     account = cluster.create_account(server="s0")
+    wait_until(lambda: account.get_status()["copies"] == ["s0", "s1"])
     cluster.run("drain", "s2", "--cancel")
-    cluster.run("account", "placement", account.name, "--copies", 3)
-    time.sleep(3)  # The owner looks for a server every 2 s.
-    assert account.get_status()["copies"] == ["s0", "s1"]
 
     cluster.servers[1].kill()
+    wait_until(lambda: account.get_status()["witness"] == "s2")
     account.execute("CREATE DATABASE shop")
-    assert account.get_status()["witness"] is None
-    wait_until(lambda: account.get_status()["copies"] == ["s0", "s2"])
     cluster.servers[1].start()
-    cluster.servers[2].restart()
+    cluster.run("account", "placement", account.name, "--copies", 3)
     wait_until(lambda: len(account.get_status()["copies"]) == 3)
+    assert account.verify()["match"]
+
+
+def test_account_with_archived_history_moves_to_an_old_server(make_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
+        cluster = make_cluster(server_count=2, copies=1, settings={
+            "archive.upload_interval": "100ms", "archive.segment_size": "64KiB"})
+        cluster.create_account("earlier")  # Initializes the directory.
+    cluster.servers[0].restart()
+    account = cluster.create_account(server="s0")
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.notes (body LONGTEXT)",
+                    *["INSERT INTO shop.notes VALUES (REPEAT('x', 100000))"] * 30)
+    wait_until_archived(cluster)
+    time.sleep(MIN_OMITTED_AGE_SECONDS)
+    account.execute(*["INSERT INTO shop.notes VALUES ('recent')"] * 2)
+    account.move_to("s1")
+    assert account.execute("SELECT COUNT(*) FROM shop.notes") == [(32,)]
     assert account.verify()["match"]
