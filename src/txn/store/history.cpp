@@ -151,6 +151,9 @@ class HistoryStream final : public CommitStream {
         reader_(history, after, end == StreamEnd::kApplied) {}
 
   Result<std::size_t> read_records(std::string& output, std::size_t max_bytes) override {
+    if (end_ == StreamEnd::kApplied) {
+      pin_.advance(get_sequence());
+    }
     const std::size_t old_size = output.size();
     const Result<void> result = copy_records(output, max_bytes);
     // Checked last, so that records from before and after a discard are never returned together.
@@ -164,7 +167,10 @@ class HistoryStream final : public CommitStream {
       TDB_TRY(end_ == StreamEnd::kSequenced ? treat_unavailable_as_removed(result) : result);
       return std::size_t{0};
     }
-    pin_.advance(get_sequence());
+    // Applied commits stay pinned until the next call, since the caller reads their fragment files.
+    if (end_ == StreamEnd::kSequenced) {
+      pin_.advance(get_sequence());
+    }
     return output.size() - old_size;
   }
 

@@ -93,6 +93,21 @@ TEST_F(StagingTest, ASnapshotOmitsTheFragmentsOfACommitBeforeASegmentsSuffix) {
   EXPECT_EQ(read_rows(destination, kLedger), read_rows(owner_, kLedger));
 }
 
+TEST_F(StagingTest, AStreamPinsTheFragmentsOfItsLatestRecords) {
+  commit_large(owner_).value();
+  const SequenceRange archived{Sequence{0}, owner_.get_progress().applied};
+  const auto stream = owner_.open_stream(Sequence{0}, StreamEnd::kApplied).value();
+  std::string records;
+  stream->read_records(records, 16 << 20).value();
+  ASSERT_EQ(stream->get_sequence(), archived.through);
+  owner_.trim_history(archived).value();
+  EXPECT_EQ(server_.find_files(".fragments").size(), 1);
+
+  EXPECT_EQ(stream->read_records(records, 1).value(), 0);
+  owner_.trim_history(archived).value();
+  EXPECT_THAT(server_.find_files(".fragments"), IsEmpty());
+}
+
 TEST_F(StagingTest, IsOneCommitOnTheOwnerAndOnAReplica) {
   commit_row(owner_, "before").value();
   commit_large(owner_).value();
