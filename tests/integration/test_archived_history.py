@@ -285,6 +285,22 @@ def test_erasure_reaches_the_packs_of_every_owner(make_source, make_cluster, dir
     assert read_ids(target, "other") == [0, 1]
 
 
+def test_erasure_reaches_a_standby_that_restarts(make_source):
+    cluster = make_source(3, **{"replication.rebuild_delay": "3s"})
+    account = create_shop(cluster, "acme", "s0")
+    secret = secrets.token_hex()
+    account.execute(f"INSERT INTO shop.t VALUES (9, '{secret}')", "DELETE FROM shop.t")
+    standby = cluster.get_server(wait_until(lambda: account.get_status()["standby"]))
+    standby.kill()
+    wait_until(lambda: account.get_status()["witness"])
+
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    standby.start()
+    wait_until_archived(cluster)
+    account.move_to(standby.name)
+    assert secret not in str(account.read_change_log("shop"))
+
+
 def test_purge_during_an_outage_is_completed_after_a_crash(make_source, directory):
     cluster = make_source(1)
     write_history(create_shop(cluster, "acme"))

@@ -1,3 +1,7 @@
+#include <fmt/ranges.h>
+
+#include <set>
+
 #include "cli/commands/commands.h"
 #include "cli/log_printer.h"
 
@@ -7,6 +11,8 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 // How long all copies may stay unreadable and, without --follow, unreachable.
 constexpr Duration kRetryTimeout = 10s;
+// How long an erasure waits for a lost standby to return or to be replaced.
+constexpr Duration kStandbyTimeout = 30s;
 
 struct LogOptions {
   std::string path;
@@ -130,6 +136,52 @@ Result<void> run_show(Context& context, const LogOptions& options) {
   return {};
 }
 
+// Candidates and witnesses hold history that they cannot discard, and can become or feed an owner.
+std::set<std::string> list_interim_servers(const cluster::AccountRecord& record) {
+  std::set<std::string> servers;
+  for (const cluster::CopyLocation& candidate : record.candidates) {
+    servers.insert(candidate.server);
+  }
+  if (record.predecessor) {
+    servers.insert(record.predecessor->location.server);
+  }
+  if (record.witness) {
+    servers.insert(record.witness->location.server);
+  }
+  return servers;
+}
+
+// Returns once the account has only an owner and standbys, or after kStandbyTimeout.
+Result<void> wait_for_standbys(const ClusterClient& cluster, const std::string& account) {
+  Runtime& runtime = cluster.get_runtime();
+  for (const TimePoint deadline = runtime.now() + kStandbyTimeout;;) {
+    TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account));
+    if (list_interim_servers(record).empty() || runtime.now() > deadline) {
+      return {};
+    }
+    runtime.sleep_for(kRetryInterval);
+  }
+}
+
+// Fails if the account's current record names a copy other than `erased_copies`.
+Result<void> check_erasure(const ClusterClient& cluster, const std::string& account,
+                           const std::vector<cluster::CopyLocation>& erased_copies) {
+  TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account));
+  std::set<std::string> servers = list_interim_servers(record);
+  for (const cluster::CopyLocation& member : cluster::list_full_members(record)) {
+    if (std::ranges::count(erased_copies, member) == 0) {
+      servers.insert(member.server);
+    }
+  }
+  if (!servers.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the erasure is incomplete, because servers={} may keep change logs of "
+                      "account={}; repeat the command once `status --check` passes",
+                      fmt::join(servers, ","), account);
+  }
+  return {};
+}
+
 Result<void> run_discard(Context& context, const DiscardOptions& options) {
   if (!options.accepts_loss) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -138,15 +190,19 @@ Result<void> run_discard(Context& context, const DiscardOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   if (options.erases_archive) {
     TDB_TRY(cluster->call_owner(options.account, {"archive/erase"}));
+    TDB_TRY(wait_for_standbys(*cluster, options.account));
   }
   TDB_ASSIGN(OwnerResponse response, cluster->call_owner(options.account, {"log/discard"}));
+  std::vector<cluster::CopyLocation> erased_copies{response.record.owner};
   for (const cluster::CopyLocation& standby : response.record.standbys) {
     const Result<json::object> result =
         cluster->call_server(standby.server, {"log/discard",
                                               {{"account", options.account},
                                                {"is_standby", true},
                                                {"is_erasure", options.erases_archive}}});
-    if (!result) {
+    if (result) {
+      erased_copies.push_back(standby);
+    } else {
       print_diagnostic("The standby keeps its change logs: " + result.error().message);
     }
   }
@@ -155,6 +211,7 @@ Result<void> run_discard(Context& context, const DiscardOptions& options) {
       options.account, response.record.owner.server,
       format_cell(response.body.at("retained_bytes"), CellFormat::kByteCount));
   if (options.erases_archive) {
+    TDB_TRY(check_erasure(*cluster, options.account, erased_copies));
     response.body["archive_erasure"] = "pending";
     message += describe_pending_erasure(response.record.id);
   }
