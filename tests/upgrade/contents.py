@@ -16,11 +16,20 @@ QUERIES = [
     "SELECT * FROM ledger.all_types",
     "SELECT COUNT(*), SUM(id), SUM(CRC32(body)) FROM ledger.documents",
 ]
+PROGRAM_QUERIES = [
+    "SELECT routine_name, routine_type, sql_mode, routine_definition"
+    " FROM information_schema.routines ORDER BY 1",
+    "SELECT trigger_name, action_timing, action_statement FROM information_schema.triggers",
+    "SELECT event_name, status, starts, interval_value, event_definition"
+    " FROM information_schema.events ORDER BY 1",
+    "SELECT @@time_zone, @@group_concat_max_len",
+    "SELECT * FROM programs.visits ORDER BY id",
+]
 
 
-def read_tables(account):
+def read_tables(account, queries=QUERIES):
     with account.connect() as connection:
-        return {query: repr(query_rows(connection, query)) for query in QUERIES}
+        return {query: repr(query_rows(connection, query)) for query in queries}
 
 
 def read_history(account):
