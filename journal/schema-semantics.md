@@ -72,8 +72,8 @@ truncates a value, drops a row or breaks a key.
 | Keep each former result for old tables | Rejected. It stores further wrong values, and adds a branch to each corrected function. |
 | Recompute when a server opens the account | Rejected. A standby of the old release can take over and write former values again. The copy also blocks writers, and its failure would have no one to report to. |
 | `REPAIR TABLE` by each customer | It was the only remedy, but an operator does not have their passwords. |
-| Recompute a table when a statement first uses it, once no server of an earlier release is registered | Chosen. Tables lack the flag `has_verified_values` until then, so an idle account costs nothing. `TableMigrator` runs `REPAIR TABLE` in the background, which sets the flag in the same commit as the new rows. A statement without locks waits for it, until 2 s after its start; an unbounded wait would stop a site for the scan of a large table that is probably intact. A failure is logged, and repeated after an hour. |
-| `account repair`, after the last server is upgraded | Kept for operators who prefer to choose the time. It runs `REPAIR TABLE` in an internal session on each table with a generated column, and copies only those with a stale value. Each copy commits atomically, so a move or failover only makes the command start again. |
+| Recompute a table when a statement first uses it, once no server of an earlier release is registered | Built, and [removed](bugs/table_migration_overwrites_correct_stored_values.md). It rewrote values unasked, and its wait for readers blocked the table. |
+| `account repair`, after the last server is upgraded | Chosen. It runs `REPAIR TABLE` in an internal session on each table with a generated column, and copies only those with a stale value. Each copy commits atomically, so a move or failover only makes the command start again. |
 
 `has_legacy_rules` stays. Removing it needs every table of 0.2.0 to be recomputed first, and that fails where a new value
 is a duplicate, breaks a foreign key or violates a check. Such a table must still open, and without the flag its rows

@@ -1,4 +1,4 @@
-"""Migration and `account repair` of rows that 0.3.0 stored under since corrected expressions."""
+"""`account repair`, on rows that release 0.3.0 stored under since corrected expressions."""
 
 import json
 import uuid
@@ -55,23 +55,41 @@ def test_stale_values_are_recomputed_unless_they_conflict(account: Account) -> N
         0, {"laps": "intact", "rates": "intact", "tiers": "repaired", "totals": "intact"})
 
 
-def wait_for_rows(account: Account, query: str, expected: list[tuple[object, ...]]) -> None:
-    wait_until(lambda: account.execute(query) == expected, f"{query} returns {expected}")
+def test_reads_change_no_stored_value(account: Account) -> None:
+    commits = account.read_change_log("shop")
+    for _ in range(2):
+        assert account.execute("SELECT is_listed FROM shop.rates") == [(1,)]
+        assert account.execute("CHECK TABLE shop.rates")[-1][3] == "Corrupt"
+    assert account.read_change_log("shop") == commits
 
 
-def test_first_use_recomputes_stale_values(account: Account) -> None:
-    wait_for_rows(account, "SELECT id FROM shop.laps WHERE duration = '00:16:40.299999'", [(1,)])
-    with account.connect("shop") as connection:
-        query_rows(connection, "BEGIN")
-        query_rows(connection, "SELECT * FROM notes")
-        query_rows(connection, "SELECT * FROM rates")
-        query_rows(connection, "COMMIT")
-    wait_for_rows(account, "SELECT is_listed FROM shop.rates", [(0,)])
-    # No migration can give both rows the same unique value.
-    assert [row[3] for row in account.execute("CHECK TABLE shop.tiers")] == [
-        "Generated column 'is_listed' is stale in 1 row(s), first at primary key '1';"
-        " run REPAIR TABLE", "Corrupt"]
-    assert account.execute("SELECT is_listed FROM shop.tiers ORDER BY id") == [(1,), (0,)]
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/upgrade_changes_results_of_stored_expressions.md")
+def test_values_are_current_without_a_repair(account: Account) -> None:
+    assert account.execute("SELECT is_listed FROM shop.rates") == [(0,)]
+
+
+@pytest.mark.parametrize("setting, source, generated, value", [
+    ("timestamp = 1600000000", "TIME", "DATETIME AS (source)", "10:00"),
+    ("timestamp = 1600000000", "INT", "INT AS (YEAR(SEC_TO_TIME(source)))", "5"),
+    ("timestamp = 1600000000", "TIME", "BOOL AS (source < TIMESTAMP'2021-01-01 00:00:00')", "1"),
+    ("sql_mode = TRADITIONAL", "TEXT", "BOOL AS (DATE(source) IS NULL)", "1980-00-00"),
+    ("sql_mode = NO_ZERO_DATE", "TEXT", "DATE AS (DATE(source))", "0000-00-00"),
+    ("sql_mode = ALLOW_INVALID_DATES", "TEXT", "INT AS (DAY(source))", "2020-02-31"),
+    ("sql_mode = NO_UNSIGNED_SUBTRACTION", "INT UNSIGNED", "INT AS (source - 5)", "1"),
+    ("sql_mode = ''", "TEXT", "TINYINT AS (source)", "1000"),
+])
+def test_repair_keeps_values_of_another_day_or_mode(
+        account: Account, setting: str, source: str, generated: str, value: str) -> None:
+    account.execute(
+        f"CREATE TABLE results (source {source}, result {generated} STORED)", f"SET {setting}",
+        f"INSERT IGNORE INTO results (source) VALUES ('{value}')", database="shop")
+    query = "SELECT CONCAT(result) FROM shop.results"
+    expected = account.execute(query)
+    assert repair_account(account)[1]["results"] == "intact"
+    for sql_mode in ["DEFAULT", "''", "TRADITIONAL"]:
+        assert account.execute(f"SET sql_mode = {sql_mode}", "REPAIR TABLE shop.results",
+                               query) == expected
 
 
 def test_repair_follows_a_move(account: Account) -> None:
@@ -79,7 +97,6 @@ def test_repair_follows_a_move(account: Account) -> None:
     account.move_to("s0")
     with account.connect("shop") as reader:
         query_rows(reader, "BEGIN")
-        query_rows(reader, "SELECT * FROM notes")  # With a lock, it waits for no migration.
         query_rows(reader, "SELECT * FROM laps")
         repair = account.cluster.spawn("account", "repair", account.name)
         wait_until(lambda: is_copy_waiting(account), "the repair waits for the reader")
@@ -88,7 +105,7 @@ def test_repair_follows_a_move(account: Account) -> None:
     assert account.execute("SELECT MICROSECOND(duration) FROM shop.laps") == [(299999,)]
 
 
-def test_migration_keeps_values_of_the_writers_session(cluster: Cluster) -> None:
+def test_repair_keeps_values_of_the_writers_session(cluster: Cluster) -> None:
     account = Account(cluster, f"session_{uuid.uuid4().hex[:8]}", "pw")
     cluster.run("restore", account.name, "--snapshot", SESSION_SNAPSHOT)
     assert repair_account(account) == (0, {"laps": "repaired"})

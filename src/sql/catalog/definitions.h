@@ -155,9 +155,6 @@ struct TableDefinition {
   bool has_legacy_expressions = false;
   // An expression may have another result in release 0.3.0, which must not open the table.
   bool requires_current_expressions = false;
-  // An earlier release has stored the generated columns, and they have not been compared with
-  // their expressions since; see mysql/owner/table_migrator.h.
-  bool has_unverified_values = false;
 
   // Whether stored rows may still hold the values of dropped columns.
   bool has_dropped_fields() const { return field_count > columns.size(); }

@@ -175,8 +175,6 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_comment(definition.comment);
   message.set_has_current_expressions(!definition.has_legacy_expressions);
   message.set_requires_current_expressions(definition.requires_current_expressions);
-  message.set_has_verified_values(definition.has_generated_column() &&
-                                  !definition.has_unverified_values);
   message.set_view_query_text(definition.view.query_text);
   message.set_view_has_qualified_columns(definition.view.has_qualified_columns);
   message.set_view_is_materialized(definition.view.is_materialized);
@@ -217,8 +215,6 @@ TableDefinition decode_definition(std::string_view bytes) {
   for (const stored::Check& check : message.checks()) {
     definition.checks.push_back({check.name(), check.expression()});
   }
-  definition.has_unverified_values =
-      definition.has_generated_column() && !message.has_verified_values();
   return definition;
 }
 

@@ -57,7 +57,6 @@ class TableAlteration {
   std::uint64_t run() {
     edit_definition(claim_new_name());
     const bool copies_rows = is_repair_ || requires_copy();
-    draft_.definition.has_unverified_values &= !is_repair_;
     if (copies_rows) {
       draft_.definition.reset_fields();
     } else {
@@ -565,23 +564,6 @@ void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
     alteration.repair_table();
   }
   commit_alteration(change, statement, name);
-}
-
-void mark_values_verified(SessionContext& context, const ast::MaintainTable& statement,
-                          const QualifiedName& name) {
-  SchemaChange change(context, statement);
-  const TablePtr old_table = change.get_target(name, kSelectPrivilege | kInsertPrivilege);
-  if (!old_table->definition->has_unverified_values) return change.commit();
-  TableDefinition definition = *old_table->definition;
-  definition.has_unverified_values = false;
-  definition.requires_current_expressions = has_corrected_expressions(definition);
-  Table table = *old_table;
-  table.definition = intern_definition(definition);
-  ++table.version;
-  change.exclude_readers(*old_table);
-  change.erase_table(*old_table);
-  change.put_table(table);
-  change.commit();
 }
 
 void rename_tables(SessionContext& context, const ast::RenameTable& statement) {

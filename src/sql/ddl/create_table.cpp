@@ -95,7 +95,6 @@ class TableCreation {
     TableDefinition definition = *source->definition;
     definition.name = name_.name;
     definition.foreign_keys.clear();
-    definition.has_unverified_values = false;
     sort_indexes(definition);
     return definition;
   }

@@ -75,8 +75,6 @@ class Maintenance {
                              !has_initial_write_positions(*table->definition)));
     if (optimizes || (repairs && std::ranges::any_of(defects, &TableDefect::is_repairable))) {
       rebuild_table(context_, statement_, name);
-    } else if (repairs && is_base_table && table->definition->has_unverified_values) {
-      mark_values_verified(context_, statement_, name);
     }
     bool is_corrupt = false;
     for (const TableDefect& defect : defects) {
@@ -154,14 +152,6 @@ void describe_maintenance(SessionContext& context, const ast::MaintainTable& sta
 
 ExecutionResult maintain_tables(SessionContext& context, const ast::MaintainTable& statement,
                                 ResultSink& sink) {
-  if (statement.operation == Operation::kCheck) {
-    for (const ast::TableName& name : statement.names) {
-      const QualifiedName qualified = context.resolve_table(name);
-      const Table* table = context.get_catalog().find_table(qualified.database, qualified.name);
-      if (table != nullptr && table->definition->has_unverified_values)
-        context.get_statement_host().migrate_table(*table);
-    }
-  }
   if (statement.operation != Operation::kChecksum) {
     context.get_transactions().isolate_statement();
   }

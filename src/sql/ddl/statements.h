@@ -28,9 +28,6 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
 // resets the write order of the indexes.
 void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
                    const QualifiedName& name);
-// Clears TableDefinition::has_unverified_values, and changes no row.
-void mark_values_verified(SessionContext& context, const ast::MaintainTable& statement,
-                          const QualifiedName& name);
 void rename_tables(SessionContext& context, const ast::RenameTable& statement);
 
 // drop_table.cpp

@@ -98,8 +98,6 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
         reference.scope);
     const Table* table = resolver.find_table(database, reference.name, reference.scope);
     if (table == nullptr || table->definition != reference.definition) return false;
-    if (table->definition->has_unverified_values && !table->is_temporary()) [[unlikely]]
-      context.host.migrate_table(*table);
     tables.push_back(table);
   }
   return std::ranges::all_of(plan.functions, [&](const FunctionReference& function) {

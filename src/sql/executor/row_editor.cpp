@@ -223,20 +223,38 @@ void RowEditor::compute_generated_columns() {
                                                         : generated);
 }
 
+Value RowEditor::try_generated_column(const GeneratedColumn& generated) {
+  const Value stored_value = row_[generated.column];
+  try {
+    compute_generated_column(generated);
+  } catch (const SqlError& error) {
+    if (!is_value_error(error)) throw;
+  }
+  return std::exchange(row_[generated.column], stored_value);
+}
+
+bool RowEditor::is_result_of_any_mode(std::uint32_t column) {
+  constexpr std::uint64_t kFlags = SqlMode::kStrictTransTables | SqlMode::kNoZeroInDate |
+                                   SqlMode::kNoZeroDate | SqlMode::kAllowInvalidDates;
+  // Enumerates the subsets of kFlags.
+  for (std::uint64_t flags = kFlags;; flags = (flags - 1) & kFlags) {
+    const ScopedValue mode(execution_.sql_mode, SqlMode{flags});
+    const Value result = try_generated_column({.column = column, .ignores_warnings = true});
+    if (are_identical(result, row_[column])) return true;
+    if (flags == 0) return false;
+  }
+}
+
 void RowEditor::recompute_generated_columns() {
   const ScopedValue strictness(execution_.are_warnings_errors, true);
   for (const GeneratedColumn& generated : target_.generated_columns) {
+    bool has_used_current_date = false;
+    const ScopedValue date_use(execution_.has_used_current_date, &has_used_current_date);
+    const Value result = try_generated_column(generated);
     Value& value = row_[generated.column];
-    const bool was_null = value.is_null();
-    try {
-      compute_generated_column(generated);
-    } catch (const SqlError& error) {
-      if (!is_value_error(error)) throw;
-    }
-    // The writer's NO_ZERO_DATE or NO_ZERO_IN_DATE has rightly made such a date NULL.
-    if (was_null && value.kind() == ValueKind::kDatetime &&
-        unpack_datetime(value.as_integer()).has_zero_in_date()) {
-      value = {};
+    if (!are_identical(result, value) && !has_used_current_date &&
+        !is_result_of_any_mode(generated.column)) {
+      value = result;
     }
   }
 }

@@ -79,8 +79,8 @@ class RowEditor {
   void apply_assignments(std::span<const ColumnAssignment> assignments);
 
   void compute_generated_columns();
-  // For a stored row. A column keeps its value if strict mode would reject the new one, since no
-  // value that fits is then right.
+  // For a stored row. A column keeps its value if that depends on the date of the write, if some
+  // sql_mode yields it, or if strict mode would reject the new one.
   void recompute_generated_columns();
   // Recomputes the columns that read the auto-increment column, after its value is generated.
   void propagate_generated_id();
@@ -138,6 +138,9 @@ class RowEditor {
   bool is_violated(const CheckRule& check);
   void report_violation(const CheckRule& check);
   void compute_generated_column(const GeneratedColumn& generated);
+  // Returns the expression's result, or the row's value if that is invalid. Leaves the row as is.
+  Value try_generated_column(const GeneratedColumn& generated);
+  bool is_result_of_any_mode(std::uint32_t column);
   Value replace_null(const ColumnDefinition& column);
   Value get_missing_value(const ColumnDefinition& column) const;
   void report_missing_default(const ColumnDefinition& column);

@@ -63,9 +63,6 @@ class StatementHost {
   virtual void check_table_access(std::string_view database, std::string_view name,
                                   std::string_view alias, std::uint8_t access,
                                   const ViewScope& scope) = 0;
-  // Has the generated columns of a table with TableDefinition::has_unverified_values brought up to
-  // date. It may wait for that, and the table may have been replaced afterwards.
-  virtual void migrate_table(const Table& /*table*/) {}
   // Calls `consume` with each row. The filters are hints, which the executor applies again.
   virtual void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                                   absl::FunctionRef<void(std::span<const Value>)> consume) = 0;

@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::uint8_t kWriteAccess = kAccessInsert | kAccessUpdate | kAccessDelete;
 
-constexpr Duration kInterruptCheckInterval = 10ms;
-
 static_assert(+kAccessSelect == +kSelectPrivilege && +kAccessInsert == +kInsertPrivilege &&
               +kAccessUpdate == +kUpdatePrivilege && +kAccessDelete == +kDeletePrivilege);
 
@@ -144,18 +142,6 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
   if (!context_.get_settings().table_locks.empty() && !is_information_schema(database) &&
       !context_.get_transactions().is_nested()) [[unlikely]] {
     check_table_lock(database, name, alias, access);
-  }
-}
-
-void SessionStatementHost::migrate_table(const Table& table) {
-  const auto migration =
-      context_.get_host().start_migration(table.database_name, table.definition->name);
-  // The migration would wait for the session's own locks.
-  if (!migration || context_.get_transactions().may_hold_locks()) return;
-  while (
-      context_.get_runtime().now() < migration->wait_deadline &&
-      !migration->is_finished.wait_until(context_.get_runtime().now() + kInterruptCheckInterval)) {
-    context_.get_timer().check_interrupt();
   }
 }
 

@@ -24,7 +24,6 @@ class SessionStatementHost final : public StatementHost {
   const Table* find_session_table(std::string_view database, std::string_view name) override;
   void check_table_access(std::string_view database, std::string_view name, std::string_view alias,
                           std::uint8_t access, const ViewScope& scope) override;
-  void migrate_table(const Table& table) override;
   void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                           absl::FunctionRef<void(std::span<const Value>)> consume) override;
   LocalFile get_local_file() const override;

@@ -49,7 +49,6 @@ class TransactionControl {
   txn::TransactionManager& get_manager() const { return *manager_; }
   bool is_in_transaction() const { return is_open_; }
   bool has_writes() const { return main_.transaction && main_.transaction->has_writes(); }
-  bool may_hold_locks() const { return main_.transaction != nullptr || has_session_transaction(); }
   // Whether the current statement is part of a longer transaction, or will start one.
   bool is_multi_statement() const {
     return is_open_ || (!variables_.is_autocommit && !statement_.commits_at_end);

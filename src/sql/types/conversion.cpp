@@ -231,6 +231,7 @@ std::optional<ParsedTemporal> read_temporal_or_warn(Value value, const Expressio
 
 std::int64_t get_packed_datetime(const ParsedTemporal& temporal, const ConversionContext& context) {
   if (temporal.id != TypeId::kTime) return pack_datetime(temporal.time);
+  if (context.has_used_current_date != nullptr) *context.has_used_current_date = true;
   const std::int64_t today =
       truncate_to_date(context.time_zone->to_local(from_unix_microseconds(context.start_time)));
   return from_unix_microseconds(to_unix_microseconds(today) + pack_time(temporal.time));

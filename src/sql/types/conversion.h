@@ -24,6 +24,7 @@ struct ConversionContext {
   std::int64_t start_time = 0;  // Of the statement, in microseconds since 1970.
   // Overrides `are_warnings_errors`. Conditions keep the error numbers of strict mode.
   bool is_strictness_suspended = false;
+  bool* has_used_current_date = nullptr;  // If not null, set when a time becomes a datetime.
 
   // Records a warning, or throws it when `are_warnings_errors`.
   void warn(ErrorNumber number, std::string message) const;
