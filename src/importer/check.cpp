@@ -3,6 +3,7 @@
 #include "importer/destination/trial.h"
 #include "importer/source/server_check.h"
 #include "importer/source/session_defaults.h"
+#include "sql/access/reserved_names.h"
 
 namespace tenantdb::importer {
 namespace {
@@ -30,7 +31,12 @@ Result<AccountCheck> check_account(Connection& source, const GrantTables& grants
   for (int attempt = 1;; ++attempt) {
     Result<SourceAccount> account = read_account(source, grants, scope, options.max_locked_bytes);
     if (account) {
-      TDB_TRY(trial.try_definitions(scope.name, *account));
+      if (sql::is_reserved_login_name(scope.name)) {
+        account->findings.add_blocker("the account name {} is reserved; choose another",
+                                      scope.name);
+      } else {
+        TDB_TRY(trial.try_definitions(scope.name, *account));
+      }
       return AccountCheck{scope, account->logins.names, account->schema.tables.size(),
                           account->estimate_bytes(), account->findings};
     }

@@ -145,6 +145,11 @@ def test_default_that_the_greeting_cannot_announce_is_a_blocker(customer, cluste
     assert cluster.run("account", "show", customer.name, check=False).returncode == 1
 
 
+def test_reserved_account_name_is_a_blocker(customer, cluster):
+    customer.name = "root"
+    assert "account name root is reserved" in read_import_result(customer.start_import(cluster), 1)
+
+
 def test_missing_and_system_databases_are_refused(customer, cluster):
     customer.databases += ["absent", "mysql"]
     assert read_import_result(customer.start_import(cluster), 1).count("no customer database") == 2
@@ -226,6 +231,16 @@ def test_literals_that_show_create_table_damages(customer, cluster):
     customer.run_import(cluster)
     assert customer.execute("INSERT t (tags) VALUES ('b,🍮')", "SELECT * FROM t",
                             port=cluster.servers[0].sql_port) == expected * 2
+
+
+def test_float_defaults_keep_all_digits(customer, cluster):
+    statements = ["INSERT t VALUES ()", "SELECT a + 0e0, b + 0e0, c + 0e0, d + 0e0, e + 0e0 FROM t"]
+    expected = customer.execute(
+        "CREATE TABLE t (a FLOAT NOT NULL DEFAULT 1.2345678, b FLOAT DEFAULT -16777215, "
+        "c FLOAT(7,3) DEFAULT -1234.567, d FLOAT DEFAULT (b - 2) CHECK (d < 5), "
+        "e FLOAT DEFAULT 1.2345678e-20 COMMENT 'exponent')", *statements)
+    customer.run_import(cluster)
+    assert customer.execute(*statements, port=cluster.servers[0].sql_port) == expected * 2
 
 
 @pytest.mark.parametrize("zone, arguments", [

@@ -21,11 +21,14 @@ std::string format_member_query(const Table& table, const Column& column, std::u
 }
 
 // DEFAULT() needs a row, which the outer join supplies also for an empty table.
+// A number's sign is a token of its own, and remains.
 std::string format_default_query(const Table& table, const Column& column) {
+  const std::string value = fmt::format("DEFAULT(typed.{})", column.quoted_name);
   return fmt::format(
-      "SELECT DEFAULT(typed.{1}) FROM (SELECT 1) one LEFT JOIN (SELECT {1} FROM {0} LIMIT 0) typed "
-      "ON TRUE",
-      table.quoted_name, column.quoted_name);
+      "SELECT {} FROM (SELECT 1) one LEFT JOIN (SELECT {} FROM {} LIMIT 0) typed ON TRUE",
+      column.format == ValueFormat::kFloating ? fmt::format("ABS(CAST({} AS DOUBLE))", value)
+                                              : value,
+      column.quoted_name, table.quoted_name);
 }
 
 // Each column has one line of the definition.
@@ -40,14 +43,19 @@ std::vector<SuspectLiteral> find_suspect_literals(const Table& table, const Colu
   lexer.read_token();
   const sql::Token type = lexer.read_token();
   bool is_in_members = type.matches("ENUM") || type.matches("SET");
+  bool is_default = false;
   std::uint64_t number = 1;
   std::vector<SuspectLiteral> literals;
   for (sql::Token previous = type, token = lexer.read_token();
        token.type > sql::TokenType::kInvalid; previous = std::exchange(token, lexer.read_token())) {
     is_in_members &= !token.matches(")");
     number += !token.matches(",") ? 0 : type.matches("SET") ? number : 1;
-    if (token.type == sql::TokenType::kString && token.text.find('?') != std::string_view::npos &&
-        (is_in_members || previous.matches("DEFAULT"))) {
+    is_default = previous.matches("DEFAULT") || (is_default && previous.matches("-"));
+    const bool may_be_inexact = type.matches("FLOAT")
+                                    ? token.is_plain_literal()
+                                    : token.type == sql::TokenType::kString &&
+                                          token.text.find('?') != std::string_view::npos;
+    if (may_be_inexact && (is_in_members || is_default)) {
       literals.push_back({static_cast<std::size_t>(token.text.data() - definition.data()),
                           token.text.size(),
                           is_in_members ? format_member_query(table, column, number)
@@ -63,15 +71,17 @@ std::vector<SuspectLiteral> find_suspect_literals(const Table& table, const Colu
 Result<void> restore_literals(Connection& source, Table& table) {
   for (const Column& column : table.columns) {
     const bool is_binary = column.charset == "binary";
-    if (!is_binary && column.charset != "utf8mb4") {
+    const bool is_floating = column.format == ValueFormat::kFloating;
+    if (!is_binary && !is_floating && column.charset != "utf8mb4") {
       continue;
     }
     const std::vector<SuspectLiteral> literals = find_suspect_literals(table, column);
     for (auto literal = literals.rbegin(); literal != literals.rend(); ++literal) {
       TDB_ASSIGN(const Row value, source.query_row(literal->query));
-      table.definition.replace(
-          literal->offset, literal->size,
-          is_binary ? "0x" + absl::BytesToHexString(value[0]) : sql::quote_string(value[0]));
+      table.definition.replace(literal->offset, literal->size,
+                               is_floating ? value[0]
+                               : is_binary ? "0x" + absl::BytesToHexString(value[0])
+                                           : sql::quote_string(value[0]));
     }
   }
   return {};
