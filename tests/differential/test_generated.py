@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import replace
+from typing import Optional
 
 import pytest
 
@@ -25,9 +26,14 @@ def test_seed_with_prepared_statements(oracle: Endpoint, subject: Endpoint, seed
     assert [str(difference) for difference in report.differences] == []
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_seed_with_audit_triggers(oracle: Endpoint, subject: Endpoint, seed: int) -> None:
-    report = run_seed(oracle, subject, seed, is_audited=True)
+@pytest.mark.parametrize("seed, name", [
+    (0, None), (1, None), (2, None), (3, None), (4, None),
+    (0, "cascades"), (0, "joined writes"), (0, "time zones"), (0, "views"),
+])
+def test_seed_with_audit_triggers(
+    oracle: Endpoint, subject: Endpoint, seed: int, name: Optional[str]
+) -> None:
+    report = run_seed(oracle, subject, seed, scenario_name=name, is_audited=True)
     assert [str(difference) for difference in report.differences] == []
 
 

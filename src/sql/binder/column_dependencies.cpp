@@ -184,7 +184,9 @@ std::vector<GeneratedColumn> plan_generated_columns(const TableDefinition& defin
   for (const IndexDefinition& index : definition.indexes) {
     for (const KeyPart& part : index.parts) enforced.insert(part.column_index);
   }
+  const std::set<std::uint32_t> recomputed = list_recomputed_columns(definition);
   for (auto entry = result.rbegin(); entry != result.rend(); ++entry) {
+    entry->is_recomputed = recomputed.contains(entry->column);
     entry->ignores_warnings =
         !definition.columns[entry->column].is_declared_stored && !enforced.contains(entry->column);
     if (!entry->ignores_warnings)
@@ -216,6 +218,25 @@ std::set<std::uint32_t> list_session_dependent_columns(const TableDefinition& de
     }
   }
   if (!columns.empty()) add_dependent_columns(definition, columns);
+  return columns;
+}
+
+// A TIME that is converted to a date takes the current day. An indexed column keeps its stored
+// value, so that its index stays usable.
+std::set<std::uint32_t> list_recomputed_columns(const TableDefinition& definition) {
+  std::set<std::uint32_t> columns;
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    if (definition.columns[index].type.id == TypeId::kTime) columns.insert(index);
+  }
+  if (!columns.empty()) add_dependent_columns(definition, columns);
+  for (const IndexDefinition& index : definition.indexes) {
+    for (const KeyPart& part : index.parts) columns.erase(part.column_index);
+  }
+  columns.merge(list_session_dependent_columns(definition));
+  std::erase_if(columns, [&](std::uint32_t index) {
+    const ColumnDefinition& column = definition.columns[index];
+    return !column.is_generated() || column.is_declared_stored || column.is_index_expression();
+  });
   return columns;
 }
 

@@ -39,6 +39,8 @@ std::vector<GeneratedColumn> plan_generated_columns(const TableDefinition& defin
 std::set<std::uint32_t> list_volatile_columns(const TableDefinition& definition);
 // Returns the volatile columns, and those whose values depend on the time zone.
 std::set<std::uint32_t> list_session_dependent_columns(const TableDefinition& definition);
+// Returns the VIRTUAL columns whose readers compute the value instead of using the stored one.
+std::set<std::uint32_t> list_recomputed_columns(const TableDefinition& definition);
 
 // Whether a check depends on the time zone, or reads a session-dependent column.
 bool is_session_dependent(const std::string& text, const TableDefinition& definition);

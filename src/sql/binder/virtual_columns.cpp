@@ -38,21 +38,6 @@ Value convert_to_column(const Arguments& arguments) {
                                 arguments.node.type(), {}, context);
 }
 
-// A TIME that is converted to a date takes the current day. An indexed column keeps its stored
-// value, so that its index stays usable.
-std::set<std::uint32_t> list_recomputed_columns(const TableDefinition& definition) {
-  std::set<std::uint32_t> columns;
-  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
-    if (definition.columns[index].type.id == TypeId::kTime) columns.insert(index);
-  }
-  if (!columns.empty()) add_dependent_columns(definition, columns);
-  for (const IndexDefinition& index : definition.indexes) {
-    for (const KeyPart& part : index.parts) columns.erase(part.column_index);
-  }
-  columns.merge(list_session_dependent_columns(definition));
-  return columns;
-}
-
 bool is_illegal_mix(const SqlError& error) {
   return error.number() >= ErrorNumber::kIllegalMixOfTwoCollations &&
          error.number() <= ErrorNumber::kIllegalMixOfCollations;
@@ -110,10 +95,6 @@ void TableExpressionBinder::recompute_virtual_columns(NamedTable& table, const S
                                                       bool is_nullable) {
   for (const std::uint32_t index : list_recomputed_columns(*source.definition)) {
     const ColumnDefinition& definition = source.definition->columns[index];
-    if (!definition.is_generated() || definition.is_declared_stored ||
-        definition.is_index_expression()) {
-      continue;
-    }
     ExpressionList arguments = {std::make_shared<UnassignedRowNode>(bind_table_expression(
         definition.generated_expression, *source.definition, make_relation(table)))};
     // The key of a row that an outer join has added is NULL, which makes the function NULL.

@@ -58,8 +58,25 @@ RowEditor::RowEditor(const WriteTarget& target, Execution& execution, Purpose pu
     triggers_ = std::make_unique<TableTriggers>(table_, execution_);
 }
 
+void RowEditor::refresh_virtual_columns() {
+  for (const GeneratedColumn& generated : target_.generated_columns) {
+    if (generated.is_recomputed)
+      compute_generated_column({.column = generated.column, .ignores_warnings = true});
+  }
+}
+
 TriggerRows RowEditor::run_triggers(TriggerTiming timing, TriggerEvent event,
                                     std::span<const Value> old_row) {
+  // OLD has the values that a query of this session would read.
+  if (!old_row.empty() && has_triggers(timing, event) &&
+      std::ranges::any_of(target_.generated_columns, &GeneratedColumn::is_recomputed)) {
+    const std::span<Value> values = execution_.arena->create_array<Value>(row_.size());
+    std::ranges::copy(row_, values.begin());
+    std::ranges::copy(old_row, row_.begin());
+    refresh_virtual_columns();
+    std::ranges::swap_ranges(row_, values);
+    old_row = values;
+  }
   TriggerRows rows{old_row, event == TriggerEvent::kDelete ? std::span<Value>() : row_};
   const ScopedValue accepts_cascades(execution_.accepts_cascades,
                                      is_only_row_use_ && timing == TriggerTiming::kAfter);
@@ -379,6 +396,7 @@ RowEditor::InsertOutcome RowEditor::insert_row(
 RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
                                                std::span<const ColumnAssignment> assignments) {
   const UpdateOutcome outcome = write_updated_row(old_row, assignments);
+  if (triggers_ && outcome == UpdateOutcome::kUnchanged) refresh_virtual_columns();
   // As in MariaDB, UPDATE IGNORE also runs them for a row that a key has rejected.
   if (outcome == UpdateOutcome::kRejected
           ? std::holds_alternative<ModifyPlan>(execution_.plan().body)

@@ -122,6 +122,7 @@ class RowEditor {
     if (triggers_) [[unlikely]]
       run_triggers(TriggerTiming::kAfter, event, old_row);
   }
+  void refresh_virtual_columns();
   void preview_generated_columns();
   // Returns the columns that they have assigned. Requires: has_triggers().
   TriggerRows run_before_triggers(TriggerEvent event, std::span<const Value> old_row,

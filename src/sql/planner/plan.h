@@ -81,6 +81,7 @@ struct GeneratedColumn {
   // cannot reject a row.
   bool ignores_warnings = false;
   bool reads_auto_increment = false;
+  bool is_recomputed = false;  // See list_recomputed_columns().
 };
 
 // A table that a statement writes. Its expressions read the new row, which starts at `first_slot`.
