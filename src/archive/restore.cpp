@@ -264,6 +264,34 @@ Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& 
   }
 }
 
+Result<void> visit_later_records(Repository& repository, const Chain& chain, Sequence after,
+                                 DatabaseId database, changelog::RecordVisitor visitor) {
+  const auto visit_link = [&](const Chain::Link& link) -> Result<void> {
+    if (!link.extent.is_packed()) {
+      TDB_ASSIGN(const FirstPositions positions, read_first_positions(repository, link.extent));
+      if (!positions.contains(database)) {
+        return {};
+      }
+    }
+    const auto reader =
+        open_chain_reader(repository, chain, std::max(after, link.extent.after.sequence));
+    for (bool is_last = false; !is_last;) {
+      TDB_ASSIGN(const std::optional<changelog::Record> record, reader->read_next());
+      const changelog::RecordHeader& header = record.value().header;
+      TDB_TRY(header.database == database ? visitor(*record) : Result<void>());
+      is_last = header.sequence == link.through && header.is_last_part();
+    }
+    return {};
+  };
+  for (const Chain::Link& link : chain.links) {
+    if (const Result<void> result = link.through > after ? visit_link(link) : Result<void>();
+        !is_object_lost(result)) {
+      TDB_TRY(result);
+    }
+  }
+  return {};
+}
+
 Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,
                                        txn::Store& store, txn::Account& copy,
                                        const CancellationCheck& check_cancelled) {

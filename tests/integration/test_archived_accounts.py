@@ -3,6 +3,7 @@
 import shutil
 from datetime import datetime, timezone
 
+import pymysql
 import pytest
 
 from harness import Account, CommandError, wait_until
@@ -108,3 +109,36 @@ def test_idle_account_is_restored_to_a_time_before_its_only_snapshot(make_cluste
     target = make_cluster(server_count=1)
     assert restore_all(target, get_url(cluster), "--to-time", target_time) == {"acme": "restored"}
     assert read_ids(target, "acme") == [1]
+
+
+@pytest.mark.parametrize("pack_age", ["100ms", "1h"])
+def test_earlier_time_has_the_latest_passwords_and_locks(make_cluster, pack_age):
+    cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": pack_age})
+    account = create_packed_shop(cluster)
+    account.execute(*(f"GRANT SELECT ON shop.* TO {login} IDENTIFIED BY 'test-password'"
+                      for login in ("changed", "locked", "unchanged")))
+    target_time = format_current_time()
+    insert_row(account, 2)
+    account.execute("ALTER USER changed IDENTIFIED BY 'other'", "ALTER USER locked ACCOUNT LOCK")
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    wait_until_archived(cluster)
+    if pack_age == "100ms":
+        wait_until(lambda: not any(cluster.directory.glob("archive/packs/*/*")))
+
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", target_time)
+    assert read_ids(target, "unchanged") == [1]
+    assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
+    for login in ("acme", "changed", "locked"):
+        with pytest.raises(pymysql.OperationalError, match="Access denied"):
+            read_ids(target, login)
+
+
+def test_undrop_and_restore_refuse_a_reserved_name(cluster):
+    account = cluster.create_account()
+    with pytest.raises(CommandError, match="the name is reserved"):
+        cluster.run("restore", "admin", "--from-account", account.name)
+    cluster.run("account", "drop", account.name)
+    with pytest.raises(CommandError, match="the name is reserved"):
+        cluster.run("account", "undrop", account.name, "--as", "root")
+    cluster.run("account", "undrop", account.name)

@@ -68,13 +68,19 @@ Result<json::array> describe_databases(const txn::AccountContents& contents,
   return databases;
 }
 
-OperationResult create_account(const ServerParts& server, Request& request) {
-  const std::string name = get_text(request.get_parameters(), "account");
-  if (sql::is_reserved_login_name(name)) {
+Result<void> check_new_account_name(const std::string& name, std::string_view former_name) {
+  if (sql::is_reserved_login_name(name) &&
+      name != former_name.substr(0, former_name.find(cluster::kDroppedNameSeparator))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the name is reserved, because clients log in with it by default: name={}",
                       name);
   }
+  return {};
+}
+
+OperationResult create_account(const ServerParts& server, Request& request) {
+  const std::string name = get_text(request.get_parameters(), "account");
+  TDB_TRY(check_new_account_name(name));
   const auto password_hash = sql::hash_password(get_text(request.get_parameters(), "password"));
   const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
     TDB_ASSIGN(const auto transactions, account->get_transactions());

@@ -28,6 +28,7 @@ OperationResult drop_account(const ServerParts& server, Request& request) {
 OperationResult undrop_account(const ServerParts& server, Request& request) {
   const AccountId id{get_number(request.get_parameters(), "account_id")};
   const std::string name = get_text(request.get_parameters(), "new_name");
+  TDB_TRY(check_new_account_name(name, get_text(request.get_parameters(), "account")));
   TDB_TRY(server.node.undrop_account(id, name, server.runtime.now() + kOperationTimeout));
   report_new_name(server);
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));

@@ -10,6 +10,9 @@ using OperationResult = Result<json::object>;
 // The timeout of an operation's steps in the directory.
 inline constexpr Duration kOperationTimeout = 10s;
 
+// Refuses a reserved name, unless it is `former_name`, which an earlier release has accepted.
+Result<void> check_new_account_name(const std::string& name, std::string_view former_name = {});
+
 OperationResult create_account(const ServerParts& server, Request& request);
 OperationResult drop_account(const ServerParts& server, Request& request);
 OperationResult undrop_account(const ServerParts& server, Request& request);

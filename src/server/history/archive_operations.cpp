@@ -36,9 +36,13 @@ Result<void> create_archived_account(const ServerParts& server, const Request& r
   const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
     TDB_ASSIGN(const auto transactions, account->get_transactions());
     TDB_ASSIGN(const txn::AccountContents contents, account->get_contents());
+    sql::CredentialChanges later;
+    TDB_TRY(archive::visit_later_records(
+        repository, source.chain, target.sequence, kSystemDatabase,
+        [&](const changelog::Record& record) { return later.add_record(record); }));
     TDB_TRY(sql::begin_successor_account(
         *transactions,
-        {source.id, archive::remove_drop_suffix(name), target.sequence, contents.time}));
+        {source.id, archive::remove_drop_suffix(name), target.sequence, contents.time}, later));
     return target == source.chain.end
                ? Result<void>()
                : sql::skip_past_event_times(*account, server.runtime.get_wall_time());

@@ -67,6 +67,8 @@ class Restore {
       return make_error(ErrorCode::kInvalidArgument,
                         "`restore` needs a command that is as new as server={}", server_.name);
     }
+    TDB_TRY(
+        check_new_account_name(get_text(parameters_, "account"), get_text(parameters_, "source")));
     TDB_TRY(check_directory_initialized(server_));
     if (get_flag(parameters_, "has_source")) {
       TDB_ASSIGN(source_, get_source_copy(server_, get_text(parameters_, "source")));

@@ -1,5 +1,7 @@
 #include "sql/inspect/restored_logins.h"
 
+#include <set>
+
 #include "sql/access/logins.h"
 #include "sql/inspect/restore_origin.h"
 #include "sql/inspect/system_transaction.h"
@@ -14,22 +16,44 @@ constexpr std::string_view kRestoreAnnotation = "RESTORE ACCOUNT";
 // No password is known whose hash is all zeros.
 constexpr PasswordHash kUnusablePassword(std::in_place);
 
+Result<void> decode_logged_logins(const changelog::Record& record, std::vector<Login>& logins) {
+  return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
+    if (mutation.kind != Mutation::Kind::kWrite || mutation.space != txn::kCatalogSpace ||
+        !mutation.key.starts_with(kLoginKeyPrefix)) {
+      return {};
+    }
+    return catch_errors([&] {
+      decode_logins(mutation.key.substr(kLoginKeyPrefix.size()),
+                    mutation.after ? *mutation.after : *mutation.before, logins);
+    });
+  });
+}
+
 Result<void> read_logged_logins(changelog::Reader& system_log, std::vector<Login>& logins) {
   while (true) {
     TDB_ASSIGN(const auto record, system_log.read_next());
     if (!record) {
       return {};
     }
-    TDB_TRY(record->visit_mutations([&](const Mutation& mutation) -> Result<void> {
-      if (mutation.kind != Mutation::Kind::kWrite || mutation.space != txn::kCatalogSpace ||
-          !mutation.key.starts_with(kLoginKeyPrefix)) {
-        return {};
-      }
-      return catch_errors([&] {
-        decode_logins(mutation.key.substr(kLoginKeyPrefix.size()),
-                      mutation.after ? *mutation.after : *mutation.before, logins);
-      });
-    }));
+    TDB_TRY(decode_logged_logins(*record, logins));
+  }
+}
+
+void apply_credential_changes(const CredentialChanges& changes, LoginStore store) {
+  std::map<std::string, std::vector<Login>> logins_by_name;
+  std::set<std::string> changed_names;
+  for (Login& login : store.list_logins()) {
+    const auto entry = changes.by_name_and_host.find({login.name, login.host});
+    if (login.is_main ? changes.main_login.has_value() : entry != changes.by_name_and_host.end()) {
+      login.credentials = login.is_main ? *changes.main_login : entry->second;
+      changed_names.insert(login.name);
+    }
+    logins_by_name[login.name].push_back(login);
+  }
+  for (const auto& [name, logins] : logins_by_name) {
+    if (changed_names.contains(name)) {
+      store.put_logins(name, logins);
+    }
   }
 }
 
@@ -73,6 +97,16 @@ void record_origin(txn::Transaction& transaction, const RestoredCommit& commit,
 }
 
 }  // namespace
+
+Result<void> CredentialChanges::add_record(const changelog::Record& record) {
+  std::vector<Login> logins;
+  TDB_TRY(decode_logged_logins(record, logins));
+  for (const Login& login : logins) {
+    (login.is_main ? main_login.emplace() : by_name_and_host[{login.name, login.host}]) =
+        login.credentials;
+  }
+  return {};
+}
 
 Result<LatestCredentials> read_latest_credentials(txn::Account& account,
                                                   changelog::Reader& system_log) {
@@ -137,11 +171,12 @@ Result<std::vector<RestoredLogin>> begin_restored_account(
 }
 
 Result<void> begin_successor_account(txn::TransactionManager& transactions,
-                                     const RestoredCommit& commit) {
-  return run_system_transaction(
-      transactions, kRestoreAnnotation, [&](txn::Transaction& transaction) {
-        put_restore_origin(transaction, extend_origin(transaction, commit));
-      });
+                                     const RestoredCommit& commit, const CredentialChanges& later) {
+  const auto record_succession = [&](txn::Transaction& transaction) {
+    apply_credential_changes(later, {transaction, txn::LockMode::kExclusive});
+    put_restore_origin(transaction, extend_origin(transaction, commit));
+  };
+  return run_system_transaction(transactions, kRestoreAnnotation, record_succession);
 }
 
 Result<BegunRestore> find_begun_restore(txn::TransactionManager& transactions,

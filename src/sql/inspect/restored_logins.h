@@ -21,6 +21,15 @@ struct LatestCredentials {
   std::map<std::pair<std::string, std::string>, Credentials> by_name_and_host;
 };
 
+// The last credentials of the logins that some commits have written.
+struct CredentialChanges {
+  // Requires: `record` is of the system database, and follows those that were added before.
+  Result<void> add_record(const changelog::Record& record);
+
+  std::optional<Credentials> main_login;
+  std::map<std::pair<std::string, std::string>, Credentials> by_name_and_host;
+};
+
 // Requires: this server owns `account`.
 // `system_log` starts at the oldest retained commit of the system database.
 Result<LatestCredentials> read_latest_credentials(txn::Account& account,
@@ -56,8 +65,9 @@ Result<std::vector<RestoredLogin>> begin_restored_account(
     const RestoredCommit& commit, const std::optional<std::string>& main_password,
     const std::optional<LatestCredentials>& latest, WallTime now);
 // Commits the first change of an account that takes over its original's name and logins.
+// `later` has the original's commits after the restored one.
 Result<void> begin_successor_account(txn::TransactionManager& transactions,
-                                     const RestoredCommit& commit);
+                                     const RestoredCommit& commit, const CredentialChanges& later);
 // kNotFound unless the restore with `request_id` has created the account.
 Result<BegunRestore> find_begun_restore(txn::TransactionManager& transactions,
                                         std::uint64_t request_id);
