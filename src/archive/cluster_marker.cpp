@@ -12,10 +12,6 @@ constexpr Duration kDirectoryTimeout = 2s;
 // Precedes the identifier in the directory until the marker has been written.
 constexpr std::string_view kPendingPrefix = "pending ";
 
-std::string make_directory_key(const std::string& url) {
-  return fmt::format("{}{:016x}", cluster::kArchivePrefix, compute_hash64(url));
-}
-
 // Returns the key's value, which is `value` unless the key existed.
 Result<std::string> create_entry(Runtime& runtime, cluster::Directory& directory,
                                  const std::string& key, const std::string& value) {
@@ -26,6 +22,10 @@ Result<std::string> create_entry(Runtime& runtime, cluster::Directory& directory
 }
 
 }  // namespace
+
+std::string make_directory_key(const std::string& url) {
+  return fmt::format("{}{:016x}", cluster::kArchivePrefix, compute_hash64(url));
+}
 
 Result<std::string> join_archive(Repository& repository, cluster::Directory& directory,
                                  const std::string& url) {

@@ -5,6 +5,8 @@
 
 namespace tenantdb::archive {
 
+// Holds the cluster's identifier for the archive at `url`.
+std::string make_directory_key(const std::string& url);
 // Returns this cluster's identifier for the archive at `url`. Writes
 // the marker only if the directory shows that no server has done so.
 Result<std::string> join_archive(Repository& repository, cluster::Directory& directory,

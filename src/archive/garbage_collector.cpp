@@ -6,6 +6,7 @@
 
 #include "archive/cluster_marker.h"
 #include "archive/expiry.h"
+#include "archive/purge_queue.h"
 #include "base/probe.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/registry.h"
@@ -153,18 +154,13 @@ void GarbageCollector::forget_pack(const std::string& key) {
 
 // The purge's own transaction writes the directory's key, so no crash can lose a tombstone.
 Result<void> GarbageCollector::copy_tombstones() {
-  const auto entries =
-      cluster::Registry(directory_)
-          .list_entries(cluster::kErasurePrefix, runtime_.now() + kDirectoryTimeout);
-  if (!entries.ok()) {
+  const auto purges =
+      list_queued_purges(directory_, options_.configured_url, runtime_.now() + kDirectoryTimeout);
+  if (!purges.ok()) {
     return {};  // The directory's outage is reported elsewhere.
   }
-  for (const cluster::DirectoryEntry& entry : *entries) {
-    std::uint64_t id = 0;
-    if (!absl::SimpleHexAtoi(entry.key.substr(cluster::kErasurePrefix.size()), &id)) {
-      continue;
-    }
-    const Erasure erasure = Erasure::make_purge(AccountId{id});
+  for (const QueuedPurge& purge : *purges) {
+    const Erasure erasure = Erasure::make_purge(purge.account);
     TDB_TRY(repository_.check_marker());
     TDB_TRY(repository_.put_marker(make_tombstone_key(erasure.account)));
     TDB_TRY(repository_.put_marker(erasure.get_key()));
@@ -172,8 +168,8 @@ Result<void> GarbageCollector::copy_tombstones() {
     TDB_TRY(delete_purged_objects(repository_, erasure.account,
                                   [this] { return host_.check_running(); }));
     TDB_PROBE("archive.account_purged");
-    std::ignore = directory_.commit({.writes = {{entry.key, std::nullopt}}},
-                                    runtime_.now() + kDirectoryTimeout);
+    std::ignore = complete_purge(directory_, options_.configured_url, purge,
+                                 runtime_.now() + kDirectoryTimeout);
   }
   return {};
 }

@@ -142,3 +142,19 @@ def test_undrop_and_restore_refuse_a_reserved_name(cluster):
     with pytest.raises(CommandError, match="the name is reserved"):
         cluster.run("account", "undrop", account.name, "--as", "root")
     cluster.run("account", "undrop", account.name)
+
+
+def test_purge_reaches_the_archive_of_an_earlier_url(make_cluster, tmp_path):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    server = cluster.servers[0]
+    first_url = server.get_setting("archive.url")
+    server.configure({"archive.url": f"file://{tmp_path}"})
+    server.restart()
+    cluster.run("account", "drop", "acme", "--purge")
+    wait_until_archived(cluster)
+    server.configure({"archive.url": first_url})
+    server.restart()
+    wait_until(lambda: any(cluster.directory.glob("archive/accounts/*/purged")))
+    wait_until_archived(cluster)
+    assert restore_all(cluster, get_url(cluster)) == {}
