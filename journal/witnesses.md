@@ -69,7 +69,7 @@ And only the last standby became the predecessor: with three copies, the first o
 
 Release 0.4.0 drops the new fields when it writes the record, and deletes a former witness's log, so these invariants hold once the account's servers are upgraded.
 
-The simulator checks invariant 9 at every write of a record (`CommitHolders`), from the copies' own progress. It checks P6 against the simulated hardware (`Reachability`):
+The model has inherited starts and a former log, in 3.4 million states, and loses a commit if that log authorizes a takeover. The simulator checks invariant 9 at every write of a record (`CommitHolders`), from the copies' own progress. It checks P6 against the simulated hardware (`Reachability`):
 no commit is on one disk while a server has been able to hold it for 4 s.
 
 ## Rebuilding the directory without a member

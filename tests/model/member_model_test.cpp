@@ -4,6 +4,7 @@
 // - A, B and C can hold full copies, and C can also be the witness. A write is durable on arrival.
 // - A compare-and-swap applies at any later time or never. Any timeout may fire at any moment, and
 //   any search for a witness may find C or nobody. That includes every selection and back-off.
+// - A new witness may inherit the replaced one's start. C keeps the last replaced log.
 // - An attach, a hand-over and a fetch from the witness are atomic.
 // - C may restart with any prefix of its witness's log. So may an owner with its own, if the
 //   record has a witness, no standby and no `commits_alone`.
@@ -33,6 +34,7 @@ enum class MemberRule : Byte {
   kFenceWitness,
   kRequireCurrentWitness,
   kFetchBeforeServing,
+  kDistrustFormerWitness,
   kDiscardOwnTail,
   kYieldIfIncomplete,
   kReadRecordAfterRestart,
@@ -127,6 +129,7 @@ struct WitnessState {
 struct State {
   std::array<Server, kServerCount> servers;
   WitnessState witness;
+  Log former_log;
   Record record;
   Byte exposed_writes = 0;
   Byte denied_writes = 0;  // An owner has begun to serve without these.
@@ -286,6 +289,10 @@ class MemberModel {
       }
       record.predecessor = predecessor;
       send_request(state, index, description, record);
+      if (server.view.witness_id != 0 && server.view.witness_start < record.witness_start) {
+        record.witness_start = server.view.witness_start;
+        send_request(state, index, description, record);
+      }
     }
   }
 
@@ -330,6 +337,15 @@ class MemberModel {
       Server& owner = add_step(state, index, "begins to attach").servers[index];
       owner.mode = Mode::kAttaching;
       owner.is_current |= !view.has_standby();
+    }
+    if (view.is_owner_incomplete && !server.is_current &&
+        server.log.get_common_length(state.former_log) < state.former_log.length) {
+      Server& owner = add_step(state, index, "fetches a former witness's log").servers[index];
+      owner.log = state.former_log;
+      if (!has_rule(MemberRule::kDistrustFormerWitness)) {
+        owner.is_current = true;
+        owner.mode = Mode::kAttaching;
+      }
     }
     const WitnessState& witness = state.witness;
     if (view.is_owner_incomplete && witness.id == view.witness_id &&
@@ -434,7 +450,8 @@ class MemberModel {
       if (!view.has_standby() || std::ranges::all_of(list_required_feeds(server), [&](Byte feed) {
             return feed == kWitnessFeed || server.has_feed[feed];
           })) {
-        send_protected(state, index, "sends the replacement of its witness", record, kNobody);
+        send_protected(state, index, "sends the replacement of its witness", record,
+                       view.predecessor);
       }
     }
     State* next = nullptr;
@@ -455,6 +472,7 @@ class MemberModel {
       }
       next = &add_step(state, index, "attaches the witness");
       if (witness.id != view.witness_id) {
+        next->former_log = witness.log;
         next->witness = {.id = view.witness_id,
                          .start = view.witness_start,
                          .log = server.log.get_prefix(view.witness_start),
@@ -623,6 +641,7 @@ TEST(MemberModelTest, WitnessJoinsLeavesAndEnablesATakeover) {
                        {MemberRule::kFenceWitness, Violation::kLostCommit},
                        {MemberRule::kRequireCurrentWitness, Violation::kLostCommit},
                        {MemberRule::kFetchBeforeServing, Violation::kLostCommit},
+                       {MemberRule::kDistrustFormerWitness, Violation::kLostCommit},
                        {MemberRule::kDiscardOwnTail, Violation::kRevivedCommit},
                        {MemberRule::kYieldIfIncomplete, Violation::kRevivedCommit},
                        {MemberRule::kReadRecordAfterRestart, Violation::kRevivedCommit},
