@@ -1,6 +1,7 @@
 """Calls and events take effect once, and give the same replies, across moves and failovers."""
 
 import itertools
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -332,6 +333,37 @@ def test_locks_of_a_calls_expressions_and_routines_survive(make_cluster, fault):
         assert [get_error_number(other, statement) for statement in statements] == [1205] * 3
         query_rows(connection, "COMMIT")
         assert [get_error_number(other, statement) for statement in statements] == [None] * 3
+
+
+@pytest.mark.parametrize("engine, statement", [("InnoDB", "CALL p()"), ("MyISAM", "SELECT f()")])
+def test_concurrent_programs_lose_no_update_under_moves(make_cluster, engine, statement):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    connection = open_case(
+        account, "shop", f"CREATE TABLE counter ENGINE {engine} SELECT 0 AS n",
+        "CREATE PROCEDURE p() BEGIN DECLARE x INT; START TRANSACTION;"
+        " SET x = (SELECT n FROM counter); UPDATE counter SET n = x + 1; COMMIT; END",
+        "CREATE FUNCTION f() RETURNS INT BEGIN DECLARE x INT;"
+        " SELECT n INTO x FROM counter; UPDATE counter SET n = x + 1; RETURN x; END")
+    moves_done = threading.Event()
+
+    def run_statements():
+        errors = []
+        with account.connect("shop", "g0") as client:
+            while not moves_done.is_set() or len(errors) < 20:
+                errors.append(get_error_number(client, statement))
+        return errors
+
+    with ThreadPoolExecutor(3) as executor:
+        clients = [executor.submit(run_statements) for _ in range(3)]
+        try:
+            for destination in ["s1", "s0"] * 2:
+                account.move_to(destination)
+        finally:
+            moves_done.set()
+        errors = [error for client in clients for error in client.result()]
+    # Two calls that hold the shared lock deadlock, as in MariaDB.
+    assert set(errors) <= ({None, 1213} if engine == "InnoDB" else {None})
+    assert query_value(connection, "SELECT n FROM counter") == errors.count(None)
 
 
 @pytest.mark.parametrize("fault", ["move", "failover"])
