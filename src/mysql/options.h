@@ -58,9 +58,6 @@ struct ServerOptions {
   Duration max_login_backlog = 400ms;
   // A gateway gives up on a request to a former owner once a ping stays unanswered for this long.
   Duration owner_ping_timeout = 250ms;
-  // A session loses the row and table locks that others wait for once its gateway has not answered
-  // for this long. Above TCP's minimum retransmission timeout of 200 ms.
-  Duration gateway_timeout = 350ms;
   // How long stop() waits for running statements and open transactions.
   Duration drain_timeout = 5s;
 

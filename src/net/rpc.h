@@ -59,12 +59,6 @@ class RpcStream {
   virtual bool is_closed() const = 0;
   // Whether its connection has failed for another reason than the peer's silence.
   virtual bool is_connection_reset() const { return false; }
-  // Asks the other end of the connection for a heartbeat. Call it repeatedly: the result is how
-  // long these requests have gone unanswered. It is 0 if that end predates them. Callable from any
-  // task.
-  virtual Duration probe_peer() { return {}; }
-  // Ends only this stream as if its connection had timed out. Callable from any task.
-  virtual void time_out() {}
   // The event loop that serves its connection, once that is open. A user that runs there too saves
   // two wake-ups for each round trip.
   virtual std::optional<std::size_t> get_loop_index() const { return std::nullopt; }

@@ -75,9 +75,6 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                         "A session's net_write_timeout extends write_timeout up to this.");
   settings.add_duration("sql.routing_timeout", options.routing_timeout, 1ms,
                         "How long a statement waits while its account has no reachable owner.");
-  settings.add_duration("sql.gateway_timeout", options.gateway_timeout, 100ms,
-                        "A session loses the row and table locks that others wait for once its "
-                        "gateway has not answered for this long.");
   settings.add_duration("sql.max_login_backlog", options.max_login_backlog, 1ms,
                         "After 3 s of overload, logins get error 1040 while those that wait would "
                         "take longer than this to admit.");

@@ -73,8 +73,6 @@ class SessionHost {
                                        absl::FunctionRef<bool()> is_interrupted) = 0;
   // Whether the statement was killed before its current attempt began.
   virtual bool is_statement_killed() const { return false; }
-  // See txn::LockWaitState::report_conflicts.
-  virtual void handle_lock_conflicts(const std::vector<txn::LockConflict>& /*conflicts*/) {}
   virtual StatementId get_statement_id() const { return {}; }
   // Returns the table's running or latest attempt, or null if none can be made.
   virtual std::shared_ptr<TableMigration> start_migration(std::string_view /*database*/,

@@ -7,12 +7,10 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -139,16 +137,7 @@ struct StatementInputs {
 
 inline constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(20);
 
-// The sessions at one contended row, gap or table lock.
-struct LockConflict {
-  std::vector<SessionId> holders;  // Those that block the first waiter.
-  std::vector<SessionId> waiters;  // In the order of the queue.
-};
-
 struct LockWaitState {
-  // While any wait of an account lasts, one of the waiters calls this about every
-  // kCancellationPollInterval, with all the account's conflicts. It may be empty, and may suspend.
-  std::function<void(const std::vector<LockConflict>&)> report_conflicts;
   std::atomic<bool> is_waiting = false;
   // Of a wait that moves have interrupted. It counts toward the timeout of the next wait.
   Duration interrupted_duration{};

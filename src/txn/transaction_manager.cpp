@@ -77,13 +77,7 @@ class LocalTransactionManager final : public TransactionManager,
                              runtime_.now() + shared_.write_sets.limits.resume_timeout);
   }
 
-  void roll_back_unresumed(SessionId session_id) override {
-    parked_.roll_back_session(session_id, /*includes_imported=*/true);
-  }
-
-  void roll_back_parked(SessionId session_id) override {
-    parked_.roll_back_session(session_id, /*includes_imported=*/false);
-  }
+  void roll_back_unresumed(SessionId session_id) override { parked_.roll_back_session(session_id); }
 
   void cancel_lock_reservations(SessionId session_id) override {
     shared_.locks.cancel_reservations(session_id);

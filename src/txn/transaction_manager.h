@@ -125,8 +125,6 @@ class TransactionManager {
   virtual void extend_resume_timeout(std::span<const SessionId> session_ids) = 0;
   // Rolls back the carried transactions that the session has not resumed.
   virtual void roll_back_unresumed(SessionId session_id) = 0;
-  // The same, only for those from park_transaction(). One that a move has brought stays.
-  virtual void roll_back_parked(SessionId session_id) = 0;
   // A new owner keeps the positions of interrupted statements in the queues of table locks. Call
   // this once the session has no such statement left to run.
   virtual void cancel_lock_reservations(SessionId session_id) = 0;

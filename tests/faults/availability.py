@@ -70,10 +70,14 @@ def list_gaps(operations: list[Operation], success_times: list[float]) -> list[t
     ]))
 
 
-def get_excused_until(server: str, fault: Fault) -> float:
-    """Returns the time until which `fault` may stall the clients at `server`."""
+def get_excused_until(server: str, role: str, fault: Fault) -> float:
+    """Returns the time until which `fault` may stall the client of `role` at `server`.
+
+    An increment can wait for a row lock that a client of another server holds, while that server is
+    silent.
+    """
     is_excused = fault.exceeds_redundancy or server in fault.killed_servers | fault.silent_servers
-    return fault.undo_time if is_excused else 0
+    return fault.undo_time if is_excused or (role == "increment" and fault.silent_servers) else 0
 
 
 def measure_stalls(history: list[Operation], faults: list[Fault]) -> list[float]:
@@ -95,10 +99,10 @@ def measure_stalls(history: list[Operation], faults: list[Fault]) -> list[float]
         operation.end for operation in history
         if operation.token and operation.outcome is Outcome.OK
     ]), [fault.undo_time if fault.exceeds_redundancy else 0 for fault in faults])
-    for (server, _), operations in group_by_client(history).items():
+    for (server, role), operations in group_by_client(history).items():
         success_times = [operation.end for operation in operations if not operation.error]
         record_gaps(
             list_gaps(operations, success_times),
-            [get_excused_until(server, fault) for fault in faults],
+            [get_excused_until(server, role, fault) for fault in faults],
         )
     return stalls

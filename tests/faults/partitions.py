@@ -75,12 +75,5 @@ class Firewall:
             f"numgen random mod 100 < {percent} drop\n"
         )
 
-    def drop_periodic_packets(self, members: Iterable[str], period: int) -> None:
-        """Drops one in `period` of the packets that each of `members` sends."""
-        run_nft("".join(
-            f"add rule inet faults input meta mark {self.group_ids[name]} "
-            f"numgen inc mod {period} == 0 drop\n" for name in members
-        ))
-
     def heal_partitions(self) -> None:
         run_nft("flush chain inet faults input\n")

@@ -84,7 +84,7 @@ def test_each_client_must_make_progress():
     (SLOW_RECOVERY, "s0", "read", (10, 18), [4, 1]),
     (TWO_KILLS, "s1", "read", (10, 14), [1, 1]),
     (TWO_KILLS, "s1", "read", (10, 18), [4, 1]),
-    (PAUSE, "s1", "increment", (10, 14), [4, 1]),
+    (PAUSE, "s1", "increment", (10, 14), [1, 1]),
     (PAUSE, "s1", "insert", (10, 14), [4, 1]),
 ])
 def test_stall_of_one_client_is_measured(fault, server, role, stall, expected):

@@ -15,7 +15,7 @@ import pytest
 from faults.partitions import Firewall, enable_private_loopback
 from harness import Cluster, query_rows, query_value, wait_until
 from harness.commands import make_command
-from harness.shop import wait_for_standby, wait_for_statement
+from harness.shop import wait_for_standby
 
 
 def start_member(member, firewall):
@@ -180,32 +180,12 @@ def check_move_with_one_copy_and_isolated_gateway(cluster, firewall, account):
         assert query_rows(competitor, "SELECT amount FROM stock ORDER BY id") == [(1,), (10,)]
 
 
-def check_only_a_cut_link_releases_a_contended_lock(cluster, firewall, account):
-    account.execute("INSERT INTO d.t VALUES (0)")
-    with account.connect("d", server="g0") as holder, ThreadPoolExecutor() as pool:
-        query_rows(holder, "BEGIN")
-        query_rows(holder, "UPDATE t SET id = 10")
-        result = pool.submit(account.execute, "UPDATE d.t SET id = id + 1")
-        wait_for_statement(account, "id + 1")
-        firewall.drop_periodic_packets(["g0", "s0"], period=13)
-        time.sleep(3)
-        assert not result.done()
-        firewall.drop_packets(["g0"], ["s0", "s1", "s2"])
-        result.result()
-        firewall.heal_partitions()
-        assert "ended sessions whose gateway is silent" in cluster.servers[0].read_log()
-        with pytest.raises(pymysql.OperationalError, match="1213"):
-            holder.commit()
-    assert account.execute("SELECT id FROM d.t") == [(1,)]
-
-
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in [
         check_relay, check_relay_after_move, check_locks_follow_the_path,
         check_locks_follow_a_move_over_a_broken_link, check_rebuild_with_partitioned_owner,
         check_move_after_healed_partition, check_move_with_one_copy_and_isolated_gateway,
-        check_only_a_cut_link_releases_a_contended_lock,
         check_locks_survive_a_relay_stop, check_slow_reader_keeps_locks_after_a_reset,
     ]
 }

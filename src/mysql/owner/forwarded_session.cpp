@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kStreamPollInterval = 50ms;
 
-class ForwardedSession final : private ReplyChannel, private GatewayStream {
+class ForwardedSession final : private ReplyChannel {
  public:
   ForwardedSession(Context& context, net::RpcStream& stream, SessionHeader header,
                    net::PeerRole caller)
@@ -28,7 +28,7 @@ class ForwardedSession final : private ReplyChannel, private GatewayStream {
                  context_.registry.apply_kill(header_.account_id, {header_.identity.session_id});
                }),
         session_(
-            context, header_, [&stream] { stream.close(); }, caller, this) {
+            context, header_, [&stream] { stream.close(); }, caller) {
     ++context_.forwarded_session_count;
   }
   ~ForwardedSession() {
@@ -48,27 +48,6 @@ class ForwardedSession final : private ReplyChannel, private GatewayStream {
   }
 
  private:
-  // The connections of one outage recover one by one. For a further timeout, the first therefore
-  // reports a silence at which end_silent_sessions() neither ends it nor ends others for it.
-  Duration probe_gateway() override {
-    const Duration timeout = context_.options.gateway_timeout;
-    const Duration silence = stream_.probe_peer();
-    const TimePoint now = context_.runtime.now();
-    if (silence >= timeout / 2) {
-      recovery_time_ = now + timeout;
-    }
-    return now < recovery_time_ ? std::max(silence, timeout / 2) : silence;
-  }
-
-  // A running statement may finish and release its locks, which is better than starting it again.
-  bool time_out(bool is_waiting) override {
-    if ((is_executing_ && !is_waiting && !is_sending_rows_) || stream_.is_closed()) {
-      return false;
-    }
-    stream_.time_out();
-    return true;
-  }
-
   Result<void> serve_requests() {
     // Only kCancel or the end of the stream can arrive while a statement runs.
     stream_.set_idle_callback([this] {
@@ -174,11 +153,7 @@ class ForwardedSession final : private ReplyChannel, private GatewayStream {
   // A large row is split, so that the gateway need not hold all of it.
   Result<void> flush() override {
     std::string_view packets = get_writer().get_bytes();
-    is_sending_rows_ = true;
-    const absl::Cleanup end_flush = [this] {
-      is_sending_rows_ = false;
-      get_writer().clear();
-    };
+    const absl::Cleanup clear_writer = [this] { get_writer().clear(); };
     for (const std::string& trace : session_.get_traces()) {
       const std::string_view piece = packets.substr(0, ReplyTrace::kPieceBytes);
       packets.remove_prefix(piece.size());
@@ -225,12 +200,10 @@ class ForwardedSession final : private ReplyChannel, private GatewayStream {
 
   Context& context_;
   net::RpcStream& stream_;
-  TimePoint recovery_time_ = TimePoint::min();  // Used under the registry's lock.
   const SessionHeader header_;
   SessionMeter meter_;
-  std::atomic<bool> is_executing_ = false;
-  std::atomic<bool> is_sending_rows_ = false;
   HostedSession session_;
+  std::atomic<bool> is_executing_ = false;
   sql::PreparedStatement statement_;
   std::uint64_t sent_settings_version_ = 0;
   std::unique_ptr<SpooledFile> file_;  // For the next request.

@@ -28,11 +28,10 @@ class HostedSession final : public Backend {
             context.runtime, header, [&client] { client.shut_down(); }, &client) {}
   // For a gateway. KILL calls `close_connection` from another task.
   HostedSession(Context& context, const SessionHeader& header,
-                std::function<void()> close_connection, net::PeerRole caller,
-                GatewayStream* gateway = nullptr)
+                std::function<void()> close_connection, net::PeerRole caller)
       : context_(context),
         header_(header),
-        handle_(context.runtime, header, std::move(close_connection), nullptr, gateway),
+        handle_(context.runtime, header, std::move(close_connection), nullptr),
         caller_(caller) {}
   ~HostedSession() override;
 

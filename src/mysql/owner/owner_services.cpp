@@ -2,7 +2,6 @@
 
 #include "cluster/node.h"
 #include "mysql/owner/session_killer.h"
-#include "mysql/owner/silent_sessions.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -21,10 +20,6 @@ Result<void> OwnerServices::release_login_name(std::string_view name) {
   return context_.node->release_login(header_.account_id, std::string(name),
                                       context_.runtime.now() + kDirectoryTimeout,
                                       [this] { return transactions_->confirm_serving(); });
-}
-
-void OwnerServices::handle_lock_conflicts(const std::vector<txn::LockConflict>& conflicts) {
-  end_silent_sessions(context_, header_.account_id, *transactions_, conflicts);
 }
 
 std::vector<sql::ProcessInfo> OwnerServices::list_processes() {

@@ -20,7 +20,6 @@ class OwnerServices final : public sql::SessionHost {
   std::vector<sql::ProcessInfo> list_processes() override;
   Result<void> kill_connection(const sql::KillRequest& request,
                                absl::FunctionRef<bool()> is_interrupted) override;
-  void handle_lock_conflicts(const std::vector<txn::LockConflict>& conflicts) override;
   bool is_statement_killed() const override { return handle_.is_statement_killed(); }
   sql::StatementId get_statement_id() const override {
     return {header_.identity.session_id, handle_.get_activity().get_statement_number()};

@@ -53,17 +53,6 @@ bool SessionHandle::is_waiting_without_client() const {
   return session_ != nullptr && session_->is_waiting() && get_process_info().elapsed_seconds > 0;
 }
 
-Duration SessionHandle::probe_gateway() {
-  return gateway_ != nullptr ? gateway_->probe_gateway() : Duration::zero();
-}
-
-bool SessionHandle::time_out() {
-  std::unique_lock lock(lock_);
-  const bool is_waiting = session_ != nullptr && session_->is_waiting();
-  lock.unlock();
-  return gateway_ != nullptr && gateway_->time_out(is_waiting);
-}
-
 // The connection closes first, so that the client gets no error for a statement that may run again.
 void SessionHandle::close_connection() {
   close_connection_();

@@ -12,32 +12,18 @@
 
 namespace tenantdb::mysql {
 
-// The owner's end of a forwarded session's stream. Thread-safe.
-class GatewayStream {
- public:
-  // As in RegisteredSession. `is_waiting` if the statement waits for a lock or sleeps.
-  virtual Duration probe_gateway() = 0;
-  virtual bool time_out(bool is_waiting) = 0;
-
- protected:
-  ~GatewayStream() = default;
-};
-
 // What other tasks can see of a HostedSession and do to it: its row of the process list, and the
 // signals of KILL. Thread-safe.
 class SessionHandle final : public RegisteredSession {
  public:
-  // A forwarded session has `gateway` instead of `local_client`. They and `header` must outlive the
-  // handle.
+  // `local_client` is null for a forwarded session. It and `header` must outlive the handle.
   SessionHandle(Runtime& runtime, const SessionHeader& header,
-                std::function<void()> close_connection, const net::Stream* local_client,
-                GatewayStream* gateway = nullptr)
+                std::function<void()> close_connection, const net::Stream* local_client)
       : runtime_(runtime),
         identity_(header.identity),
         backend_number_(header.backend_number),
         close_connection_(std::move(close_connection)),
-        local_client_(local_client),
-        gateway_(gateway) {}
+        local_client_(local_client) {}
 
   SessionActivity& get_activity() { return activity_; }
   // Signals reach `session`, which may be null, until the next call.
@@ -62,8 +48,6 @@ class SessionHandle final : public RegisteredSession {
   bool is_connection_closed() const override { return is_connection_closed_; }
   bool is_forwarded() const override { return local_client_ == nullptr; }
   bool is_waiting_without_client() const override;
-  Duration probe_gateway() override;
-  bool time_out() override;
   void retain_transactions() override { retains_transactions_ = true; }
 
  private:
@@ -72,7 +56,6 @@ class SessionHandle final : public RegisteredSession {
   const std::uint64_t backend_number_;
   const std::function<void()> close_connection_;
   const net::Stream* const local_client_;
-  GatewayStream* const gateway_;
   SessionActivity activity_{runtime_.now()};
   std::atomic<std::uint64_t> killed_statement_number_ = 0;
   std::atomic<bool> is_resuming_ = false;

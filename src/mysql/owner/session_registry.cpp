@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "txn/transaction_manager.h"
-
 namespace tenantdb::mysql {
 namespace {
 
@@ -83,8 +81,7 @@ void SessionRegistry::remove_session(AccountId account, std::uint64_t session_id
       entry != sessions.end() && entry->second == &session) {
     sessions.erase(entry);
     if (may_resume) {
-      update_pending_session(shard, account, session_id, session.get_process_info())
-          .has_lost_stream = true;
+      update_pending_session(shard, account, session_id, session.get_process_info());
     }
     shard.session_removed.notify_all();
   }
@@ -114,7 +111,6 @@ SessionRegistry::PendingSession& SessionRegistry::update_pending_session(
   session.id = session_id;
   session.process = process;
   session.update_time = now;
-  session.has_lost_stream = false;
   return session;
 }
 
@@ -239,29 +235,6 @@ bool SessionRegistry::apply_kill(AccountId account, const sql::KillTarget& targe
          (target.statement_number &&
           (session.is_statement_killed ||
            session.process.statement_number != *target.statement_number));
-}
-
-Duration SessionRegistry::probe_gateway(AccountId account, std::uint64_t session_id) {
-  Shard& shard = get_shard(account);
-  const std::lock_guard guard(shard.mutex);
-  if (RegisteredSession* session = find_running_session(shard, account, session_id)) {
-    return session->probe_gateway();
-  }
-  const auto entry = shard.pending_sessions.find({account, session_id});
-  if (entry == shard.pending_sessions.end() || !entry->second.has_lost_stream) {
-    return {};
-  }
-  // No transaction stays parked for longer.
-  const Duration silence = runtime_.now() - entry->second.update_time;
-  return silence <= txn::TransactionLimits().resume_timeout ? silence : Duration::zero();
-}
-
-bool SessionRegistry::time_out_session(AccountId account, std::uint64_t session_id,
-                                       Duration timeout) {
-  Shard& shard = get_shard(account);
-  const std::lock_guard guard(shard.mutex);
-  RegisteredSession* session = find_running_session(shard, account, session_id);
-  return session != nullptr && session->probe_gateway() >= timeout && session->time_out();
 }
 
 void SessionRegistry::kill_all_connections(AccountId account) {

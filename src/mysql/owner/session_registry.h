@@ -41,11 +41,6 @@ class RegisteredSession {
   virtual bool is_forwarded() const = 0;
   // Whether a statement of at least a second waits or sleeps although its local client is gone.
   virtual bool is_waiting_without_client() const = 0;
-  // See net::RpcStream::probe_peer(). 0 without a remote gateway.
-  virtual Duration probe_gateway() = 0;
-  // Ends the session as if its connection had timed out. Returns false, and does nothing, while it
-  // runs a statement that makes progress without its gateway.
-  virtual bool time_out() = 0;
   // Leaves the transactions to the session's next backend on this server.
   virtual void retain_transactions() = 0;
 
@@ -106,10 +101,6 @@ class SessionRegistry {
   // Signals `target` if its session runs here. Idempotent. Returns false while a killed session is
   // listed, or its gateway has yet to cancel the killed statement.
   bool apply_kill(AccountId account, const sql::KillTarget& target);
-  // As in RegisteredSession. A session that has just lost its stream has been silent since then.
-  Duration probe_gateway(AccountId account, std::uint64_t session_id);
-  // As RegisteredSession::time_out(), if the session runs here and is still silent for `timeout`.
-  bool time_out_session(AccountId account, std::uint64_t session_id, Duration timeout);
   // Signals all of the account's sessions that run here.
   void kill_all_connections(AccountId account);
   // Ends the sessions whose clients are connected to this process.
@@ -130,7 +121,6 @@ class SessionRegistry {
     TimePoint update_time;
     TimePoint expiry_time;  // It is listed until then.
     bool is_statement_killed = false;
-    bool has_lost_stream = false;  // At `update_time`, and its gateway has not reported it since.
   };
 
   struct alignas(64) Shard {

@@ -185,7 +185,7 @@ class SessionContext final {
   SettingsStore settings_{login_, memory_};
   SessionProgress progress_;
   TransactionControl transactions_;
-  StatementTimer timer_{runtime_, transactions_, get_variables(), host_};
+  StatementTimer timer_{runtime_, transactions_, get_variables()};
   MemoryLimits memory_{options_, login_, timer_};
   SessionStatementHost statement_host_{*this};
   LocalSessionAccess session_access_{*this};

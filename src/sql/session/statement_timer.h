@@ -8,7 +8,6 @@
 #include "sql/recovery_machine.h"
 #include "sql/session/session_state.h"
 #include "sql/session/transaction_control.h"
-#include "sql/session_host.h"
 #include "txn/cutover_guard.h"
 
 namespace tenantdb::sql {
@@ -17,12 +16,8 @@ namespace tenantdb::sql {
 class StatementTimer {
  public:
   StatementTimer(Runtime& runtime, TransactionControl& transactions,
-                 const SystemVariables& variables, SessionHost& host)
-      : runtime_(runtime), transactions_(transactions), variables_(variables) {
-    lock_wait_.report_conflicts = [&host](const std::vector<txn::LockConflict>& conflicts) {
-      host.handle_lock_conflicts(conflicts);
-    };
-  }
+                 const SystemVariables& variables)
+      : runtime_(runtime), transactions_(transactions), variables_(variables) {}
 
   void start_statement();
   // Follows start_statement() if another server has begun the statement.

@@ -21,8 +21,7 @@ Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::ui
   locks_.tag = holder_tag;
   TDB_TRY(
       shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
-                             {.statement = {timeout, statement_.cancelled, statement_.lock_wait},
-                              .is_for_named_lock = true}));
+                             {.statement = {timeout, statement_.cancelled, statement_.lock_wait}}));
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   named_locks_.add_acquisition(std::string(name));
   return {};

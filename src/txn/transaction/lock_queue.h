@@ -49,7 +49,6 @@ struct LockRequest {
   bool is_granted = false;
   bool is_deadlock_victim = false;
   bool is_preferred_victim = false;  // See StatementInputs.
-  bool is_for_named_lock = false;
   int overtaken_count = 0;
   std::int64_t rank = INT64_MAX;  // See StatementInputs::lock_queue_rank.
   ConditionVariable wakeup;

@@ -9,7 +9,6 @@
 #include "base/wake_batch.h"
 #include "txn/transaction/gate.h"
 #include "txn/transaction/transfer.pb.h"
-#include "txn/transaction_manager.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -588,7 +587,6 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
     return report_deadlock();
   }
   ++wait_count_;
-  request.is_for_named_lock = options.is_for_named_lock;
   waiting_groups_[request.owner.group] = &request;
   const absl::Cleanup unregister = [&] { waiting_groups_.erase(request.owner.group); };
   if (reservations_.has_replacement(request.owner.session_id)) [[unlikely]] {
@@ -622,26 +620,10 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
       return make_error(ErrorCode::kLockTimeout, "lock wait timed out: timeout_ms={}",
                         to_milliseconds(timeout));
     }
-    if (now - start_time >= kCancellationPollInterval && !request.is_for_named_lock &&
-        report_conflicts(guard, state, now)) {
-      continue;
-    }
     request.wakeup.wait_until(guard, cancelled != nullptr
                                          ? std::min(deadline, now + kCancellationPollInterval)
                                          : deadline);
   }
-}
-
-bool LockTable::report_conflicts(Guard& guard, const LockWaitState& state, TimePoint now) {
-  if (!state.report_conflicts || now < conflict_report_time_) {
-    return false;
-  }
-  conflict_report_time_ = kNoDeadline;
-  const std::vector<LockConflict> conflicts = list_conflicts(waiting_groups_);
-  const auto report = [&] { state.report_conflicts(conflicts); };
-  call_unlocked(guard, report);
-  conflict_report_time_ = runtime_.now() + kCancellationPollInterval;
-  return true;
 }
 
 bool LockTable::resolve_deadlocks(const LockRequest& request) {
@@ -1034,7 +1016,6 @@ void LockTable::import_replacements(ReplacementState state) {
   reservations_.import_replacements(std::move(state));
 }
 
-// Each holder of a key or gap lock also holds its space.
 void LockTable::close() {
   const Guard guard(lock_);
   is_closed_ = true;

@@ -116,7 +116,6 @@ struct LockOwner {
 struct LockWaitOptions {
   LockWait wait = LockWait::kWait;
   StatementOptions statement;
-  bool is_for_named_lock = false;
 };
 
 // One step of a locking scan, from the previous key to the next.
@@ -241,8 +240,6 @@ class LockTable {
   Result<void> wait_for_grant(Guard& guard, LockRequest& request, const LockWaitOptions& options);
   Result<void> wait_for_gaps(Guard& guard, LockOwner& owner, SpaceLocks& locks,
                              std::string_view key, const LockWaitOptions& options);
-  // See LockWaitState::report_conflicts. Returns whether it has released the lock for that.
-  bool report_conflicts(Guard& guard, const LockWaitState& state, TimePoint now);
   // Returns false if `request` closes a cycle of waits and is the victim.
   bool resolve_deadlocks(const LockRequest& request);
   std::vector<LockReservation> list_queue_positions();
@@ -270,7 +267,6 @@ class LockTable {
   // Taken before the locks in `metadata_locks_`.
   SpinLock lock_;
   bool is_closed_ = false;
-  TimePoint conflict_report_time_;  // No report is due before it.
   EarlyReleases early_releases_;
   LockHistory history_;
   LockReservations reservations_;

@@ -21,7 +21,6 @@ void ParkedTransactions::add_transactions(std::vector<Entry> entries) {
     for (Entry& entry : entries) {
       Session& session = sessions_[entry.transaction->get_session_id()];
       session.deadline = entry.deadline;
-      session.is_imported = entry.is_imported;
       session.transactions.push_back(std::move(entry.transaction));
     }
   }
@@ -59,13 +58,9 @@ void ParkedTransactions::extend_deadlines(std::span<const SessionId> session_ids
   }
 }
 
-void ParkedTransactions::roll_back_session(SessionId session_id, bool includes_imported) {
+void ParkedTransactions::roll_back_session(SessionId session_id) {
   std::unique_lock lock(lock_);
-  const auto session = sessions_.find(session_id);
-  if (session == sessions_.end() || (session->second.is_imported && !includes_imported)) {
-    return;
-  }
-  const auto removed = sessions_.extract(session);
+  const auto removed = sessions_.extract(session_id);
   lock.unlock();
 }
 

@@ -24,7 +24,6 @@ class ParkedTransactions {
   struct Entry {
     std::unique_ptr<LocalTransaction> transaction;
     TimePoint deadline;
-    bool is_imported = false;  // A move has brought it.
   };
   using DeadlineLookup = absl::FunctionRef<std::optional<TimePoint>(SessionId)>;
 
@@ -35,7 +34,7 @@ class ParkedTransactions {
   // Returns null if the transaction is not here.
   std::unique_ptr<LocalTransaction> take_transaction(SessionId session_id, TransactionId id);
   void extend_deadlines(std::span<const SessionId> session_ids, TimePoint deadline);
-  void roll_back_session(SessionId session_id, bool includes_imported);
+  void roll_back_session(SessionId session_id);
   // Calls `function` under a spin lock that keeps the deadlines unchanged.
   void visit_deadlines(absl::FunctionRef<void(DeadlineLookup)> function) const;
   // Rolls back all transactions, including those that are added later.
@@ -44,7 +43,6 @@ class ParkedTransactions {
  private:
   struct Session {
     TimePoint deadline;
-    bool is_imported = false;
     absl::InlinedVector<std::unique_ptr<LocalTransaction>, 2> transactions;
   };
 

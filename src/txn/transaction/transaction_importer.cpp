@@ -166,8 +166,7 @@ Result<void> TransactionImporter::import_transactions(std::string_view exported,
   for (const transfer::Export::OpenTransaction& open : input.open_transactions()) {
     if (auto imported = stream_.transactions.extract(TransactionId{open.id()})) {
       entries.push_back({std::move(imported.mapped()),
-                         start_time + std::chrono::nanoseconds(open.resume_timeout_nanoseconds()),
-                         /*is_imported=*/true});
+                         start_time + std::chrono::nanoseconds(open.resume_timeout_nanoseconds())});
     } else {
       has_dropped_transactions = true;
     }

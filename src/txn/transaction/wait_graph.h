@@ -18,7 +18,4 @@ std::vector<LockRequest*> find_cycle(const WaitGraph& graph, const LockRequest& 
 
 bool has_waiter_for(const WaitGraph& graph, TransactionId group);
 
-// Omits named locks. The time is linear in the requests and the holders of their locks.
-std::vector<LockConflict> list_conflicts(const WaitGraph& graph);
-
 }  // namespace tenantdb::txn

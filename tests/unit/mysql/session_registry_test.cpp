@@ -23,13 +23,10 @@ struct FakeSession final : RegisteredSession {
   bool is_connection_closed() const override { return is_closed; }
   bool is_forwarded() const override { return true; }
   bool is_waiting_without_client() const override { return false; }
-  Duration probe_gateway() override { return silence; }
-  bool time_out() override { return is_closed = true; }
   void retain_transactions() override {}
 
   std::uint64_t connection_id;
   std::uint64_t backend_number;
-  Duration silence{};
   std::atomic<bool> is_cancelled = false;
   std::atomic<bool> is_closed = false;
 };
@@ -65,20 +62,6 @@ TEST_F(SessionRegistryTest, ResumedSessionWaitsForItsAbandonedPredecessor) {
   EXPECT_TRUE(registry_.add_session(kAccount, 1, resumed, {1}));
   registry_.remove_session(kAccount, 1, resumed);
   EXPECT_EQ(registry_.count_sessions(), 0);
-}
-
-TEST_F(SessionRegistryTest, SessionThatResumesAfterItsProbeDoesNotTimeOut) {
-  FakeSession silent(7, 1);
-  FakeSession resumed(7, 2);
-  silent.silence = 1s;
-  registry_.add_session(kAccount, 1, silent, {1}).value();
-  EXPECT_EQ(registry_.probe_gateway(kAccount, 1), 1s);
-  registry_.remove_session(kAccount, 1, silent);
-  registry_.add_session(kAccount, 1, resumed, {1}).value();
-  EXPECT_FALSE(registry_.time_out_session(kAccount, 1, 350ms));
-  EXPECT_FALSE(resumed.is_closed);
-  resumed.silence = 1s;
-  EXPECT_TRUE(registry_.time_out_session(kAccount, 1, 350ms));
 }
 
 TEST_F(SessionRegistryTest, DelayedBackendIsRefusedAlsoAfterItsSuccessorHasEnded) {

@@ -142,16 +142,6 @@ TEST_F(TransferTest, RollsBackOnlyTheUnresumedTransactionsOfOneSession) {
   EXPECT_TRUE(resumed->begin_statement({}).ok());
 }
 
-TEST_F(TransferTest, RollingBackParkedTransactionsSparesThoseOfAMove) {
-  limits_.resume_timeout = 1h;
-  const auto original = begin({.session_id = SessionId{1}});
-  move_account();
-  manager_->roll_back_parked(SessionId{1});
-  manager_->park_transaction(manager_->resume(SessionId{1}, original->get_id()).value());
-  manager_->roll_back_parked(SessionId{1});
-  EXPECT_TRUE(manager_->resume(SessionId{1}, original->get_id()).has_error(ErrorCode::kAborted));
-}
-
 TEST_F(TransferTest, UnchangedTransactionIsSentOnlyOnce) {
   const std::string value(10'000, 'x');
   auto transaction = begin();
