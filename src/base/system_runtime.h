@@ -15,7 +15,7 @@ class BlockingPool;
 class EventLoop;
 
 // The production runtime: fibers on epoll event loops, and a thread pool for blocking work.
-class SystemRuntime final : public Runtime {
+class SystemRuntime : public Runtime {
  public:
   // A `loop_count` of 0 selects one loop per CPU that the process may run on. With that many
   // loops, `pins_loops` binds each to its own CPU: the kernel would queue one behind another for

@@ -294,6 +294,8 @@ Result<AccountContents> StorageManager::verify_contents() {
   const Result<void> log_result = storage->verify_logs();
   record_verification(log_result);
   TDB_TRY(log_result);
+  // The storage publishes a commit before the log marks it as applied, where streams end.
+  TDB_TRY(log_.wait_for_progress(&Progress::applied, contents->head.sequence, kNoDeadline));
   return contents;
 }
 

@@ -108,6 +108,32 @@ TEST_F(StagingTest, AStreamPinsTheFragmentsOfItsLatestRecords) {
   EXPECT_THAT(server_.find_files(".fragments"), IsEmpty());
 }
 
+// Delays a large commit between its publication and its mark as applied.
+struct DelayingRuntime final : SystemRuntime {
+  DelayingRuntime() : SystemRuntime(2) {}
+  void spawn(Placement placement, const char* name, TaskFunction function) override {
+    SystemRuntime::spawn(placement, name, std::move(function));
+    if (std::string_view(name) == "ingest") {
+      is_published.set();
+      is_verified.wait_until(now() + 500ms);
+    }
+  }
+  Event is_published;
+  Event is_verified;
+};
+
+TEST_F(StagingTest, VerifiedSequenceIsApplied) {
+  DelayingRuntime runtime;
+  TestServer server(runtime, configure);
+  Account& account = server.create_owner();
+  TaskGroup writer(runtime);
+  writer.spawn_thread("large", [&] { commit_large(account).value(); });
+  ASSERT_TRUE(runtime.is_published.wait_until(get_deadline()));
+  const Sequence verified = account.verify_contents().value().head.sequence;
+  EXPECT_LE(verified, account.get_progress().applied);
+  runtime.is_verified.set();
+}
+
 TEST_F(StagingTest, IsOneCommitOnTheOwnerAndOnAReplica) {
   commit_row(owner_, "before").value();
   commit_large(owner_).value();
