@@ -14,6 +14,7 @@
 #include "server/metrics.h"
 #include "server/version.h"
 #include "sql/inspect/restored_logins.h"
+#include "txn/generated_paths.h"
 
 namespace tenantdb::server {
 namespace {
@@ -231,7 +232,11 @@ Result<void> Service::open_storage() {
   }
   TDB_ASSIGN(store_, txn::Store::open(runtime_, file_system, std::move(store_options)));
   const std::string upload_directory = configuration_.store.directory + "/uploads";
-  TDB_TRY(remove_tree(file_system, upload_directory));
+  TDB_TRY(create_directories(file_system, upload_directory));
+  TDB_ASSIGN(const auto unused_uploads, txn::list_generated_paths(file_system, upload_directory));
+  for (const std::string& path : unused_uploads) {
+    TDB_TRY(remove_tree(file_system, path));
+  }
   cluster::ClusterOptions options = configuration_.cluster;
   options.certificate_expiry = certificate_expiries_.load()->at("tls.certificate");
   if (const archive::ArchiveOptions& archive = configuration_.archive; !archive.store.url.empty()) {

@@ -7,6 +7,7 @@
 #include "base/io_timer.h"
 #include "base/log.h"
 #include "base/sync.h"
+#include "txn/generated_paths.h"
 #include "txn/replay.h"
 #include "txn/store/checkpointer.h"
 #include "txn/store/copy_evictor.h"
@@ -326,9 +327,9 @@ class LocalStore final : public Store {
     for (const std::string& directory :
          {get_copies_directory(options_), get_shared_directory(options_),
           scratch_.get_directory()}) {
-      TDB_ASSIGN(const auto names, file_system_.list_directory(directory));
-      for (const std::string& name : names) {
-        if (std::string path = directory + "/" + name; !used_paths.contains(path)) {
+      TDB_ASSIGN(auto paths, list_generated_paths(file_system_, directory));
+      for (std::string& path : paths) {
+        if (!used_paths.contains(path)) {
           scratch_.queue_removal(std::move(path));
         }
       }
