@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tenantdb VERSION 0.4.0 LANGUAGES C CXX)
+project(tenantdb VERSION 0.4.1 LANGUAGES C CXX)
 
 option(TENANTDB_BUILD_TESTS "Build the unit tests and the simulator" ON)
 set(TENANTDB_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")

@@ -1,5 +1,7 @@
 # Automatic balancing and CPU shares
 
+Automatic balancing and the CPU limit of accounts are not in the product. The fair share of CPUs is. See [the removed features](removed-features.md).
+
 ## Problem
 
 A server used 70 CPU-seconds in a minute while its peers used 1.3, and `rebalance` planned no move: it ignored CPU time, and ran only when told to.

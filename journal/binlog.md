@@ -1,5 +1,7 @@
 # A binlog for each account
 
+The binlog is not in the product. See [the removed features](removed-features.md).
+
 A customer could not replicate an account or capture its changes, and an import had no way back. The change logs already
 have full row images, so the binlog is a translation at read time. The commit path is unchanged.
 

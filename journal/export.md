@@ -1,5 +1,7 @@
 # Moving an account back to MariaDB
 
+Export and rollback are not in the product. See [the removed features](removed-features.md).
+
 An import could only be undone by losing the writes since its switch. With a [binlog](binlog.md) for each account, the importer's
 copy, comparison and tail work in the other direction too.
 

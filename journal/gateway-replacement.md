@@ -1,5 +1,7 @@
 # Replacing a gateway
 
+Only the reload of certificates is in the product. See [the removed features](removed-features.md).
+
 ## Problem
 
 A gateway's restart refused connections for 1.7 s, or for 6.4 s behind one slow query, and ended every pooled connection. SIGHUP stopped the process.

@@ -1,5 +1,7 @@
 # Maintenance and placement rules
 
+Cordons, labels, placement rules, the drain of several servers and the reuse of a late server's copies are not in the product. See [the removed features](removed-features.md).
+
 ## Problem
 
 Tried as an operator, a server that was down for 45 s returned empty. Three reboots copied 461 MB and left all 324 owners on one server, and

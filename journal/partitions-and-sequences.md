@@ -1,6 +1,6 @@
 # Partitions, sequences and large files
 
-The features of this entry are not in the product.
+The features of this entry are not in the product. See [the removed features](removed-features.md).
 
 Each of these features reuses a mechanism that already survives moves, failovers and restores, so none has a recovery of its own.
 

@@ -1,5 +1,7 @@
 # Support records, the viewer role and the HTTP API
 
+The features of this entry are not in the product. See [the removed features](removed-features.md).
+
 ## Problem
 
 Audit lines lacked the operator, the address and the parameters. Every certificate that could look could also drop. `pt-query-digest` parsed no slow statement, nothing showed a lock's holder,
