@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/role_check.h"
@@ -178,6 +179,29 @@ TEST(OverloadTest, StandbyWithAHungDiskIsRemovedForAllWaitingAccountsAtOnce) {
     EXPECT_TRUE(
         cluster.wait_until([&] { return std::ranges::all_of(names, has_lost_standby); }, 2s));
     cluster.get_machine("s1").get_disk().set_sync_time_factor(1);
+  });
+}
+
+// Expected to fail: journal/bugs/lagging_checkpoint_removes_standby.md.
+TEST(OverloadTest, StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint) {
+  Scenario scenario = make_scripted_scenario(2, 2);
+  scenario.store.checkpoint_wal_bytes = 100 << 10;
+  scenario.disk.min_sync_time = scenario.disk.max_sync_time = 20ms;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    std::vector<std::string> names;
+    while (names.size() < 40) {
+      cluster.create_account(names.emplace_back(fmt::format("neighbour{}", names.size())), "s1");
+    }
+    const RoleCheck role_check;
+    const Connections writer(cluster, "shop", 1, 100);
+    std::deque<Connections> neighbours;
+    for (const std::string& name : names) {
+      neighbours.emplace_back(cluster, name, 1, 30'000);
+    }
+    cluster.root.sleep_for(4s);
+    neighbours.clear();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(role_check.describe_changes(), ""), "standby_removed");
   });
 }
 
