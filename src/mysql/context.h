@@ -13,7 +13,6 @@
 #include "mysql/gateway/loop_balancer.h"
 #include "mysql/login_queue.h"
 #include "mysql/owner/session_registry.h"
-#include "mysql/owner/table_migrator.h"
 #include "mysql/server.h"
 
 namespace tenantdb::mysql {
@@ -69,7 +68,6 @@ struct Context : Server::Dependencies {
   std::atomic<std::uint64_t> last_backend_number = 0;  // See SessionHeader.
   std::atomic<std::size_t> extra_fiber_count = 0;      // See LoopAffinity.
   std::atomic<bool> is_stopping = false;
-  TableMigrator table_migrator{runtime, node, sql_options};
 };
 
 }  // namespace tenantdb::mysql

@@ -3,14 +3,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
-#include "base/sync.h"
 #include "txn/transaction.h"
 
 namespace tenantdb::sql {
@@ -50,12 +48,6 @@ struct KillRequest {
   std::uint64_t step_number = 0;               // Of the KILL; see StatementId.
 };
 
-// One attempt to bring a table's generated columns up to date.
-struct TableMigration {
-  Event is_finished;
-  TimePoint wait_deadline;  // Later statements use the former values instead of waiting.
-};
-
 // What a session needs from its server, limited to the session's own account. Calls may suspend.
 class SessionHost {
  public:
@@ -74,11 +66,6 @@ class SessionHost {
   // Whether the statement was killed before its current attempt began.
   virtual bool is_statement_killed() const { return false; }
   virtual StatementId get_statement_id() const { return {}; }
-  // Returns the table's running or latest attempt, or null if none can be made.
-  virtual std::shared_ptr<TableMigration> start_migration(std::string_view /*database*/,
-                                                          std::string_view /*table*/) {
-    return nullptr;
-  }
 };
 
 }  // namespace tenantdb::sql

@@ -25,12 +25,6 @@ class OwnerServices final : public sql::SessionHost {
     return {header_.identity.session_id, handle_.get_activity().get_statement_number()};
   }
 
-  std::shared_ptr<sql::TableMigration> start_migration(std::string_view database,
-                                                       std::string_view table) override {
-    return context_.table_migrator.start_migration(header_.account_id, transactions_, database,
-                                                   table);
-  }
-
  private:
   Context& context_;
   const SessionHeader& header_;

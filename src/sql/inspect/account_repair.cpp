@@ -24,15 +24,13 @@ struct RepairPlan {
   std::vector<TableRepair> tables;
 };
 
-RepairPlan plan_repair(txn::TransactionManager& transactions,
-                       const std::optional<TableRepair>& only_table) {
+RepairPlan plan_repair(txn::TransactionManager& transactions) {
   const auto transaction = transactions.begin({.is_single_statement = true});
   get_or_throw(transaction->begin_statement({}));
   RepairPlan plan;
   for (const Login& login : LoginStore(*transaction, txn::LockMode::kNone).list_logins()) {
     if (login.is_main) plan.main_login = {.login_name = login.name, .client_host = login.host};
   }
-  if (only_table) return {plan.main_login, {*only_table}};
   CatalogStore store(*transaction, txn::LockMode::kNone);
   for (const Database& database : store.list_databases()) {
     store.visit_tables(database, [&](const TablePtr& table) {
@@ -68,9 +66,8 @@ Result<void> repair_table(InternalSession& session, TableRepair& repair) {
 Result<std::vector<TableRepair>> repair_generated_columns(
     Runtime& runtime, const SqlOptions& options,
     const std::shared_ptr<txn::TransactionManager>& transactions,
-    absl::FunctionRef<Result<void>()> check_cancelled,
-    const std::optional<TableRepair>& only_table) {
-  TDB_ASSIGN(RepairPlan plan, catch_errors([&] { return plan_repair(*transactions, only_table); }));
+    absl::FunctionRef<Result<void>()> check_cancelled) {
+  TDB_ASSIGN(RepairPlan plan, catch_errors([&] { return plan_repair(*transactions); }));
   InternalSession session(runtime, options, transactions, plan.main_login);
   Semaphore completion(0);
   TaskGroup watcher(runtime);

@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,13 +18,11 @@ struct TableRepair {
   std::string message;  // The defects, or the error that left the table unchanged.
 };
 
-// Runs REPAIR TABLE, as the main login, on `only_table`, or else on each table that has a generated
-// column or an index on an expression. It is safe to repeat, and ends with the first error of
-// `check_cancelled`.
+// Runs REPAIR TABLE, as the main login, on each table that has a generated column or an index on an
+// expression. It is safe to repeat, and ends with the first error of `check_cancelled`.
 Result<std::vector<TableRepair>> repair_generated_columns(
     Runtime& runtime, const SqlOptions& options,
     const std::shared_ptr<txn::TransactionManager>& transactions,
-    absl::FunctionRef<Result<void>()> check_cancelled,
-    const std::optional<TableRepair>& only_table = {});
+    absl::FunctionRef<Result<void>()> check_cancelled);
 
 }  // namespace tenantdb::sql
