@@ -68,6 +68,8 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
   virtual Result<std::unique_ptr<Stream>> connect(const std::string& address,
                                                   TimePoint deadline) = 0;
+  // Whether new connections from and to this process queue for their TLS handshakes, or just have.
+  virtual bool has_handshake_backlog() const { return false; }
 };
 
 // Whether `error` shows that a host has answered, and that nothing listens on the port.

@@ -108,6 +108,8 @@ class RpcNode {
   // Fails the connections to `address`, except those of sessions. After an outage, TCP's back-off
   // can keep them silent for as long again.
   void reset_connections(const std::string& address);
+  // See Network.
+  bool has_handshake_backlog() const;
 
  private:
   class Implementation;

@@ -19,6 +19,9 @@ namespace {
 constexpr std::size_t kMinReadBytes = 4 << 10;
 constexpr std::size_t kMaxTransferBytes = 128 << 10;
 constexpr std::size_t kMinHandshakeConcurrency = 4;
+// A step that takes the first time shows a backlog, which then counts for the second.
+constexpr Duration kSlowStepTime = 100ms;
+constexpr Duration kBacklogDuration = 500ms;
 
 // A detached thread may still be freeing its OpenSSL state while the process runs exit handlers.
 [[maybe_unused]] const int kInitializationStatus =
@@ -47,9 +50,14 @@ PeerRole read_role(const X509* certificate) {
 class HandshakeExecutor {
  public:
   explicit HandshakeExecutor(Runtime& runtime)
-      : permits_(std::max(kMinHandshakeConcurrency, runtime.get_loop_count())) {}
+      : runtime_(runtime), permits_(std::max(kMinHandshakeConcurrency, runtime.get_loop_count())) {}
 
   Result<bool> run_step(TimePoint deadline, absl::FunctionRef<Result<bool>()> step) {
+    const absl::Cleanup record_delay = [this, start_time = runtime_.now()] {
+      if (const TimePoint now = runtime_.now(); now - start_time >= kSlowStepTime) {
+        backlog_end_time_ = now + kBacklogDuration;
+      }
+    };
     if (!permits_.acquire_until(deadline)) {
       return Error{ErrorCode::kTimeout, "timed out behind other TLS handshakes"};
     }
@@ -59,7 +67,11 @@ class HandshakeExecutor {
     return result;
   }
 
+  bool has_backlog() const { return runtime_.now() < backlog_end_time_.load(); }
+
  private:
+  Runtime& runtime_;
+  std::atomic<TimePoint> backlog_end_time_ = TimePoint::min();
   Semaphore permits_;
   BlockingPool pool_{ThreadKind::kBackground};  // A hung disk can occupy the runtime's pool.
 };
@@ -323,6 +335,8 @@ class TlsNetwork final : public Network {
     TDB_TRY(stream->complete_handshake(deadline));
     return stream;
   }
+
+  bool has_handshake_backlog() const override { return executor_->has_backlog(); }
 
  private:
   Network& transport_;

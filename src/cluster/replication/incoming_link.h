@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 
 #include "cluster/directory/address_book.h"
@@ -20,6 +21,9 @@ class IncomingLink {
     return addresses.admit_process(open_.server(), open_.address(),
                                    Incarnation{open_.incarnation()});
   }
+
+  // As of the owner's last heartbeat.
+  std::atomic<bool> has_owner_handshake_backlog = false;
 
  private:
   const wire::LinkOpen open_;

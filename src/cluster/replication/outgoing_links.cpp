@@ -147,6 +147,7 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
       TDB_TRY(context_.check_progress());
       request.set_send_time_ns(now.time_since_epoch().count());
       request.set_has_backlog(context_.has_backlog());
+      request.set_has_handshake_backlog(context_.rpc.has_handshake_backlog());
       *request.mutable_disk() = context_.disks.make_report();
       TDB_TRY(send_message(*stream, request));
       send_time = now + options.heartbeat_interval;

@@ -253,6 +253,8 @@ class SimulatedNetwork final : public net::Network {
     return std::make_unique<SimulatedStream>(fabric_, connection, 0, on_send_);
   }
 
+  bool has_handshake_backlog() const override { return fabric_.backlogged_hosts_.contains(host_); }
+
  private:
   Fabric& fabric_;
   const std::string host_;
@@ -298,6 +300,7 @@ void Fabric::block_connects(const std::string& source, const std::string& destin
 
 void Fabric::unblock_all_links() {
   blocked_connects_.clear();
+  backlogged_hosts_.clear();
   blocked_links_.clear();
   notify_link_change();
 }

@@ -39,6 +39,8 @@ class Fabric {
   void block_link(const std::string& source, const std::string& destination);
   // Only new connections from `source` hang, as after a partition that has lost their first packet.
   void block_connects(const std::string& source, const std::string& destination);
+  // The Network of `host` reports it. Both end with unblock_all_links().
+  void add_handshake_backlog(const std::string& host) { backlogged_hosts_.insert(host); }
   void unblock_all_links();
   // Adds `delay` to all data that `host` sends from now on.
   void set_send_delay(const std::string& host, Duration delay) { send_delays_[host] = delay; }
@@ -69,6 +71,7 @@ class Fabric {
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::pair<std::string, std::string>> blocked_connects_;
   std::set<std::string> silent_hosts_;
+  std::set<std::string> backlogged_hosts_;
   std::map<std::string, Duration> send_delays_;
   // By host. Until then, earlier segments occupy its link.
   std::map<std::string, TimePoint> link_free_times_;

@@ -70,6 +70,20 @@ TEST(ProgressTest, StandbyTakesOverFromAnOwnerThatAcceptsNoConnection) {
   }
 }
 
+TEST(ProgressTest, QueueOfHandshakesIsNotTakenForABlockedPort) {
+  for (const std::string host : {"s0", "s1"}) {
+    ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
+      cluster.fabric.add_handshake_backlog(host);
+      cluster.fabric.block_connects("s1", "s0");
+      cluster.fabric.block_connects(kGatewayHost, "s0");
+      cluster.create_account("shop", "s0");
+      cluster.insert_key("shop", "key").value();
+      EXPECT_FALSE(
+          cluster.wait_until([&] { return cluster.get_record("shop").owner.server != "s0"; }, 5s));
+    });
+  }
+}
+
 TEST(ProgressTest, ReadsAreConfirmedWithoutANewConnection) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
