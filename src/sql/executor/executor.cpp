@@ -7,6 +7,7 @@
 #include "sql/binder/binder.h"
 #include "sql/executor/block_runner.h"
 #include "sql/executor/explain.h"
+#include "sql/executor/name_bindings.h"
 #include "sql/executor/open_tables.h"
 #include "sql/executor/plan_cache.h"
 #include "sql/executor/table_maintenance.h"
@@ -68,7 +69,10 @@ struct Executor::Preparation {
     TableLocker locker(context, resolver, program_access);
     while (true) {
       PlanPtr plan = make_plan();
-      if (plan && locker.lock_tables(*plan, tables)) return plan;
+      if (plan && locker.lock_tables(*plan, tables)) {
+        record_name_bindings(*plan, tables, context, resolver);
+        return plan;
+      }
       context.session.check_interrupt();
       resolver.refresh();
     }

@@ -51,6 +51,7 @@ struct ProgramDependencies {
   bool has_side_effects = false;  // See FunctionSignature.
   std::vector<ProgramTable> tables;
   std::vector<txn::Space> routine_lock_spaces;  // Of the routines, including a function itself.
+  std::uint64_t body_hash = 0;  // The sum of the hashes of all the programs' bodies.
 };
 
 class ProgramHost {

@@ -38,6 +38,9 @@ class SessionAccess {
   virtual std::int64_t read_wall_time(std::int64_t resolution) = 0;
   virtual std::uint64_t generate_random() = 0;
   virtual void generate_secret_bytes(std::span<char> output) = 0;
+  // Records the catalog object that a name refers to. Throws error 1213 if the statement is
+  // repeated, and its original had another object under that name.
+  virtual void record_name_binding(std::uint64_t name_hash, std::uint64_t object_hash) = 0;
   // Lets other fibers run, and throws when the statement was killed or has timed out.
   virtual void check_interrupt() = 0;
   virtual void sleep(double seconds) = 0;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/hash.h"
 #include "base/resources/session_meter.h"
 #include "sql/binder/scope.h"
 #include "sql/catalog/catalog_store.h"
@@ -127,6 +128,7 @@ class ProgramCache::DependencySearch {
     if (definition.kind != ProgramKind::kTrigger && database != nullptr) {
       dependencies_.routine_lock_spaces.push_back(get_lock_space(database->id, definition));
     }
+    dependencies_.body_hash += compute_hash64(definition.body);
     add_syntax(program.get_syntax(), program.get_source().database, false);
   }
 

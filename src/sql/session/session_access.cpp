@@ -63,6 +63,10 @@ std::int64_t LocalSessionAccess::read_wall_time(std::int64_t resolution) {
   return context_.get_inputs().read_wall_time(resolution);
 }
 
+void LocalSessionAccess::record_name_binding(std::uint64_t name_hash, std::uint64_t object_hash) {
+  context_.get_inputs().record_name_binding(name_hash, object_hash);
+}
+
 std::uint64_t LocalSessionAccess::generate_random() {
   return context_.get_inputs().generate_random();
 }

@@ -26,6 +26,7 @@ class LocalSessionAccess final : public SessionAccess {
   std::int64_t read_wall_time(std::int64_t resolution) override;
   std::uint64_t generate_random() override;
   void generate_secret_bytes(std::span<char> output) override;
+  void record_name_binding(std::uint64_t name_hash, std::uint64_t object_hash) override;
   void check_interrupt() override;
   void sleep(double seconds) override;
   bool acquire_named_lock(std::string_view name, double timeout_seconds) override;

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "sql/session/exported_state.pb.h"
 #include "sql/session/session_state.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 
@@ -28,6 +29,7 @@ void StatementRecord::start_statement() {
   estimates_.clear();
   clock_readings_.clear();
   imported_clock_call_count_ = 0;
+  name_bindings_.clear();
   interruption_.reset();
   transaction_inputs_ = {};
 }
@@ -50,6 +52,7 @@ void StatementRecord::restart_statement(std::string_view bytes) {
     estimates_.clear();
     clock_readings_.clear();
     imported_clock_call_count_ = 0;
+    name_bindings_.clear();
   }
 }
 
@@ -86,6 +89,10 @@ void StatementRecord::export_inputs(std::string& output) const {
     message.add_clock_times(time);
   }
   message.set_clock_call_count(std::max(clock_call_count_, imported_clock_call_count_));
+  for (const auto& [name_hash, object_hash] : name_bindings_) {
+    message.add_name_bindings(name_hash);
+    message.add_name_bindings(object_hash);
+  }
   message.set_has_failed(undo_record_.has_failed);
   if (undo_record_.created_savepoint) {
     message.set_created_savepoint(*undo_record_.created_savepoint);
@@ -127,6 +134,10 @@ void StatementRecord::import_inputs(std::string_view bytes) {
     clock_readings_.push_back({message.clock_call_indexes(index), message.clock_times(index)});
   }
   imported_clock_call_count_ = message.clock_call_count();
+  name_bindings_.clear();
+  for (int index = 0; index + 1 < message.name_bindings_size(); index += 2) {
+    name_bindings_.push_back({message.name_bindings(index), message.name_bindings(index + 1)});
+  }
   if (message.has_snapshot_sequence()) {
     transaction_inputs_.snapshot = {Sequence{message.snapshot_sequence()},
                                     Sequence{message.snapshot_catalog_version()}};
@@ -160,6 +171,19 @@ std::uint64_t StatementRecord::record_count(std::uint64_t count) {
   };
   const std::uint64_t upper_half = record_half(count >> 32);
   return upper_half << 32 | record_half(count);
+}
+
+void StatementRecord::record_name_binding(std::uint64_t name_hash, std::uint64_t object_hash) {
+  const auto binding = std::ranges::find(name_bindings_, name_hash, &NameBinding::name_hash);
+  if (binding == name_bindings_.end()) {
+    name_bindings_.push_back({name_hash, object_hash});
+  } else if (!transaction_inputs_.is_repeated) {
+    binding->object_hash = object_hash;
+  } else if (binding->object_hash != object_hash) {
+    record_effect("replaced object");  // Fails a replay even if a handler catches the error.
+    throw_storage_error(
+        {ErrorCode::kAborted, "a table, view or function of a repeated statement was replaced"});
+  }
 }
 
 std::int64_t StatementRecord::read_wall_time(std::int64_t resolution) {

@@ -21,8 +21,8 @@ struct RepetitionOptions {
 };
 
 // All that a statement gets from its server besides data: the time, random numbers, its snapshot,
-// estimates, skipped rows and auto-increment values. With the same inputs, another server can
-// repeat the statement.
+// name bindings, estimates, skipped rows and auto-increment values. With the same inputs, another
+// server can repeat the statement.
 class StatementRecord {
  public:
   // What tells a replay in advance which statements it will undo.
@@ -69,6 +69,8 @@ class StatementRecord {
   double record_estimate(double estimate);
   // As record_estimate(), for a counter or size that no snapshot fixes.
   std::uint64_t record_count(std::uint64_t count);
+  // As in SessionAccess.
+  void record_name_binding(std::uint64_t name_hash, std::uint64_t object_hash);
   txn::StatementInputs& get_transaction_inputs() { return transaction_inputs_; }
   const txn::StatementInputs& get_transaction_inputs() const { return transaction_inputs_; }
 
@@ -76,6 +78,10 @@ class StatementRecord {
   struct ClockReading {
     std::uint64_t first_call_index;
     std::int64_t time;
+  };
+  struct NameBinding {
+    std::uint64_t name_hash;
+    std::uint64_t object_hash;
   };
 
   std::uint64_t compute_effect_hash() const {
@@ -97,6 +103,7 @@ class StatementRecord {
   std::vector<ClockReading> clock_readings_;
   std::uint64_t clock_call_count_ = 0;
   std::uint64_t imported_clock_call_count_ = 0;
+  std::vector<NameBinding> name_bindings_;
   UndoRecord undo_record_;
   txn::StatementInputs transaction_inputs_;
 };
