@@ -219,3 +219,14 @@ def test_rename_of_a_parent_gives_way_to_a_transaction(account, table_order: lis
         assert get_error_number(connection, f"DELETE FROM {table_order[1]}") is None
         connection.commit()
         rename.result()
+
+
+@pytest.mark.parametrize("condition", ["name = BINARY 'n7'", "BINARY 'n7' = name AND hits = 0"])
+def test_binary_equality_locks_only_its_index_range(tenant: Tenant, condition: str) -> None:
+    tenant.execute(
+        "CREATE TABLE pages (id INT PRIMARY KEY, name VARCHAR(9), hits INT DEFAULT 0, KEY (name))",
+        "INSERT INTO pages (id, name) VALUES (-1, 'N7'), "
+        + ", ".join(f"({index}, 'n{index}')" for index in range(500)))
+    with open_session(tenant, "BEGIN", f"UPDATE pages SET hits = 1 WHERE {condition}") as writer:
+        tenant.execute("SET innodb_lock_wait_timeout = 1", "DELETE FROM pages WHERE id = 300")
+        assert query_rows(writer, "SELECT id FROM pages WHERE hits = 1") == [(7,)]

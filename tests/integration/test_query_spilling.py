@@ -28,3 +28,21 @@ def test_results_beyond_the_memory_limit(account: Account, mariadb: MariaDb) -> 
     with tenants[0].connect() as actual, tenants[1].connect() as expected:
         for query in QUERIES:
             assert query_rows(actual, query) == query_rows(expected, query), query
+
+
+def test_indexed_subquery_beyond_the_memory_limit(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    tenant.execute(
+        "CREATE TABLE parent (kind INT, word VARCHAR(200), PRIMARY KEY (kind, word), KEY (word))",
+        "INSERT INTO parent WITH RECURSIVE s (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s"
+        " WHERE n < 199) SELECT a.n, REPEAT(MD5(a.n * 200 + b.n), 6) FROM s a, s b",
+        "CREATE TABLE child SELECT * FROM parent",
+        "INSERT INTO child VALUES (0, 'orphan')",
+    )
+    account.cluster.run("account", "limits", account.name, "--query-memory", "4MiB")
+    for condition in [
+        "NOT EXISTS (SELECT 1 FROM parent p WHERE p.kind = c.kind AND p.word = c.word)",
+        "NOT EXISTS (SELECT 1 FROM parent p WHERE p.word = c.word)",
+        "(kind, word) NOT IN (SELECT kind, word FROM parent)",
+    ]:
+        assert tenant.execute(f"SELECT word FROM child c WHERE {condition}") == [("orphan",)]

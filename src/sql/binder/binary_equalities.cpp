@@ -37,7 +37,7 @@ void SelectBinder::add_collated_equalities(const ast::Expression& condition, Sco
         binders_.expressions.bind_clause(*call->arguments[side], scope, Clause::kWhere);
     const ExpressionPtr text = binders_.expressions.bind_clause(*constant, scope, Clause::kWhere);
     const ExpressionType& type = column->type();
-    if ((type.id == TypeId::kChar || type.id == TypeId::kVarchar) && type.traits.is_indexed &&
+    if ((type.id == TypeId::kChar || type.id == TypeId::kVarchar) && get_slot(*column) &&
         text->type().is_string() && text->type().get_charset() == type.get_charset() &&
         type.get_charset() != Charset::kBinary) {
       add_conditions(nest, factory_.make_call("=", {column, text}));

@@ -81,6 +81,7 @@ class RowBuffer {
   void clear() {
     rows_.clear();
     memory_.arena().reset();
+    memory_.update_charge(rows_.capacity() * sizeof(Value*));
   }
 
   std::size_t size() const { return rows_.size(); }
@@ -119,6 +120,12 @@ class KeyMap {
   Mapped* find(std::string_view key) {
     const auto entry = entries_.find(key);
     return entry == entries_.end() ? nullptr : &entry->second;
+  }
+
+  void clear() {
+    entries_ = decltype(entries_)();
+    memory_.arena().reset();
+    memory_.update_charge(0);
   }
 
   // For what the mapped values refer to.

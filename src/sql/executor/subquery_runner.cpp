@@ -1,6 +1,7 @@
 #include "sql/executor/subquery_runner.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "sql/executor/join_runner.h"
 #include "sql/executor/query_runner.h"
@@ -14,6 +15,8 @@ namespace {
 // Results are cached until this many misses show that the outer values rarely repeat.
 constexpr std::size_t kTrialMissCount = 1000;
 constexpr std::size_t kMaxCacheBytes = std::size_t{4} << 20;
+// Lookups are selective if materializing the query costs as much as this many of them.
+constexpr std::size_t kMinSelectiveProbeCount = 100;
 
 void require_first_row(bool& has_row) {
   if (std::exchange(has_row, true)) {
@@ -113,7 +116,7 @@ void SubqueryRunner::run_scalar() {
 
 // Looks the operand up in the query's tables until that has cost as much as materializing the query
 // would. The total is then at most twice that of the better strategy, however many rows the outer
-// query has.
+// query has. Selective lookups continue if the query does not fit in memory.
 bool SubqueryRunner::should_probe() {
   if (!subquery_.probe_join || has_run_) return false;
   if (subquery_.query->is_correlated()) return true;
@@ -122,13 +125,22 @@ bool SubqueryRunner::should_probe() {
     remaining_probe_cost_ = estimate.cost + estimate.row_count * kHashBuildCost;
   }
   *remaining_probe_cost_ -= execution_.get_estimated_order(*subquery_.probe_join).cost;
-  return *remaining_probe_cost_ > 0;
+  ++probe_count_;
+  if (*remaining_probe_cost_ > 0) return true;
+  if (try_materialize(/*is_bounded=*/probe_count_ >= kMinSelectiveProbeCount)) return false;
+  remaining_probe_cost_ = std::numeric_limits<double>::infinity();
+  return true;
 }
 
 void SubqueryRunner::materialize() {
-  if (has_run_) return;
+  if (!has_run_) try_materialize(/*is_bounded=*/false);
+}
+
+bool SubqueryRunner::try_materialize(bool is_bounded) {
   const ExpressionList& result_keys = subquery_.result_keys;
+  bool is_complete = true;
   const auto add_row = [&](std::span<const Value> row) {
+    if (is_bounded && keys_.memory().is_full()) return is_complete = false;
     has_rows_ = true;
     load_result(row);
     key_.clear();
@@ -148,7 +160,13 @@ void SubqueryRunner::materialize() {
   } else {
     execution_.read_for_reuse(read_rows);
   }
-  has_run_ = true;
+  if (!is_complete) {
+    values_ = std::vector<Value>();
+    keys_.clear();
+    rows_.clear();
+  }
+  has_run_ = is_complete;
+  return is_complete;
 }
 
 std::optional<std::span<const Value>> SubqueryRunner::find_values() const {

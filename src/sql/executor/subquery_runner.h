@@ -36,6 +36,8 @@ class SubqueryRunner {
   Value test_membership();
   Value test_partial_membership();
   bool should_probe();
+  // If `is_bounded`, it keeps nothing and returns false once the keys fill their memory.
+  bool try_materialize(bool is_bounded);
   bool visit_rows(RowConsumer consume);
   void load_result(std::span<const Value> row);
 
@@ -60,6 +62,7 @@ class SubqueryRunner {
   bool has_null_ = false;
   std::string key_;
   std::optional<double> remaining_probe_cost_;
+  std::size_t probe_count_ = 0;
 };
 
 }  // namespace tenantdb::sql

@@ -226,8 +226,14 @@ void Dispatcher::describe_statement(const ast::Statement& statement, ResultSink*
 // A preparation must have no effect, so it applies only the assignments of literals.
 void Dispatcher::describe_with_variables(const ast::SetStatement& statement, ResultSink* sink) {
   check_stack();
-  const absl::Cleanup restore_variables = [&, variables = context_.get_variables()] {
+  SqlMode unused_mode;
+  ProgramEnvironment* const program = context_.get_frame().program;
+  const ScopedValue restores_mode(program != nullptr ? program->sql_mode : unused_mode,
+                                  context_.get_sql_mode());
+  const absl::Cleanup restore_variables = [&, variables = context_.get_variables(),
+                                           counts = context_.get_progress().counts] {
     context_.change_settings().variables = variables;
+    context_.get_progress().counts.last_insert_id = counts.last_insert_id;
     context_.get_prefix_values().clear();
   };
   if (statement.statement->kind != Kind::kSetStatement) {

@@ -54,3 +54,9 @@ CALL dynamic('t')
 CALL dynamic('missing')
 BEGIN NOT ATOMIC SET @@group_concat_max_len = GREATEST(@@group_concat_max_len, 5000000);
   SELECT @@group_concat_max_len, @@event_scheduler LIKE 'O%'; END
+DO LAST_INSERT_ID(5)
+PREPARE prefixed FROM 'SET STATEMENT last_insert_id = 6 FOR SELECT 1'
+SELECT LAST_INSERT_ID()
+CREATE PROCEDURE prepare_with_mode() BEGIN
+  PREPARE prefixed FROM 'SET STATEMENT sql_mode = "ANSI_QUOTES" FOR SELECT 1'; SELECT @@sql_mode; END
+CALL prepare_with_mode()
