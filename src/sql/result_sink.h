@@ -59,6 +59,7 @@ class ResultSink {
   // A CALL sends any number of result sets before its own reply.
   virtual bool accepts_multiple_results() const { return true; }
   virtual bool accepts_out_parameters() const { return false; }
+  virtual bool discards_rows() const { return false; }
   // Ends the current one, after which send_columns() may follow. Returns false if there is none.
   virtual bool end_result_set(const SessionStatus& /*status*/, std::uint16_t /*warning_count*/) {
     return false;

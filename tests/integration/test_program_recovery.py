@@ -427,3 +427,17 @@ def test_account_that_admits_no_session_runs_no_event(make_cluster, stop, restar
     account.cluster.run("account", restart, account.name)
     runs = wait_until(lambda: account.execute("SELECT * FROM shop.runs"), "the event has run")
     assert runs[0][0] >= resume_time
+
+
+def test_discarded_rows_do_not_restart_the_time_limit_of_an_event(account):
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.runs (n INT)")
+    account.execute(
+        "CREATE EVENT shop.e ON SCHEDULE EVERY 1 SECOND DO BEGIN"
+        " INSERT INTO runs VALUES (1); LOOP SELECT REPEAT('x', 2000000); DO SLEEP(0.05); END LOOP;"
+        " END")
+    account.cluster.run("account", "limits", account.name, "--statement-time", "2s")
+    try:
+        wait_until(lambda: len(account.execute("SELECT * FROM shop.runs")) > 1, "a run has ended",
+                   ignored=(pymysql.OperationalError,))
+    finally:
+        account.cluster.run("account", "suspend", account.name)

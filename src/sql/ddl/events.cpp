@@ -62,12 +62,14 @@ void set_interval(SessionContext& context, const ast::EventSchedule& syntax,
 
 void set_schedule(SessionContext& context, const ast::EventSchedule& syntax,
                   EventSchedule& schedule) {
+  const std::optional<std::int64_t> previous_end_time = schedule.end_time;
   schedule = {.time_zone = context.get_variables().time_zone.get_name(),
               .is_preserved = schedule.is_preserved,
               .status = schedule.status,
               .last_execution_time = schedule.last_execution_time};
   if (syntax.interval != nullptr) {
     set_interval(context, syntax, schedule);
+    schedule.end_time = previous_end_time;
   }
   schedule.start_time =
       syntax.start != nullptr

@@ -53,6 +53,13 @@ Type VariableTypeFactory::make_type(const ast::VariableDeclaration& variable) {
   return type;
 }
 
+Type get_program_value_type(Type declared_type) {
+  if (declared_type.id == TypeId::kJson) {
+    declared_type.id = TypeId::kLongText;
+  }
+  return declared_type;
+}
+
 void throw_autocommit_in_function() {
   throw_error(ErrorNumber::kAutocommitInFunction,
               "Not allowed to set autocommit from a stored function or trigger");

@@ -25,6 +25,9 @@ class VariableTypeFactory {
   absl::flat_hash_map<const std::string_view*, Type> member_types_;  // By the members' syntax.
 };
 
+// The type of a variable or function result. As in MariaDB, JSON is plain text outside a column.
+Type get_program_value_type(Type declared_type);
+
 // The result refers to `definition` and `arena`.
 const ast::Program& parse_definition(const ProgramDefinition& definition, Arena& arena,
                                      std::size_t marker_count = 0);

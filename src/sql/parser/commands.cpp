@@ -143,13 +143,16 @@ ast::List<Assignment> parse_assignments(TokenStream& tokens) {
 }
 
 ast::Statement& parse_set(TokenStream& tokens) {
-  if (tokens.is_at("ROLE") || tokens.is_at("DEFAULT", "ROLE")) {
+  const auto is_at_keyword = [&tokens](std::string_view word) {  // Not at a variable of that name.
+    return tokens.is_at(word) && !tokens.is_at(word, "=") && !tokens.is_at(word, ":=");
+  };
+  if (is_at_keyword("ROLE") || tokens.is_at("DEFAULT", "ROLE")) {
     throw_not_supported("roles");
   }
   if (tokens.accept("PASSWORD")) {
     return parse_set_password(tokens);
   }
-  if (tokens.accept("STATEMENT")) {
+  if (is_at_keyword("STATEMENT") && tokens.accept("STATEMENT")) {
     auto& set = tokens.create<ast::SetStatement>();
     set.assignments = parse_assignments(tokens);
     tokens.expect("FOR");

@@ -119,9 +119,9 @@ void CompiledProgram::add_variable(std::uint32_t index, VariableTypeFactory& typ
       throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'", anchor->name,
                   name.name);
     }
-    type = ExpressionType(table->definition->columns[*column].type);
+    type = ExpressionType(get_program_value_type(table->definition->columns[*column].type));
   } else {
-    type = types.make_type(variable);
+    type = get_program_value_type(types.make_type(variable));
   }
   source_.variable_types.push_back(type.with_nullable(true));
 }

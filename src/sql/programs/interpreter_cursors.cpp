@@ -22,10 +22,12 @@ void Interpreter::open_cursor(const ast::Instruction& instruction, const Code& c
     stack_.opened_cursor = {};
     CursorCollector collector(stack_.opened_cursor,
                               context_.get_memory_limits().get_memory_limit().byte_count);
-    if (execute_statement(code, collector).has_deferred_rows) {
+    const ExecutionResult& result = execute_statement(code, collector);
+    result_ = {.found_rows = result.found_rows};
+    if (result.has_deferred_rows) {
       context_.get_executor().send_deferred_rows(collector);
     }
-    return nullptr;
+    return &result_;
   });
   cursor = std::exchange(stack_.opened_cursor, {});
   cursor.is_open = true;

@@ -184,8 +184,12 @@ class StoredTriggerCaller final : public TriggerCaller {
 
 FunctionSignature make_signature(ProgramCache& programs, const ProgramPtr& function) {
   const ProgramDefinition& definition = function->get_definition();
-  return {ExpressionType(definition.return_type), function->get_syntax().parameter_count,
-          definition.is_deterministic, programs.get_dependencies(function)->has_side_effects};
+  ExpressionType type(get_program_value_type(definition.return_type));
+  if (type.is_string() || type.has_members()) {
+    type.coercibility = Coercibility::kLiteral;  // As in MariaDB, a column's collation wins.
+  }
+  return {std::move(type), function->get_syntax().parameter_count, definition.is_deterministic,
+          programs.get_dependencies(function)->has_side_effects};
 }
 
 }  // namespace

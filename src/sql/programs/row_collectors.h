@@ -21,6 +21,7 @@ class DiscardingSink final : public ResultSink {
                    std::string& /*output*/) override {
     return true;
   }
+  bool discards_rows() const override { return true; }
 };
 
 // Stores the only row of SELECT ... INTO in `values`, which stays empty without a row.

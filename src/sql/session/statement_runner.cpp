@@ -59,7 +59,9 @@ class StatementRunner::TrackingSink final : public ResultSink {
     unreported_bytes_ += row_bytes;
     if (unreported_bytes_ >= kProgressBytes) [[unlikely]] {
       unreported_bytes_ = 0;
-      context_.get_timer().restart_account_time_limit();
+      if (!target_->discards_rows()) {
+        context_.get_timer().restart_account_time_limit();
+      }
       pass_preemption_point();
     }
   }

@@ -32,3 +32,10 @@ SELECT event_name, time_zone, event_definition, event_type, execute_at, interval
 SHOW CREATE PROCEDURE missing
 SHOW CREATE TRIGGER missing
 SHOW CREATE EVENT missing
+CREATE EVENT bounded ON SCHEDULE EVERY 1 HOUR STARTS '2035-01-01' ENDS '2035-06-01' DISABLE DO DO 1
+ALTER EVENT bounded ON SCHEDULE EVERY 5 HOUR STARTS '2035-02-01'
+SELECT starts, ends FROM information_schema.events WHERE event_schema = DATABASE() AND event_name = 'bounded'
+ALTER EVENT bounded ON SCHEDULE AT '2035-07-01'
+ALTER EVENT bounded ON SCHEDULE EVERY 5 HOUR STARTS '2035-02-01'
+SELECT starts, ends FROM information_schema.events WHERE event_schema = DATABASE() AND event_name = 'bounded'
+DROP EVENT bounded
