@@ -7,5 +7,5 @@
 - Symptom: It gets error 1114, which only the server's log shows. A client's `DELETE` works.
 - Cause: The run's checkpoint is part of the commit, and is larger than the deleted rows.
 - Fix: Not attempted. The limit must not count checkpoints.
-- Test: `tests/integration/test_open_call_bugs.py::test_event_deletes_at_the_storage_limit`, expected to fail
+- Test: `tests/integration/test_open_event_bugs.py::test_event_deletes_at_the_storage_limit`, expected to fail
 - Cost: None.

@@ -1,11 +1,11 @@
-# A failover ends a call that has set a named time zone
+# A failover ended a call that had set a named time zone
 
-- Status: open
+- Status: fixed
 - Kind: promise
 - Reproducer: `clients/failover_ends_call_that_sets_time_zone.py`
 - Found by: The independent check of `c7f2cd31`.
-- Symptom: The call ends half done with error 2013, if it has a transaction open. `div_precision_increment` has the same effect.
-- Cause: The new owner compiles the procedure under the changed settings, so its replay has other steps.
-- Fix: Not attempted. The exported call must hold the settings of its compilation.
-- Test: `tests/integration/test_open_call_bugs.py::test_call_that_sets_the_time_zone_survives_a_failover`, expected to fail
-- Cost: None.
+- Symptom: The call ended half done with error 2013, if it had a transaction open. `div_precision_increment` had the same effect.
+- Cause: The new owner compiled the procedure under the changed settings, so its replay had other steps.
+- Fix: The exported call holds the settings that each activation was compiled under. One from release 0.4.0 lacks them, and is compiled as before.
+- Test: `tests/integration/test_program_recovery.py::test_call_that_changes_its_typing_survives_a_failover`
+- Cost: Up to four bytes for each exported activation.

@@ -441,3 +441,21 @@ def test_discarded_rows_do_not_restart_the_time_limit_of_an_event(account):
                    ignored=(pymysql.OperationalError,))
     finally:
         account.cluster.run("account", "suspend", account.name)
+
+
+@pytest.mark.parametrize("setting", ["time_zone = 'Europe/Paris'", "div_precision_increment = 9"])
+def test_call_that_changes_its_typing_survives_a_failover(make_cluster, setting):
+    account = create_account(make_cluster(server_count=2, gateway_count=1))
+    cursor = open_case(
+        account, "shop",
+        f"CREATE PROCEDURE p() BEGIN DECLARE number INT DEFAULT 0; SET {setting};"
+        " INSERT INTO audit VALUES (number); START TRANSACTION; SET number = number + 1;"
+        " INSERT INTO audit VALUES (number); SELECT REPEAT('x', 1000000);"
+        " UPDATE t SET n = number + 1 WHERE id = 1; COMMIT; END").cursor()
+    # The failover ends this session, and with it the wait of the call.
+    with closing(account.connect("shop", "s0", autocommit=False)) as blocker:
+        query_rows(blocker, "SELECT * FROM t FOR UPDATE")
+        cursor.execute("CALL p()")
+        replace_owner(account)
+    cursor.nextset()
+    assert account.execute("SELECT n FROM shop.audit ORDER BY n") == [(0,), (1,), (2,)]

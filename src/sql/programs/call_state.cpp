@@ -148,6 +148,9 @@ class Encoder {
     set_bytes(outermost.encoded_source, outermost.source_key, *output.mutable_source());
     output.set_position(activation.position);
     output.set_instruction_count(activation.program->get_syntax().instructions.size());
+    const CompiledProgram::TypingSettings settings = activation.program->get_typing_settings();
+    output.set_division_scale_increment(settings.division_scale_increment);
+    output.set_has_time_zone_transitions(settings.has_time_zone_transitions);
     output.set_sql_mode(activation.environment.sql_mode.flags);
     output.set_diagnostics_version(activation.diagnostics_version);
     output.mutable_saved_variables()->Assign(activation.saved_variables.begin(),
@@ -223,11 +226,15 @@ class Decoder {
                                                 std::string_view invoker) {
     const std::string& source = get_bytes(input.source());
     CatalogCache& catalog = context_.get_catalog();
-    ProgramPtr& program = programs_[source];
+    OptionalSettings settings;
+    if (input.has_division_scale_increment()) {
+      settings = {input.division_scale_increment(), input.has_time_zone_transitions()};
+    }
+    ProgramPtr& program = programs_[{source, settings}];
     const bool is_outermost = program == nullptr;
     if (is_outermost) {
       program = std::make_shared<const CompiledProgram>(decode_source(source), nullptr, context_,
-                                                        catalog);
+                                                        catalog, settings);
     }
     auto activation = std::make_unique<Activation>(program, invoker, catalog);
     if (input.instruction_count() != activation->program->get_syntax().instructions.size() ||
@@ -263,6 +270,8 @@ class Decoder {
   }
 
  private:
+  using OptionalSettings = std::optional<CompiledProgram::TypingSettings>;
+
   const std::string& get_bytes(const EncodedCall::Bytes& input) const {
     if (!input.has_blob_key()) {
       return input.data();
@@ -277,7 +286,8 @@ class Decoder {
 
   SessionContext& context_;
   const std::string& signing_key_;
-  std::map<std::string_view, ProgramPtr> programs_;  // By encoded source.
+  // By encoded source and settings.
+  std::map<std::pair<std::string_view, OptionalSettings>, ProgramPtr> programs_;
 };
 
 // A loop over a large cursor may assign a user variable for each row. `blob_version` is the

@@ -64,7 +64,8 @@ std::string make_unique_cache_key() {
 }  // namespace
 
 CompiledProgram::CompiledProgram(ProgramSource source, TableDefinitionPtr table,
-                                 SessionContext& context, CatalogCache& catalog)
+                                 SessionContext& context, CatalogCache& catalog,
+                                 std::optional<TypingSettings> settings)
     : source_(std::move(source)),
       table_(std::move(table)),
       arena_({context.get_memory_limits().get_memory_limit().byte_count}),
@@ -77,7 +78,11 @@ CompiledProgram::CompiledProgram(ProgramSource source, TableDefinitionPtr table,
 
   ProgramEnvironment environment{
       &definition, source_.database, definition.sql_mode, {source_.variable_types.data()}};
-  const StatementContext statement = context.make_statement_context(environment);
+  StatementContext statement = context.make_statement_context(environment);
+  if (settings) {
+    statement.typing.division_scale_increment = settings->division_scale_increment;
+    statement.typing.has_time_zone_transitions = settings->has_time_zone_transitions;
+  }
   typing_ = statement.typing;
   code_.reserve(syntax_.instructions.size());
   TickObserver ticks;

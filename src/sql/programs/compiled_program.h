@@ -31,9 +31,17 @@ class CompiledProgram {
     bool is_new = false;
   };
 
-  // `table` is set for a trigger. Throws SqlError.
+  // The session's settings that decide which expressions need no step.
+  struct TypingSettings {
+    int division_scale_increment = 0;
+    bool has_time_zone_transitions = false;
+
+    auto operator<=>(const TypingSettings&) const = default;
+  };
+
+  // `table` is set for a trigger. `settings` replaces those of the session. Throws SqlError.
   CompiledProgram(ProgramSource source, TableDefinitionPtr table, SessionContext& context,
-                  CatalogCache& catalog);
+                  CatalogCache& catalog, std::optional<TypingSettings> settings = {});
 
   const ProgramSource& get_source() const { return source_; }
   const ProgramDefinition& get_definition() const { return *source_.definition; }
@@ -42,6 +50,9 @@ class CompiledProgram {
   const Code& get_code(std::size_t index) const { return code_[index]; }
   const std::vector<ExpressionType>& get_variable_types() const { return source_.variable_types; }
   const std::vector<RowVariable>& get_row_variables() const { return row_variables_; }
+  TypingSettings get_typing_settings() const {
+    return {typing_.division_scale_increment, typing_.has_time_zone_transitions};
+  }
   // Whether Code::direct_expressions are valid with these settings.
   bool matches_settings(const SystemVariables& variables, SqlMode sql_mode) const;
 

@@ -1,12 +1,11 @@
-"""Calls and events that lose state or escape a limit between two of their requests."""
+"""Events that lose state or escape a limit between two of their requests."""
 
 import time
 
-import pymysql
 import pytest
 
 from harness import query_rows, query_value, wait_until
-from harness.shop import create_shop, kill_owner, open_session
+from harness.shop import create_shop
 
 RUN_QUERY = "SELECT id FROM information_schema.processlist WHERE info LIKE 'BEGIN%'"
 
@@ -61,29 +60,6 @@ def test_event_logs_its_cursor_once(cluster):
         database="shop")
     wait_until(lambda: shop.execute("SELECT COUNT(*) FROM shop.orders") == [(40,)], "the run ends")
     assert sum(database["log_bytes"] for database in shop.get_status()["databases"]) < 1_000_000
-
-
-@pytest.mark.parametrize("time_zone", ["+09:00", pytest.param(
-    "Europe/Paris", marks=mark_open_bug("failover_ends_call_that_sets_time_zone"))])
-def test_call_that_sets_the_time_zone_survives_a_failover(make_cluster, time_zone):
-    shop = create_shop(make_cluster(server_count=2, gateway_count=1))
-    shop.execute(
-        f"CREATE PROCEDURE shop.p() BEGIN DECLARE n INT DEFAULT 0; SET time_zone = '{time_zone}';"
-        " INSERT INTO orders VALUES (); START TRANSACTION; SET n = n + 1;"
-        " INSERT INTO orders (note) VALUES (n); SELECT REPEAT('x', 1000000);"
-        " UPDATE stock SET amount = n WHERE id = 0; COMMIT; END")
-    # The failover ends this session, and with it the wait of the call.
-    blocker = open_session(shop, "BEGIN", "SELECT * FROM stock FOR UPDATE", member="s0")
-    cursor = open_session(shop).cursor()
-    cursor.execute("CALL p()")
-    kill_owner(shop)
-    blocker.close()
-    error_number = None
-    try:
-        cursor.nextset()
-    except pymysql.OperationalError as error:
-        error_number = error.args[0]
-    assert (error_number, shop.execute("SELECT COUNT(*) FROM shop.orders")) == (None, [(2,)])
 
 
 @pytest.mark.parametrize("source", ["DUAL", pytest.param(
