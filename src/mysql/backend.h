@@ -54,7 +54,6 @@ enum class RequestKind : std::uint8_t {
   kCancel,  // Its arrival cancels the running request. It has no reply.
   // Follows Completion::kSuspended. text: the start of the CALL, for the process list.
   kContinueCall,
-  kFilePart,  // data: the next bytes of the next request's Request::file_parts. It has no reply.
 };
 
 inline bool opens_session(RequestKind kind) {
@@ -77,7 +76,6 @@ struct Request {
   bool allows_multiple_statements = false;  // For kContinueCall: statements follow the CALL.
   bool has_binary_rows = false;             // For kContinueCall.
   bool has_file = false;                    // For the first statement, a LOAD DATA LOCAL.
-  sql::FileParts* file_parts = nullptr;     // Replaces `data` for a file above max_allowed_packet.
   std::uint32_t statement_id = 0;           // For kPrepare's reply.
   // kExecute reads it and kPrepare fills it.
   sql::PreparedStatement* statement = nullptr;

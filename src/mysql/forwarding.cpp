@@ -205,7 +205,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   Request& request = forwarded.request;
   TDB_TRY(decode_with_payloads(message, fields,
                                {&request.text, &request.data, &request.trace, &request.journal}));
-  if (fields.kind() > to_number(RequestKind::kFilePart)) {
+  if (fields.kind() > to_number(RequestKind::kContinueCall)) {
     return make_malformed_error(fields);
   }
   request.kind = static_cast<RequestKind>(fields.kind());

@@ -40,7 +40,7 @@ struct ServerOptions {
   std::size_t max_connections = 20000;
   // Per connection.
   std::size_t max_prepared_statements = 16382;
-  // Holds the results of large cursors and the large files of LOAD DATA, in unnamed files.
+  // Holds the results of large cursors, in unnamed files.
   std::string cursor_directory = "/var/tmp";
 
   Duration handshake_timeout = 10s;

@@ -12,7 +12,6 @@
 
 #include "base/result.h"
 #include "base/runtime.h"
-#include "sql/local_file.h"
 #include "sql/login_identity.h"
 #include "sql/result_sink.h"
 #include "sql/session_host.h"
@@ -168,8 +167,8 @@ class Session {
   // Ends a CALL that cannot continue. Returns whether it may have committed anything.
   virtual bool abandon_call() = 0;
 
-  // Supplies the file for the next statement only. Its bytes must outlive that call.
-  virtual void set_local_file(LocalFile file) = 0;
+  // Supplies the file for the next statement only. `contents` must outlive that call.
+  virtual void set_local_file(std::string_view contents) = 0;
 
   // Fills `statement`, and sends the result's columns, if it has any, to `sink`.
   virtual const Reply& prepare(std::string_view text, PreparedStatement& statement,

@@ -111,7 +111,7 @@ class SampleAccount final : private SessionHost {
     }
     while (!text.empty()) {
       CheckingSink sink;
-      session->set_local_file({text});  // LOAD DATA reads the input itself.
+      session->set_local_file(text);  // LOAD DATA reads the input itself.
       Reply reply = session->execute(text, true, sink);
       for (const std::string_view remaining_text = reply.remaining_text;
            reply.outcome == Outcome::kSuspended;) {

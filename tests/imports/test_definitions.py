@@ -197,6 +197,7 @@ def test_check_of_a_whole_server(cluster, tmp_path):
         "privileges on tables": ["CREATE TABLE t (n INT)", "GRANT SELECT ON t TO {0}_web"],
         "has a role": ["CREATE ROLE r", "GRANT SELECT ON {0}_0.* TO r", "GRANT r TO {0}_web"],
         "plugin unix_socket": ["ALTER USER {0}_web IDENTIFIED VIA unix_socket"],
+        "host names": ["RENAME USER {0}_web TO {0}_web@'web.example.test'"],
         "which is no login": ["UPDATE mysql.db SET host = 'localhost' WHERE user = '{0}_web'"],
         "another account's name": ["GRANT ALL ON {0}_0.* TO {1}_web IDENTIFIED BY 'x'"],
         "unique in the cluster": ["GRANT ALL ON {0}_0.* TO {1} IDENTIFIED BY 'x'"],

@@ -7,8 +7,6 @@
 
 #include <algorithm>
 
-#include "sql/types/ip_address.h"
-
 namespace tenantdb::importer {
 namespace {
 
@@ -199,9 +197,6 @@ std::string read_compressed_string(ByteReader& reader, std::size_t prefix_bytes)
 std::string restore_fixed_string(std::string bytes, std::size_t size, ValueFormat format) {
   if (format == ValueFormat::kBinary) {
     bytes.resize(size);
-  } else if (format == ValueFormat::kAddress) {
-    bytes.resize(size);
-    return sql::format_ip_address(bytes);
   } else if (format == ValueFormat::kUuid) {
     bytes.resize(kUuidBytes);
     return absl::BytesToHexString(bytes);

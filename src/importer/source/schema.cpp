@@ -30,8 +30,7 @@ ValueFormat select_format(const std::string& type, const std::string& charset) {
       {"set", ValueFormat::kOrdinal},       {"bit", ValueFormat::kOrdinal},
       {"date", ValueFormat::kTemporal},     {"time", ValueFormat::kTemporal},
       {"datetime", ValueFormat::kTemporal}, {"timestamp", ValueFormat::kTemporal},
-      {"uuid", ValueFormat::kUuid},         {"inet4", ValueFormat::kAddress},
-      {"inet6", ValueFormat::kAddress}};
+      {"uuid", ValueFormat::kUuid}};
   const auto entry = kFormats.find(type);
   return entry != kFormats.end() ? entry->second
          : charset.empty()       ? ValueFormat::kBinary

@@ -28,7 +28,6 @@ enum class ValueFormat : std::uint8_t {
   kOrdinal,
   kTemporal,
   kUuid,
-  kAddress,
   kText,
   kBinary
 };

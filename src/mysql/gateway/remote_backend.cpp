@@ -117,9 +117,8 @@ bool RemoteBackend::pipeline_request(const Request& request) {
   const std::size_t statement_bytes =
       request.statement != nullptr ? request.statement->text.size() : 0;
   if (request.text.size() + request.data.size() + request.trace.size() + request.journal.size() +
-              statement_bytes >
-          kMaxUnsplitMessageBytes / 2 ||
-      request.file_parts != nullptr) {
+          statement_bytes >
+      kMaxUnsplitMessageBytes / 2) {
     return false;
   }
   pipelined_request_ = &request;
@@ -153,24 +152,11 @@ bool RemoteBackend::is_reply_confirmed() {
                         [&](TimePoint until) { return confirmation_->wait_for_proof(until); });
 }
 
-Result<void> RemoteBackend::send_file_parts(sql::FileParts& file, TimePoint deadline) {
-  for (file.rewind();;) {
-    TDB_ASSIGN(const std::string_view part, file.read_part());
-    if (part.empty()) return {};
-    encode_request({{.kind = RequestKind::kFilePart, .data = part}}, message_);
-    TDB_TRY(
-        wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(message_, until); }));
-  }
-}
-
 Result<void> RemoteBackend::send_request(Request request, ReplyChannel& channel,
                                          TimePoint deadline) {
   const bool continues_query = request.previous_statement_number != 0 &&
                                request.previous_statement_number == continuable_statement_number_;
   continuable_statement_number_ = 0;
-  if (request.file_parts != nullptr) [[unlikely]] {
-    TDB_TRY(send_file_parts(*request.file_parts, deadline));
-  }
   request.ticket_id = confirmation_ ? confirmation_->get_ticket_id() : txn::TicketId{};
   encode_request(
       {request, channel.get_writer().get_sequence_id(), continues_query,

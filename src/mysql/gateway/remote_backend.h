@@ -53,7 +53,6 @@ class RemoteBackend final : public Backend {
   bool has_ping_failed(TimePoint now);
   // Starts `confirmation_` if the request will probably need it.
   void start_confirmation(const Request& request);
-  Result<void> send_file_parts(sql::FileParts& file, TimePoint deadline);
   Result<void> send_request(Request request, ReplyChannel& channel, TimePoint deadline);
   // Whether the last message of the owner may be used.
   bool is_reply_confirmed();

@@ -44,7 +44,7 @@ void ReplayJournal::append_request(Request request, const Response& response) {
   request.trace = response.trace;
   request.is_outcome_only = false;
   const std::size_t statement_bytes = request.get_statement_text().size();
-  if (request.trace.empty() || request.file_parts != nullptr) {
+  if (request.trace.empty()) {
     discard_requests();
   } else if (try_reserve(statement_bytes + request.data.size() + request.trace.size())) {
     encode_request({request}, message_);

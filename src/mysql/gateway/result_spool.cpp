@@ -60,10 +60,9 @@ Result<void> ResultSpool::append_bytes(std::string_view bytes) {
     std::string().swap(buffer_);
     try_charge_memory(0);
   } else {
-    return make_error(
-        ErrorCode::kResourceExhausted,
-        "the account's open cursors and files of LOAD DATA are too large: max_account_bytes={}",
-        resources_.context.cursor_disk_budget.get_max_account_bytes());
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the account's open cursors are too large: max_account_bytes={}",
+                      resources_.context.cursor_disk_budget.get_max_account_bytes());
   }
   size_ = new_size;
   return {};
@@ -87,18 +86,18 @@ Result<void> ResultSpool::write_blocks(std::uint64_t offset, std::string_view by
   TDB_TRY(file_->write_at(offset, bytes));
   for (std::size_t start = 0; start < bytes.size(); start += kReadBytes) {
     const std::string_view block = bytes.substr(start, kReadBytes);
-    blocks_.push_back({block.size(), compute_hash64(block)});
+    unread_blocks_.push_back({block.size(), compute_hash64(block)});
   }
   return {};
 }
 
 Result<void> ResultSpool::fill_buffer() {
   buffer_.erase(0, read_offset_ - std::exchange(buffer_offset_, read_offset_));
-  for (; buffer_.size() < kReadBytes && next_block_index_ < blocks_.size(); ++next_block_index_) {
+  for (; buffer_.size() < kReadBytes && !unread_blocks_.empty(); unread_blocks_.pop_front()) {
     const std::uint64_t offset = buffer_offset_ + buffer_.size();
-    std::string block(blocks_[next_block_index_].size, '\0');
+    std::string block(unread_blocks_.front().size, '\0');
     TDB_TRY(file_->read_at(offset, block));
-    if (compute_hash64(block) != blocks_[next_block_index_].hash) {
+    if (compute_hash64(block) != unread_blocks_.front().hash) {
       return make_error(ErrorCode::kCorruption,
                         "a cursor's file is damaged: directory={} offset={}",
                         resources_.context.options.cursor_directory, offset);
@@ -106,11 +105,6 @@ Result<void> ResultSpool::fill_buffer() {
     buffer_ += block;
   }
   return {};
-}
-
-void ResultSpool::rewind() {
-  read_offset_ = buffer_offset_ = next_block_index_ = 0;
-  if (file_ != nullptr) buffer_.clear();
 }
 
 Result<std::string_view> ResultSpool::read_bytes(std::size_t byte_count) {

@@ -11,7 +11,7 @@
 
 namespace tenantdb::mysql {
 
-// Bytes that are first written and then read in order, in memory or in an unnamed file.
+// Bytes that are first written and then read once, in memory or in an unnamed file.
 class ResultSpool {
  public:
   // What all spools of one connection share.
@@ -38,9 +38,6 @@ class ResultSpool {
   Result<void> append_bytes(std::string_view bytes);
   // The result is valid until the next call. Requires: `byte_count` is at most kReadBytes.
   Result<std::string_view> read_bytes(std::size_t byte_count);
-  void rewind();
-  std::uint64_t get_size() const { return size_; }
-  std::uint64_t count_unread_bytes() const { return size_ - read_offset_; }
   bool is_at_end() const { return read_offset_ == size_; }
 
  private:
@@ -60,8 +57,7 @@ class ResultSpool {
   std::size_t memory_charge_ = 0;
   std::size_t disk_charge_ = 0;
   std::unique_ptr<File> file_;
-  std::deque<Block> blocks_;
-  std::size_t next_block_index_ = 0;
+  std::deque<Block> unread_blocks_;
   std::uint64_t size_ = 0;
   std::uint64_t read_offset_ = 0;
   std::string buffer_;  // All bytes, or with a file those that were read last.

@@ -80,7 +80,6 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
     request.previous_statement_number = request.statement_number;
     request.data = {};
     request.has_file = false;
-    request.file_parts = nullptr;
     if (channel.get_writer().get_bytes().size() >= kFlushThresholdBytes && !channel.flush()) {
       return kClosedResponse;
     }

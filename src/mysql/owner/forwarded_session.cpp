@@ -5,7 +5,6 @@
 #include "base/resources/session_meter.h"
 #include "base/task_group.h"
 #include "mysql/forwarding.h"
-#include "mysql/gateway/spooled_file.h"
 #include "mysql/owner/hosted_session.h"
 #include "mysql/owner/reply_trace.h"
 #include "mysql/split_messages.h"
@@ -73,13 +72,6 @@ class ForwardedSession final : private ReplyChannel {
         }
         continue;
       }
-      if (forwarded.request.kind == RequestKind::kFilePart) [[unlikely]] {
-        if (!file_) file_ = std::make_unique<SpooledFile>(context_, header_.account_id);
-        file_->append_bytes(forwarded.request.data);
-        continue;
-      }
-      const std::unique_ptr<SpooledFile> file = std::move(file_);
-      forwarded.request.file_parts = file.get();
       begin_request(forwarded);
       if (exceeds_session_limit(forwarded.request.kind)) {
         context_.counters.increment(&ServerStatistics::refused_connection_count);
@@ -206,7 +198,6 @@ class ForwardedSession final : private ReplyChannel {
   std::atomic<bool> is_executing_ = false;
   sql::PreparedStatement statement_;
   std::uint64_t sent_settings_version_ = 0;
-  std::unique_ptr<SpooledFile> file_;  // For the next request.
   std::string query_text_;
   std::string_view remaining_text_;  // The part of `query_text_` that has not run.
   SessionState state_;               // Its settings are empty between replies.

@@ -108,7 +108,7 @@ Response RequestRunner::dispatch_request(const Request& request, ReplyChannel& c
 
 Response RequestRunner::run_query(const Request& request, ReplyChannel& channel) {
   if (request.has_file) {
-    session_.set_local_file({request.data, request.file_parts});
+    session_.set_local_file(request.data);
   }
   StreamingSink sink(channel, encoder_, RowFormat::kText, capabilities_, initial_status_flags_);
   const sql::Reply& reply =

@@ -31,7 +31,7 @@ std::uint16_t get_table_flags(const sql::ResultColumn& column) {
 // An attribute is its kind (0 for the type's name, 1 for its format) and a length-encoded string.
 std::string get_extended_metadata(const sql::ResultColumn& column) {
   const sql::ExpressionType& type = column.type;
-  if (type.is_fixed_binary() || (type.is_geometry() && type.geometry != sql::GeometryKind::kAny)) {
+  if (type.is_uuid() || (type.is_geometry() && type.geometry != sql::GeometryKind::kAny)) {
     const std::string_view name = sql::get_type_name(type);
     return std::string{'\0', static_cast<char>(name.size())}.append(name);
   }

@@ -180,8 +180,6 @@ void decode_logins(std::string_view name, std::string_view bytes, std::vector<Lo
     for (const stored::DatabaseGrant& grant : stored.grants()) {
       login.database_privileges.emplace(grant.pattern(), grant.privileges());
     }
-    login.max_connections = stored.max_connections();
-    login.max_statement_time = Duration(stored.max_statement_nanoseconds());
     logins.push_back(std::move(login));
   }
 }
@@ -283,23 +281,13 @@ void LoginStore::replace_session_key() {
 }
 
 const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
-                               std::string_view client_host,
-                               absl::FunctionRef<std::string()> find_host_name) {
+                               std::string_view client_host) {
   const std::span<const Login> logins = find_cached_logins(catalog, name);
   auto match = std::ranges::find(logins, client_host, &Login::host);
   if (match == logins.end()) {
     match = std::ranges::find_if(logins, [client_host](const Login& login) {
       return matches_host(client_host, login.host);
     });
-    const auto first_name =
-        std::ranges::find_if(logins.begin(), match, is_host_name_pattern, &Login::host);
-    if (const std::string host_name =
-            first_name != match && !is_local_host(client_host) ? find_host_name() : "";
-        !host_name.empty()) {
-      match = std::find_if(first_name, match, [&host_name](const Login& login) {
-        return is_host_name_pattern(login.host) && matches_pattern(host_name, login.host);
-      });
-    }
   }
   // An earlier release may have stored a reserved name. Only a password keeps strangers out of it.
   if (match == logins.end() ||
@@ -313,8 +301,7 @@ const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
                                std::string_view client_host, const LoginIdentity& identity) {
   const std::span<const Login> logins = find_cached_logins(catalog, name);
   const auto match = std::ranges::find(logins, identity.host, &Login::host);
-  return match != logins.end() && match->id == identity.id &&
-                 (matches_host(client_host, match->host) || is_host_name_pattern(match->host))
+  return match != logins.end() && match->id == identity.id && matches_host(client_host, match->host)
              ? add_fallback_grants(catalog, logins, *match, client_host)
              : nullptr;
 }

@@ -38,9 +38,6 @@ struct Login {
   // them.
   std::vector<const DatabaseGrants*> fallback_grants;
 
-  std::uint32_t max_connections = 0;  // Zero is unlimited, as for the next one.
-  Duration max_statement_time{};
-
   // Of the matching database grants, only the most specific one applies.
   Privileges get_privileges(std::string_view database) const;
   std::string get_qualified_name() const { return name + '@' + host; }
@@ -74,11 +71,9 @@ class LoginStore {
 void decode_logins(std::string_view name, std::string_view bytes, std::vector<Login>& logins);
 
 // Returns the login of that name whose host matches `client_host` most specifically, or null.
-// These results live as long as `catalog`. `find_host_name` is called only if the result depends on
-// the name of that address, which is empty if there is none.
-const Login* find_cached_login(
-    CatalogCache& catalog, std::string_view name, std::string_view client_host,
-    absl::FunctionRef<std::string()> find_host_name = [] { return std::string(); });
+// These results live as long as `catalog`.
+const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
+                               std::string_view client_host);
 // Returns null if that login has been dropped.
 const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
                                std::string_view client_host, const LoginIdentity& identity);

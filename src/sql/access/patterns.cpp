@@ -33,6 +33,11 @@ std::optional<Subnet> parse_subnet(std::string_view pattern) {
   return address && netmask ? std::optional(Subnet{*address, *netmask}) : std::nullopt;
 }
 
+// Clients on a Unix socket and on the loopback interface are the same host.
+bool is_local_host(std::string_view host) {
+  return host == "localhost" || host == "127.0.0.1" || host == "::1";
+}
+
 }  // namespace
 
 PatternGenerality compute_generality(std::string_view pattern) {
@@ -61,19 +66,11 @@ bool matches_pattern(std::string_view text, std::string_view pattern) {
   return get_bin_collation(Charset::kUtf8mb4).matches_like(text, pattern);
 }
 
-bool is_local_host(std::string_view host) {
-  return host == "localhost" || host == "127.0.0.1" || host == "::1";
-}
-
-bool is_host_name_pattern(std::string_view pattern) {
-  const bool is_ipv6 = pattern.find(':') != std::string_view::npos;
-  return pattern != "localhost" && !parse_subnet(pattern) &&
-         pattern.find_first_not_of(is_ipv6 ? "0123456789abcdef:.%_" : "0123456789.%_") !=
-             std::string_view::npos;
-}
-
 bool is_supported_host(std::string_view pattern) {
-  return !is_host_name_pattern(pattern);
+  const bool is_ipv6 = pattern.find(':') != std::string_view::npos;
+  return pattern == "localhost" || parse_subnet(pattern) ||
+         pattern.find_first_not_of(is_ipv6 ? "0123456789abcdef:.%_" : "0123456789.%_") ==
+             std::string_view::npos;
 }
 
 bool matches_host(std::string_view client_host, std::string_view pattern) {

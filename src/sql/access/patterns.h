@@ -22,11 +22,8 @@ PatternGenerality compute_generality(std::string_view pattern);
 
 bool matches_pattern(std::string_view text, std::string_view pattern);
 
-// Clients on a Unix socket and on the loopback interface are the same host.
-bool is_local_host(std::string_view host);
-// Whether `pattern` is other than "localhost", a LIKE pattern for an IP address, and an IPv4
-// "address/netmask". It then matches the name of a client's address.
-bool is_host_name_pattern(std::string_view pattern);
+// Accepts "localhost", a LIKE pattern for an IP address, and an IPv4 "address/netmask". Client
+// addresses are never resolved, so a pattern for host names could not match.
 bool is_supported_host(std::string_view pattern);
 bool matches_host(std::string_view client_host, std::string_view pattern);
 

@@ -212,7 +212,7 @@ ExpressionType ConstantBinder::make_general_type(Value value, bool is_marker) co
     type = make_integer_type(TypeId::kBigInt, exact.is_unsigned);
   } else if (value.kind() == ValueKind::kDecimal) {
     type = make_decimal_type(Decimal::kMaxPrecision, exact.scale);
-  } else if (value.kind() == ValueKind::kString && !exact.is_fixed_binary()) {
+  } else if (value.kind() == ValueKind::kString && !exact.is_uuid()) {
     type = make_string_type(TypeId::kLongText, *exact.collation);
   }
   type.is_nullable = exact.is_nullable;
@@ -227,7 +227,7 @@ ExpressionPtr ConstantBinder::bind_user_variable(const ast::UserVariable& variab
     if (is_window_call(*variable.assigned_value)) value = factory_.make_result(std::move(value));
     if (value->type().id != TypeId::kNull) {
       assigned_collations_[ascii::to_lower(variable.name)] =
-          value->type().is_fixed_binary() ? nullptr : value->type().collation;
+          value->type().is_uuid() ? nullptr : value->type().collation;
     }
     return std::make_shared<UserVariableAssignmentNode>(variable.name, value);
   }
@@ -299,11 +299,7 @@ ExpressionType ConstantBinder::make_cast_type(const ast::DataType& type) const {
     case ast::TypeName::kJson:
       return make_json_type();
     case ast::TypeName::kUuid:
-      return make_fixed_binary_type(kUuidType);
-    case ast::TypeName::kInet4:
-      return make_fixed_binary_type(kInet4Type);
-    case ast::TypeName::kInet6:
-      return make_fixed_binary_type(kInet6Type);
+      return make_uuid_type();
     case ast::TypeName::kBinary:
     case ast::TypeName::kVarBinary:
       return make_string(get_bin_collation(Charset::kBinary));

@@ -73,7 +73,7 @@ Value format_exact_decimal(const Arguments& arguments) {
 ExpressionPtr convert_operand_column(const ExpressionFactory& factory, ExpressionPtr column,
                                      const ExpressionType& type) {
   if (column->type().id == TypeId::kDecimal && !column->type().is_zerofill && type.is_string() &&
-      !type.is_fixed_binary())
+      !type.is_uuid())
     return make_function(type, {std::move(column)}, format_exact_decimal);
   column = factory.make_conversion(std::move(column), type);
   if (type.id != TypeId::kDouble || type.scale == kFloatingScale) return column;

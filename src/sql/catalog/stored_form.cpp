@@ -258,11 +258,9 @@ DefinitionPool& get_definition_pool() {
 }
 
 std::uint32_t select_format_version(const Table& table) {
-  const auto has_later_type = [](const ColumnDefinition& column) {
-    return column.type.is_geometry() || column.type.is_address();
-  };
+  const auto is_spatial = [](const ColumnDefinition& column) { return column.type.is_geometry(); };
   return table.definition->requires_current_expressions || !table.triggers.empty() ||
-                 std::ranges::any_of(table.definition->columns, has_later_type)
+                 std::ranges::any_of(table.definition->columns, is_spatial)
              ? kLatestTableFormatVersion
              : kTableFormatVersion;
 }

@@ -117,11 +117,7 @@ Type make_type(const ast::DataType& syntax, const Collation& table_collation) {
     case TypeName::kJson:
       return make_json_type();
     case TypeName::kUuid:
-      return make_fixed_binary_type(kUuidType);
-    case TypeName::kInet4:
-      return make_fixed_binary_type(kInet4Type);
-    case TypeName::kInet6:
-      return make_fixed_binary_type(kInet6Type);
+      return make_uuid_type();
     default:
       break;
   }
@@ -426,7 +422,7 @@ ColumnDefinition make_column(SessionContext& context, const ResultColumn& result
     type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary), 0);
   } else if (type.id == TypeId::kBigInt && type.length <= kMaxIntWidth) {
     type.id = TypeId::kInt;
-  } else if ((type.id == TypeId::kChar || type.id == TypeId::kVarchar) && !type.is_fixed_binary()) {
+  } else if ((type.id == TypeId::kChar || type.id == TypeId::kVarchar) && !type.is_uuid()) {
     type =
         make_string_type_for_length(*type.collation, type.length).with_nullable(type.is_nullable);
   }
@@ -439,7 +435,7 @@ ColumnDefinition make_column(SessionContext& context, const ResultColumn& result
 void convert_column(SessionContext& context, ColumnDefinition& column, const Collation& collation) {
   const Type old_type = column.type;
   const Charset old_charset = old_type.get_charset();
-  if (old_charset == Charset::kBinary || old_type.is_fixed_binary()) {
+  if (old_charset == Charset::kBinary || old_type.is_uuid()) {
     return;
   }
   if (old_type.id == TypeId::kJson) {
@@ -504,7 +500,7 @@ bool keeps_innodb_format(const ColumnDefinition& old_column, const ColumnDefinit
       old_type.id != type.id) {
     return false;
   }
-  if (type.is_string() && !type.is_fixed_binary() &&
+  if (type.is_string() && !type.is_uuid() &&
       (old_type.get_charset() == type.get_charset() ||
        (old_type.get_charset() == Charset::kUtf8mb3 && type.get_charset() == Charset::kUtf8mb4))) {
     old_type.collation = type.collation;

@@ -29,7 +29,7 @@ void validate_fulltext_index(const TableDefinition& definition, IndexDefinition&
   const Collation* collation = definition.columns[index.parts.front().column_index].type.collation;
   for (KeyPart& part : index.parts) {
     const ColumnDefinition& column = definition.columns[part.column_index];
-    if (!column.type.is_string() || column.type.is_fixed_binary() ||
+    if (!column.type.is_string() || column.type.is_uuid() ||
         column.type.get_charset() == Charset::kBinary || column.type.collation != collation) {
       throw_error(ErrorNumber::kColumnNotFulltext, "Column '{}' cannot be part of FULLTEXT index",
                   column.name);

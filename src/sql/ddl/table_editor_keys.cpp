@@ -41,7 +41,7 @@ void validate_prefix(const ast::KeyPart& part, const Type& type, bool is_spatial
   if (part.prefix_length == 0) {
     throw_error(ErrorNumber::kKeyPartZero, "Key part '{}' length cannot be 0", part.column_name);
   }
-  if (part.prefix_length && (is_spatial || !type.is_string() || type.is_fixed_binary() ||
+  if (part.prefix_length && (is_spatial || !type.is_string() || type.is_uuid() ||
                              (!type.is_large_object() && *part.prefix_length > type.length))) {
     throw_error(ErrorNumber::kWrongPrefixKey,
                 "Incorrect prefix key; the used key part isn't a string, or the used length is "

@@ -3,15 +3,11 @@
 #include <utility>
 
 #include "base/task.h"
-#include "sql/error.h"
 
 namespace tenantdb::sql {
 namespace {
 
 constexpr std::size_t kBytesPerYield = 1023;
-// For enclosures, an escape and a double-byte character.
-constexpr std::size_t kMinLookaheadBytes = 16;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 char unescape_byte(char letter) {
   constexpr std::string_view kLetters = "0bnrtZ";
@@ -22,51 +18,22 @@ char unescape_byte(char letter) {
 
 }  // namespace
 
-DelimitedReader::DelimitedReader(const LocalFile& file, const ast::FileFormat& format,
+DelimitedReader::DelimitedReader(std::string_view contents, const ast::FileFormat& format,
                                  Charset charset)
-    : parts_(file.parts),
-      rest_(file.contents),
-      lookahead_bytes_(format.line_prefix.size() + format.line_terminator.size() +
-                       format.field_terminator.size() + kMinLookaheadBytes),
-      format_(format),
-      charset_(charset) {
-  if (parts_ != nullptr) parts_->rewind();
-  fill_buffer();
-  if (is_utf8(charset)) consume_text(kByteOrderMark);
+    : rest_(contents), format_(format), charset_(charset) {
   for (std::uint64_t count = 0; count < format.ignored_line_count && !rest_.empty(); ++count) {
     finish_line();
   }
 }
 
-void DelimitedReader::read_parts() {
-  buffer_.erase(0, buffer_.size() - rest_.size());
-  while (parts_ != nullptr && buffer_.size() < lookahead_bytes_) {
-    const Result<std::string_view> part = parts_->read_part();
-    if (!part)
-      throw_error(ErrorNumber::kStorageError, "Cannot read the file of LOAD DATA: {}",
-                  part.error().message);
-    buffer_ += *part;
-    if (part->empty()) parts_ = nullptr;
-  }
-  rest_ = buffer_;
-}
-
 bool DelimitedReader::start_line() {
-  fill_buffer();
-  std::size_t offset = rest_.find(format_.line_prefix);
-  while (offset == std::string_view::npos && parts_ != nullptr) {
-    rest_.remove_prefix(rest_.size() - format_.line_prefix.size());
-    fill_buffer();
-    offset = rest_.find(format_.line_prefix);
-  }
+  const std::size_t offset = rest_.find(format_.line_prefix);
   if (offset == std::string_view::npos) return false;
   rest_.remove_prefix(offset + format_.line_prefix.size());
-  fill_buffer();
   return !rest_.empty();
 }
 
 std::optional<Value> DelimitedReader::read_field() {
-  fill_buffer();
   if (is_at_line_end_ || rest_.empty()) return std::nullopt;
   field_.clear();
   const bool is_enclosed = consume_text(format_.enclosure);
@@ -89,7 +56,6 @@ std::optional<Value> DelimitedReader::read_field() {
     } else {
       field_ += consume_character();
     }
-    fill_buffer();
   }
   const bool is_null = (has_escaped_null && field_.size() == 1) ||
                        (!is_enclosed && !format_.enclosure.empty() && field_ == "NULL");
@@ -98,7 +64,6 @@ std::optional<Value> DelimitedReader::read_field() {
 
 bool DelimitedReader::finish_line() {
   if (std::exchange(is_at_line_end_, false)) return false;
-  fill_buffer();
   bool has_text = false;
   while (!consume_text(format_.line_terminator)) {
     if (rest_.empty()) return false;
@@ -106,9 +71,7 @@ bool DelimitedReader::finish_line() {
     has_text = true;
     consume_text(format_.escape);
     if (!rest_.empty()) consume_character();
-    fill_buffer();
   }
-  fill_buffer();
   return has_text;
 }
 

@@ -5,7 +5,6 @@
 #include <string>
 #include <string_view>
 
-#include "sql/local_file.h"
 #include "sql/parser/ast_query.h"
 #include "sql/types/charset.h"
 #include "sql/types/value.h"
@@ -15,7 +14,7 @@ namespace tenantdb::sql {
 // Splits the file of LOAD DATA into lines and fields, by MariaDB's rules.
 class DelimitedReader {
  public:
-  DelimitedReader(const LocalFile& file, const ast::FileFormat& format, Charset charset);
+  DelimitedReader(std::string_view contents, const ast::FileFormat& format, Charset charset);
 
   // Returns false at the end of the file.
   bool start_line();
@@ -25,22 +24,13 @@ class DelimitedReader {
   bool finish_line();
 
  private:
-  // Makes `rest_` long enough for any one step of parsing, unless the file ends earlier.
-  void fill_buffer() {
-    if (parts_ != nullptr && rest_.size() < lookahead_bytes_) [[unlikely]]
-      read_parts();
-  }
-  void read_parts();
   // Consumes one byte, or both bytes of a double-byte character.
   std::string_view consume_character();
   bool consume_text(std::string_view text);
   // Consumes a field's terminator, or notices the end of the file.
   bool consume_terminator();
 
-  FileParts* parts_;  // Null once `rest_` has the end of the file.
-  std::string buffer_;
   std::string_view rest_;
-  const std::size_t lookahead_bytes_;
   const ast::FileFormat& format_;
   const Charset charset_;
   bool is_at_line_end_ = false;

@@ -95,7 +95,7 @@ std::uint64_t get_key_part_size(const Type& type, const KeyPart& part) {
     default:
       break;
   }
-  if (type.is_fixed_binary()) return type.collation->fixed_binary->byte_count;
+  if (type.is_uuid()) return 16;
   return part.prefix_length != 0
              ? std::uint64_t{part.prefix_length} * get_max_character_bytes(type.get_charset())
              : get_stored_size(type);
@@ -108,7 +108,7 @@ std::string format_key_length(const Source& source, const IndexOption& index,
   std::uint64_t byte_count = 0;
   for (const KeyPart& part : std::span(index.parts).first(part_count)) {
     const Type& type = source.definition->columns[part.column_index].type;
-    const bool is_text = type.is_string() && !type.is_fixed_binary();
+    const bool is_text = type.is_string() && !type.is_uuid();
     byte_count += get_key_part_size(type, part);
     byte_count +=
         (is_text && type.id != TypeId::kChar ? kLengthBytes : 0) + (type.is_nullable ? 1 : 0);

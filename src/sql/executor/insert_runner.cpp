@@ -229,8 +229,12 @@ class InsertRunner {
   }
 
   void load_file(const InsertPlan::File& file) {
-    for (DelimitedReader reader(execution_.get_host().get_local_file(), file.format,
-                                file.field_type.get_charset());
+    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+    std::string_view contents = execution_.get_host().get_local_file();
+    if (is_utf8(file.field_type.get_charset()) && contents.starts_with(kByteOrderMark)) {
+      contents.remove_prefix(kByteOrderMark.size());
+    }
+    for (DelimitedReader reader(contents, file.format, file.field_type.get_charset());
          reader.start_line();) {
       const RowScope scope(execution_);
       begin_row();

@@ -10,7 +10,6 @@
 
 #include "sql/catalog/definitions.h"
 #include "sql/expression/factory.h"
-#include "sql/local_file.h"
 #include "sql/parser/ast_expression.h"
 #include "sql/parser/dialect.h"
 #include "txn/transaction_manager.h"
@@ -69,7 +68,7 @@ class StatementHost {
 
   // The contents of the client's file, and the collation of its text unless the statement names
   // one.
-  virtual LocalFile get_local_file() const = 0;
+  virtual std::string_view get_local_file() const = 0;
   virtual const Collation& get_database_collation() = 0;
 
   // The value stays valid until the variable changes. An unset user variable is NULL.

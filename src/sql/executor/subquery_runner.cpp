@@ -191,7 +191,7 @@ Value SubqueryRunner::test_membership() {
 // Requires: no row equals the operand in all columns.
 Value SubqueryRunner::test_partial_membership() {
   const ExpressionList& operand_keys = subquery_.operand_keys;
-  if (std::ranges::any_of(operand_keys, &Type::is_fixed_binary, &Expression::type))
+  if (std::ranges::any_of(operand_keys, &Type::is_uuid, &Expression::type))
     return compare_with_each_row();
   const std::string operand_mask = get_null_mask(operand_keys, execution_);
   if (!operand_masks_.contains(operand_mask)) {

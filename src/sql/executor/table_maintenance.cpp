@@ -111,7 +111,7 @@ class RowCopier {
   std::optional<TypedValue> read_for_copy(Value value, const ExpressionType& type,
                                           const ColumnDefinition& target) const {
     const auto is_text = [](const Type& other) {
-      return other.is_string() && !other.has_members() && !other.is_fixed_binary();
+      return other.is_string() && !other.has_members() && !other.is_uuid();
     };
     if (value.is_null()) return std::nullopt;
     if (is_text(type) && target.type.is_integer()) {

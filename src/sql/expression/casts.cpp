@@ -123,8 +123,8 @@ ExpressionPtr make_string_cast(const ExpressionPtr& operand, const ExpressionTyp
 
 Value coerce_argument(const Arguments& arguments) {
   const ExpressionType& type = arguments.node.type();
-  return type.is_string() && !type.is_fixed_binary() ? Value::from_string(arguments.get_text(0))
-                                                     : convert_argument(arguments);
+  return type.is_string() && !type.is_uuid() ? Value::from_string(arguments.get_text(0))
+                                             : convert_argument(arguments);
 }
 
 Value round_to_type(const Arguments& arguments) {
@@ -135,7 +135,7 @@ Value round_to_type(const Arguments& arguments) {
 }  // namespace
 
 ExpressionPtr ExpressionFactory::make_cast(ExpressionPtr operand, ExpressionType target) const {
-  if (target.is_fixed_binary()) return make_conversion(std::move(operand), target);
+  if (target.is_uuid()) return make_conversion(std::move(operand), target);
   if (target.id == TypeId::kJson) return make_call("cast as json", {std::move(operand)});
   if (target.is_string()) {
     return make_string_cast(operand, target,
@@ -176,15 +176,14 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand,
   const ExpressionType& source = operand->type();
   const bool has_same_values =
       source.get_value_kind() == target.get_value_kind() &&
-      source.get_charset() == target.get_charset() &&
-      (source.collation == target.collation || !target.is_fixed_binary()) &&
+      source.get_charset() == target.get_charset() && (source.is_uuid() || !target.is_uuid()) &&
       (source.id == TypeId::kTimestamp) == (target.id == TypeId::kTimestamp) &&
       (target.id != TypeId::kDate || source.id == TypeId::kDate) &&
       (target.id != TypeId::kDecimal || source.get_display_scale() == target.get_display_scale()) &&
       source.traits.prints_value_digits == target.traits.prints_value_digits;
   if (source.id == TypeId::kNull || has_same_values) return operand;
-  ExpressionType type = target.with_nullable(target.is_fixed_binary() ||
-                                             (target.is_temporal() && !source.is_temporal()));
+  ExpressionType type =
+      target.with_nullable(target.is_uuid() || (target.is_temporal() && !source.is_temporal()));
   return make_function(std::move(type), {std::move(operand)}, coerce_argument,
                        {.raw_implementation =
                             target.is_temporal() ? allow_invalid_dates<coerce_argument> : nullptr});

@@ -61,10 +61,10 @@ ExpressionType get_pair_domain(const Expression& left, const Expression& right,
   if (left_type.id == TypeId::kNull && right_type.id == TypeId::kNull) return {};
   if (right_type.id == TypeId::kNull) return get_pair_domain(left, left, options);
   if (left_type.id == TypeId::kNull) return get_pair_domain(right, right, options);
-  if (left_type.is_fixed_binary() || right_type.is_fixed_binary()) {
-    check_fixed_binary_operand(left_type);
-    check_fixed_binary_operand(right_type);
-    return unify_fixed_binary_types(std::array{left_type, right_type});
+  if (left_type.is_uuid() || right_type.is_uuid()) {
+    check_uuid_operand(left_type);
+    check_uuid_operand(right_type);
+    return make_uuid_type();
   }
   if (right_type.id == TypeId::kTimestamp) return get_temporal_domain(right, left, options);
   if (left_type.is_temporal()) return get_temporal_domain(left, right, options);
@@ -112,7 +112,7 @@ bool is_ordered_as_domain(const ExpressionType& type, const ExpressionType& doma
     case TypeId::kDatetime:
       return type.id == TypeId::kDatetime || type.id == TypeId::kDate;
     case TypeId::kChar:
-      return type.collation == domain.collation;
+      return type.is_uuid();
     case TypeId::kLongText:
       return type.is_string() && type.collation == domain.collation;
     default:
@@ -181,7 +181,7 @@ Value convert_operand_value(const Expression& operand, Value value, const Expres
   if (domain.id == TypeId::kYear) return convert_to_year(value, type, context);
   if (domain.id == TypeId::kBit) return convert_to_bits(value, type, domain, context);
   if (domain.is_temporal()) return convert_to_temporal(value, type, domain, context);
-  if (domain.is_fixed_binary()) return to_fixed_binary(value, type, domain, context);
+  if (domain.is_uuid()) return to_uuid(value, type, context);
   if (domain.has_collation()) {
     const std::string_view text = coerce_text(operand, value, type, domain.get_charset(), context);
     return domain.id == TypeId::kEnum ? find_ordinal(text, domain) : Value::from_string(text);
@@ -208,8 +208,8 @@ ExpressionType get_comparison_domain(const ExpressionFactory& factory,
     if (operands[index]->type().id == TypeId::kNull) continue;
     if (next.id == domain.id || operands[1]->type().id == TypeId::kNull) {
       domain = next.scale >= domain.scale || next.id != domain.id ? next : domain;
-    } else if (next.is_fixed_binary() || domain.is_fixed_binary()) {
-      domain = unify_fixed_binary_types(std::array{next, domain});
+    } else if (next.is_uuid() || domain.is_uuid()) {
+      domain = make_uuid_type();
     } else if (next.is_temporal() || domain.is_temporal()) {
       const bool is_time = next.is_temporal() != domain.is_temporal() &&
                            (next.id == TypeId::kTime || domain.id == TypeId::kTime);
@@ -281,12 +281,11 @@ ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr 
     const ExpressionType type = domain.id == TypeId::kYear  ? get_decimal_result(4, 0)
                                 : domain.id == TypeId::kBit ? get_decimal_result(20, 0)
                                                             : domain;
-    operand = make_function(type.with_nullable(domain.is_fixed_binary()), {operand},
-                            [domain](const Arguments& arguments) {
-                              return convert_operand_value(
-                                  *arguments.node.arguments()[0], arguments.get_original(0),
-                                  arguments.get_original_type(0), domain, arguments.context);
-                            });
+    operand = make_function(
+        type.with_nullable(domain.is_uuid()), {operand}, [domain](const Arguments& arguments) {
+          return convert_operand_value(*arguments.node.arguments()[0], arguments.get_original(0),
+                                       arguments.get_original_type(0), domain, arguments.context);
+        });
   }
   return cache_if_constant(std::move(operand));
 }

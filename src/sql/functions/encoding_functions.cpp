@@ -8,7 +8,6 @@
 #include "sql/expression/function_tables.h"
 #include "sql/functions/locale.h"
 #include "sql/types/ascii.h"
-#include "sql/types/ip_address.h"
 #include "sql/types/numeric.h"
 
 // Functions that convert between numbers, bytes and their textual encodings.
@@ -70,7 +69,7 @@ Value encode_hex(const Arguments& arguments) {
 }
 
 ExpressionPtr build_hex(const Call& call) {
-  if (call.get_type(0).is_fixed_binary()) {
+  if (call.get_type(0).is_uuid()) {
     const ExpressionType bytes =
         make_string_type(TypeId::kVarchar, get_bin_collation(Charset::kBinary));
     return call.factory.make_call("hex", {call.factory.make_cast(call.arguments[0], bytes)});
@@ -203,8 +202,42 @@ Value parse_ipv4_number(const Arguments& arguments) {
 }
 
 Value format_address(const Arguments& arguments, std::string_view bytes) {
+  char text[INET6_ADDRSTRLEN];
   if (bytes.size() != sizeof(in_addr) && bytes.size() != sizeof(in6_addr)) return {};
-  return arguments.make_string(format_ip_address(bytes));
+  std::string address = inet_ntop(bytes.size() == sizeof(in_addr) ? AF_INET : AF_INET6,
+                                  bytes.data(), text, sizeof text);
+  // Unlike inet_ntop, MariaDB also abbreviates a single group of zeros.
+  const std::size_t zero_offset = (":" + address + ":").find(":0:");
+  if (zero_offset != std::string::npos && address.find("::") == std::string::npos) {
+    address.replace(zero_offset == 0 ? 0 : zero_offset - 1, zero_offset == 0 ? 2 : 3, "::");
+  }
+  return arguments.make_string(address);
+}
+
+// inet_pton refuses the leading zeros of an IPv4 address such as 192.000.002.001.
+std::string remove_octet_padding(std::string_view address) {
+  if (address.find('.') == std::string_view::npos) return std::string(address);
+  constexpr std::size_t kMaxOctetLength = 3;
+  std::string text(address.substr(0, address.rfind(':') + 1));
+  for (std::size_t start = text.size(); start <= address.size();) {
+    const std::size_t end = std::min(address.find('.', start), address.size());
+    std::string_view octet = address.substr(start, end - start);
+    while (octet.size() > 1 && octet.size() <= kMaxOctetLength && octet.front() == '0')
+      octet.remove_prefix(1);
+    text.append(octet).append(address.substr(end, 1));
+    start = end + 1;
+  }
+  return text;
+}
+
+// Returns 4 or 16 bytes, or none.
+std::string parse_address(const Arguments& arguments) {
+  const std::string text = remove_octet_padding(arguments.get_bytes(0).substr(0, INET6_ADDRSTRLEN));
+  char bytes[sizeof(in6_addr)];
+  if (text.find('\0') != std::string::npos) return {};
+  if (inet_pton(AF_INET, text.c_str(), bytes) == 1) return {bytes, sizeof(in_addr)};
+  if (inet_pton(AF_INET6, text.c_str(), bytes) == 1) return {bytes, sizeof(in6_addr)};
+  return {};
 }
 
 ExpressionPtr build_inet_aton(const Call& call) {
@@ -222,7 +255,7 @@ ExpressionPtr build_inet_ntoa(const Call& call) {
 
 ExpressionPtr build_inet6_aton(const Call& call) {
   return call.build(get_binary_result(sizeof(in6_addr)), [](const Arguments& arguments) {
-    const std::string bytes = parse_ip_address(arguments.get_bytes(0));
+    const std::string bytes = parse_address(arguments);
     return bytes.empty() ? Value() : arguments.make_string(bytes);
   });
 }
@@ -238,13 +271,12 @@ ExpressionPtr build_inet6_ntoa(const Call& call) {
 
 template <std::size_t AddressSize>
 ExpressionPtr build_address_test(const Call& call) {
-  return call.build(
-      get_boolean_result(),
-      [](const Arguments& arguments) {
-        return Value::from_boolean(!arguments.is_null(0) &&
-                                   parse_ip_address(arguments.get_bytes(0)).size() == AddressSize);
-      },
-      {.accepts_null = true});
+  return call.build(get_boolean_result(),
+                    [](const Arguments& arguments) {
+                      return Value::from_boolean(!arguments.is_null(0) &&
+                                                 parse_address(arguments).size() == AddressSize);
+                    },
+                    {.accepts_null = true});
 }
 
 constexpr FunctionDefinition kFunctions[] = {

@@ -42,8 +42,6 @@ enum class TypeName : std::uint8_t {
   kSet,
   kJson,
   kUuid,
-  kInet4,
-  kInet6,
   // In the order of GeometryKind.
   kPoint,
   kLineString,

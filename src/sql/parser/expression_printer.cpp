@@ -72,10 +72,6 @@ std::string_view get_cast_keyword(const ast::DataType& type) {
       return "binary";
     case ast::TypeName::kJson:
       return "json";
-    case ast::TypeName::kInet4:
-      return "inet4";
-    case ast::TypeName::kInet6:
-      return "inet6";
     case ast::TypeName::kUuid:
       return "uuid";
     default:

@@ -155,7 +155,7 @@ bool SourceEstimator::sample_filters() {
              std::ranges::count(index.parts, column, &KeyPart::column_index) != 0;
     };
     if (type.id == TypeId::kJson || std::ranges::any_of(source_.indexes, is_estimated)) continue;
-    const bool is_text = type.is_string() && !type.has_members() && !type.is_fixed_binary();
+    const bool is_text = type.is_string() && !type.has_members() && !type.is_uuid();
     const IndexOption option{
         .parts = {{.column_index = column, .prefix_length = is_text ? kSampledPrefixLength : 0}},
         .searchable_part_count = 1};

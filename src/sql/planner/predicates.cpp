@@ -110,7 +110,7 @@ class PredicateExtractor {
         return extract_list(arguments,
                             static_cast<const RowInExpression&>(condition).get_column_count());
       case ExpressionKind::kLike:
-        if (!arguments[0]->type().is_string() || arguments[0]->type().is_fixed_binary())
+        if (!arguments[0]->type().is_string() || arguments[0]->type().is_uuid())
           return std::nullopt;
         return make_leaf(Kind::kLike, *arguments[0], arguments[1].get());
       case ExpressionKind::kIsNull:

@@ -505,8 +505,7 @@ const ExecutionResult& Dispatcher::run_named(const ast::Execute& statement, Resu
     if (value.kind() == ValueKind::kDatetime) {
       const std::int64_t local = *to_datetime(value, type, context_.make_conversion_context());
       value = type.id == TypeId::kDate ? Value::from_date(local) : Value::from_datetime(local);
-    } else if (!value.is_null() && type.is_fixed_binary() &&
-               type.collation->fixed_binary == &kUuidType) {
+    } else if (!value.is_null() && type.is_uuid()) {
       value = Value::from_uuid(value.as_string());
     } else if (!value.is_null() && type.has_collation()) {
       // A parameter has no collation of its own: its text is in the client's character set.

@@ -59,7 +59,9 @@ class LocalSession final : public Session {
   }
   bool abandon_call() override { return calls_.abandon_call(); }
 
-  void set_local_file(LocalFile file) override { context_.get_frame().local_file = file; }
+  void set_local_file(std::string_view contents) override {
+    context_.get_frame().local_file = contents;
+  }
 
   const Reply& execute_prepared(const PreparedStatement& statement,
                                 std::span<const Value> parameters, ResultSink& sink) override {

@@ -132,8 +132,7 @@ void SessionContext::load_catalog() {
 void SessionContext::apply_limits() {
   const Duration fixed_time = get_variables().fixed_time;
   start_time_ = fixed_time != Duration::zero() ? fixed_time / 1us : inputs_.get_start_time();
-  timer_.apply_limits(login_.get_limits().max_statement_time.value_or(options_.max_statement_time),
-                      login_.get_max_statement_time());
+  timer_.apply_limits(login_.get_limits().max_statement_time.value_or(options_.max_statement_time));
 }
 
 void SessionContext::adopt_environment(const PreparedStatement& statement) {

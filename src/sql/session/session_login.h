@@ -36,9 +36,6 @@ class SessionLogin {
   std::string_view get_definer() const {
     return frame_->program ? frame_->program->definer : std::string_view();
   }
-  Duration get_max_statement_time() const {
-    return login_ != nullptr ? login_->max_statement_time : Duration();
-  }
   std::string get_user() const;
   std::string get_current_user() const;
 

@@ -62,7 +62,7 @@ struct StatementFrame {
   const Collation* client_collation_override = nullptr;
   const Collation* connection_collation_override = nullptr;
   StatementTable table;
-  std::optional<LocalFile> local_file;
+  std::optional<std::string_view> local_file;
   TableObserver table_observer;
   // Each table in a view needs the privileges for LOCK TABLES.
   bool checks_lock_privileges = false;

@@ -39,8 +39,8 @@ double SessionStatementHost::record_estimate(double estimate) {
   return context_.get_inputs().record_estimate(estimate);
 }
 
-LocalFile SessionStatementHost::get_local_file() const {
-  return context_.get_frame().local_file.value_or(LocalFile());
+std::string_view SessionStatementHost::get_local_file() const {
+  return context_.get_frame().local_file.value_or("");
 }
 
 TypedValue SessionStatementHost::get_user_variable(std::string_view name) {

@@ -26,7 +26,7 @@ class SessionStatementHost final : public StatementHost {
                           std::uint8_t access, const ViewScope& scope) override;
   void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                           absl::FunctionRef<void(std::span<const Value>)> consume) override;
-  LocalFile get_local_file() const override;
+  std::string_view get_local_file() const override;
   const Collation& get_database_collation() override;
   TypedValue get_user_variable(std::string_view name) override;
   void set_user_variable(std::string_view name, Value value, const ExpressionType& type) override;

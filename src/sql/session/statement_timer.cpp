@@ -82,12 +82,10 @@ InterruptedStatement StatementTimer::describe_interruption() const {
           .is_cancelled = is_cancelled_};
 }
 
-void StatementTimer::apply_limits(Duration account_time_limit, Duration login_time_limit) {
+void StatementTimer::apply_limits(Duration account_time_limit) {
   account_time_limit_ = account_time_limit;
-  session_deadline_ =
-      compute_deadline(call_ ? call_->time : first_start_time_ + lost_time_,
-                       variables_.max_statement_time != Duration() ? variables_.max_statement_time
-                                                                   : login_time_limit);
+  session_deadline_ = compute_deadline(call_ ? call_->time : first_start_time_ + lost_time_,
+                                       variables_.max_statement_time);
   apply_account_time_limit();
   set_lock_timeouts(variables_.row_lock_timeout_seconds, variables_.table_lock_timeout_seconds);
 }

@@ -33,7 +33,7 @@ class StatementTimer {
   CallDuration get_call_duration() const;
 
   // Computes the deadline and the lock timeouts from the session's variables.
-  void apply_limits(Duration account_time_limit, Duration login_time_limit);
+  void apply_limits(Duration account_time_limit);
   // The account's time limit ends runaway statements, so it restarts when the client has received
   // more of a large result, and is lifted for work that the size of the tables bounds. The
   // session's own max_statement_time always applies.

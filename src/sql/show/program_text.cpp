@@ -26,7 +26,7 @@ std::string format_routine_clauses(const ProgramDefinition& routine) {
   if (routine.kind == ProgramKind::kFunction) {
     const Type& type = routine.return_type;
     text = " RETURNS " + format_type(type);
-    if (type.get_charset() != Charset::kBinary && !type.is_fixed_binary()) {
+    if (type.get_charset() != Charset::kBinary && !type.is_uuid()) {
       text += fmt::format(" CHARSET {} COLLATE {}", get_charset_name(type.get_charset()),
                           type.collation->name);
     }

@@ -103,7 +103,7 @@ class TableFormatter {
     const Type& type = column.type;
     std::string text = quote_identifier(column.name) + ' ' + format_type(type);
     const bool implies_collation =
-        type.is_fixed_binary() || (type.is_string() && type.get_charset() == Charset::kBinary);
+        type.is_uuid() || (type.is_string() && type.get_charset() == Charset::kBinary);
     if (type.collation != nullptr && type.collation != definition_.collation &&
         !implies_collation) {
       text += fmt::format(" CHARACTER SET {} COLLATE {}", get_charset_name(type.get_charset()),

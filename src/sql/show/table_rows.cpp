@@ -89,7 +89,7 @@ std::optional<std::uint64_t> get_numeric_precision(const Type& type) {
 
 // In characters and in bytes.
 std::pair<Cell, Cell> get_maximum_lengths(const Type& type) {
-  if (!type.has_collation() || type.is_fixed_binary() || type.is_geometry()) {
+  if (!type.has_collation() || type.is_uuid() || type.is_geometry()) {
     return {};
   }
   const std::uint64_t length = type.get_display_length();
@@ -244,7 +244,7 @@ void add_view_rows(const RowOutput& output, const Table& table) {
 }
 
 TypeCells describe_type(const Type& type) {
-  const bool is_text = type.get_charset() != Charset::kBinary && !type.is_fixed_binary();
+  const bool is_text = type.get_charset() != Charset::kBinary && !type.is_uuid();
   const bool has_scale = type.is_integer() || type.id == TypeId::kDecimal ||
                          (type.is_floating() && type.scale != kFloatingScale);
   const std::pair<Cell, Cell> lengths = get_maximum_lengths(type);

@@ -10,6 +10,7 @@
 #include "sql/types/format.h"
 #include "sql/types/geometry.h"
 #include "sql/types/numeric.h"
+#include "sql/types/uuid.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -26,7 +27,7 @@ class Assignment {
         value_.as_string().size() > sizeof(std::uint64_t))
       return clamp_hex_literal();
     if (to_.is_integer()) return convert_to_integer();
-    if (to_.is_fixed_binary()) return convert_to_fixed_binary();
+    if (to_.is_uuid()) return convert_to_uuid();
     if (to_.is_geometry()) return convert_to_geometry();
     if (to_.is_string()) return convert_to_string();
     if (to_.is_floating()) return convert_to_floating();
@@ -324,11 +325,11 @@ class Assignment {
     return text.substr(0, get_valid_length(text, to_.get_charset()));
   }
 
-  Value convert_to_fixed_binary() const {
-    const Value result = to_fixed_binary(value_, from_, to_, context_, false);
-    if (!result.is_null()) return result;
-    warn_incorrect(ErrorNumber::kTruncatedWrongValue, get_type_name(to_));
-    return to_.is_nullable ? Value() : get_implicit_default(to_);
+  Value convert_to_uuid() const {
+    const Value uuid = to_uuid(value_, from_, context_, false);
+    if (!uuid.is_null()) return uuid;
+    warn_incorrect(ErrorNumber::kTruncatedWrongValue, "uuid");
+    return to_.is_nullable ? Value() : Value::from_string(kNilUuid);
   }
 
   // Whether the text ignores the number of digits with which the source's type is displayed.
@@ -365,9 +366,8 @@ class Assignment {
   Value convert_to_string() const {
     const bool is_binary = to_.get_charset() == Charset::kBinary;
     // As in MariaDB, a parameter is stored as its text.
-    if (is_binary && from_.is_fixed_binary() && value_.get_hint() != ParameterHint::kUuid) {
-      const ExpressionType bytes_type = make_string_type(TypeId::kChar, *to_.collation,
-                                                         from_.collation->fixed_binary->byte_count);
+    if (is_binary && from_.is_uuid() && value_.get_hint() != ParameterHint::kUuid) {
+      const ExpressionType bytes_type = make_string_type(TypeId::kChar, *to_.collation, kUuidBytes);
       const Value bytes = convert_value(value_, from_, bytes_type, context_);
       return Assignment(bytes, bytes_type, to_, target_, context_).convert();
     }

@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "sql/preemption.h"
-
+#include "sql/types/uuid.h"
 #include "sql/types/weight_table.h"
 
 namespace tenantdb::sql {
@@ -303,8 +303,8 @@ LikeToken read_like_token(std::string_view pattern, Charset charset, char32_t es
 
 int Collation::compare(std::string_view left, std::string_view right) const {
   if (weights == nullptr && !pads_with_spaces) return left.compare(right);
-  if (fixed_binary != nullptr) [[unlikely]]
-    return fixed_binary->make_key(left).compare(fixed_binary->make_key(right));
+  if (is_uuid) [[unlikely]]
+    return make_uuid_key(left).compare(make_uuid_key(right));
   int order = compare_weights(get_level(*this, weights), left, right);
   for (const WeightTable* table : further_levels) {
     if (order != 0 || table == nullptr) break;
@@ -314,8 +314,8 @@ int Collation::compare(std::string_view left, std::string_view right) const {
 }
 
 void Collation::append_key(std::string& key, std::string_view text) const {
-  if (fixed_binary != nullptr) [[unlikely]] {
-    key += fixed_binary->make_key(text);
+  if (is_uuid) [[unlikely]] {
+    key += make_uuid_key(text);
     return;
   }
   append_key_prefix(key, text);

@@ -9,7 +9,6 @@
 #include <string_view>
 
 #include "sql/types/charset.h"
-#include "sql/types/fixed_binary.h"
 
 namespace tenantdb::sql {
 
@@ -25,7 +24,7 @@ struct Collation {
   const WeightTable* weights;  // Null when strings order by their bytes.
   // Accents, then letter case, for a collation in which they break ties. Null when unused.
   std::array<const WeightTable*, 2> further_levels{};
-  const FixedBinaryType* fixed_binary = nullptr;
+  bool is_uuid = false;  // See uuid.h.
 
   bool is_case_sensitive() const { return !name.ends_with("_ci"); }
 
@@ -53,8 +52,8 @@ Charset get_charset(std::string_view name);
 const Collation& get_collation(std::string_view name);
 // Prefixes the character set to one of MariaDB's names that omit it, such as uca1400_ai_ci.
 std::string qualify_collation_name(std::string_view name, Charset charset);
-// The collations of the FixedBinaryTypes, which no statement can name.
-std::span<const Collation> list_fixed_binary_collations();
+// The collation of the UUID type, which no statement can name.
+const Collation& get_uuid_collation();
 const Collation& get_default_collation(Charset charset);
 // The collation named <charset>_bin, or binary.
 const Collation& get_bin_collation(Charset charset);

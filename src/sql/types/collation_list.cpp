@@ -55,11 +55,8 @@ constexpr Collation kCollations[] = {
 #include "sql/types/uca_collations.inc"
 };
 
-constexpr Collation kFixedBinaryCollations[] = {
-    {0x7FFF, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, &kUuidType},
-    {0x7FFE, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, &kInet6Type},
-    {0x7FFD, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, &kInet4Type},
-};
+constexpr Collation kUuidCollation{
+    0x7FFF, "ascii_general_ci", Charset::kAscii, false, true, &kAsciiGeneral, {}, true};
 
 // MySQL 8's collations of Unicode 9, mapped to those of Unicode 14, so that its dumps import and
 // ours load into MariaDB 10.11.
@@ -168,8 +165,8 @@ const Collation& get_collation(std::string_view name) {
   return *collation;
 }
 
-std::span<const Collation> list_fixed_binary_collations() {
-  return kFixedBinaryCollations;
+const Collation& get_uuid_collation() {
+  return kUuidCollation;
 }
 
 const Collation& get_default_collation(Charset charset) {

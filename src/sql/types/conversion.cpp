@@ -1,4 +1,5 @@
 #include "sql/types/conversion.h"
+#include "sql/types/uuid.h"
 
 #include <algorithm>
 #include <charconv>
@@ -164,7 +165,7 @@ Decimal to_decimal_seconds(Value value, const ExpressionType& type,
 
 bool to_boolean(Value value, const ExpressionType& type, const ConversionContext& context) {
   if (value.kind() == ValueKind::kDecimal) return !value.as_decimal().is_zero();
-  if (type.is_fixed_binary()) return value.as_string() != type.collation->fixed_binary->zero_text;
+  if (type.is_uuid()) return value.as_string() != kNilUuid;
   if (value.kind() == ValueKind::kDouble || value.kind() == ValueKind::kString) {
     return to_double(value, type, context) != 0;
   }
@@ -269,24 +270,23 @@ std::string describe_value(Value value, const ExpressionType& type,
       convert_charset(text, type.get_charset(), Charset::kUtf8mb4, *context.arena).text);
 }
 
-void check_fixed_binary_operand(const Type& type) {
+void check_uuid_operand(const Type& type) {
   if (!type.has_collation()) {
-    throw_error(ErrorNumber::kIllegalOperandTypes,
-                "Illegal parameter data type {} for a UUID or an IP address", get_type_name(type));
+    throw_error(ErrorNumber::kIllegalOperandTypes, "Illegal parameter data types uuid and {}",
+                get_type_name(type));
   }
 }
 
-Value to_fixed_binary(Value value, const ExpressionType& from, const Type& to,
-                      const ConversionContext& context, bool warns) {
-  if (from.collation == to.collation) return value;
-  check_fixed_binary_operand(from);
-  const std::optional<std::string> text = to.collation->fixed_binary->normalize_text(
-      to_text(value, from, context), from.get_charset() == Charset::kBinary);
+Value to_uuid(Value value, const ExpressionType& from, const ConversionContext& context,
+              bool warns) {
+  if (from.is_uuid()) return value;
+  check_uuid_operand(from);
+  const std::optional<std::string> text =
+      normalize_uuid(to_text(value, from, context), from.get_charset() == Charset::kBinary);
   if (text) return Value::from_string(context.arena->copy(*text));
   if (warns) {
     context.warn(ErrorNumber::kTruncatedWrongValue,
-                 fmt::format("Incorrect {} value: '{}'", get_type_name(to),
-                             describe_value(value, from, context)));
+                 fmt::format("Incorrect uuid value: '{}'", describe_value(value, from, context)));
   }
   return {};
 }
@@ -307,10 +307,9 @@ Value convert_value(Value value, const ExpressionType& from, const Type& to,
     case ValueKind::kDouble:
       return Value::from_double(to_double(value, from, context));
     case ValueKind::kString:
-      if (to.is_fixed_binary()) return to_fixed_binary(value, from, to, context);
-      if (from.is_fixed_binary() && to.get_charset() == Charset::kBinary) {
-        return Value::from_string(
-            context.arena->copy(from.collation->fixed_binary->get_bytes(value.as_string())));
+      if (to.is_uuid()) return to_uuid(value, from, context);
+      if (from.is_uuid() && to.get_charset() == Charset::kBinary) {
+        return Value::from_string(context.arena->copy(parse_uuid(value.as_string()).value_or("")));
       }
       return Value::from_string(to_text_in_charset(value, from, to.get_charset(), context));
     case ValueKind::kDatetime:

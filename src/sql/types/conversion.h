@@ -70,11 +70,11 @@ Value to_number(Value value, const ExpressionType& type, const ConversionContext
 std::string describe_value(Value value, const ExpressionType& type,
                            const ConversionContext& context);
 
-// Throws error 4078 for a number or a temporal type, which has no conversion to a FixedBinaryType.
-void check_fixed_binary_operand(const Type& type);
-// Returns NULL for text that is no value of `to`, and then adds warning 1292 if `warns`.
-Value to_fixed_binary(Value value, const ExpressionType& from, const Type& to,
-                      const ConversionContext& context, bool warns = true);
+// Throws error 4078 for a number or a temporal type, which has no conversion to UUID.
+void check_uuid_operand(const Type& type);
+// Returns NULL for text that is no UUID, and then adds warning 1292 if `warns`.
+Value to_uuid(Value value, const ExpressionType& from, const ConversionContext& context,
+              bool warns = true);
 
 // Converts to the representation of `to`, without enforcing its length, range or scale. NULL stays
 // NULL, and an invalid date becomes NULL.

@@ -275,8 +275,7 @@ Type read_type(std::string_view& input) {
   type.length = static_cast<std::uint32_t>(reader.read_varint());
   if (type.has_collation()) {
     const auto id = reader.read_fixed<std::uint16_t>();
-    const auto hidden = std::ranges::find(list_fixed_binary_collations(), id, &Collation::id);
-    type.collation = hidden != list_fixed_binary_collations().end() ? &*hidden : find_collation(id);
+    type.collation = id == get_uuid_collation().id ? &get_uuid_collation() : find_collation(id);
   }
   if (type.id > TypeId::kSet || (type.has_collation() && !type.collation)) reader.mark_failed();
   if (type.has_members()) {

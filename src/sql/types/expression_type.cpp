@@ -48,7 +48,7 @@ ExpressionType get_literal_type(Value value, const Collation& collation) {
   } else if (value.kind() == ValueKind::kDouble) {
     type = make_floating_type();
   } else if (value.get_hint() == ParameterHint::kUuid) {
-    return make_fixed_binary_type(kUuidType).with_nullable(false);
+    return make_uuid_type().with_nullable(false);
   } else if (value.kind() == ValueKind::kString) {
     type = make_string_type_for_length(collation,
                                        count_characters(value.as_string(), collation.charset));
@@ -63,18 +63,6 @@ ExpressionType get_literal_type(Value value, const Collation& collation) {
                       : type.is_string() ? Coercibility::kLiteral
                                          : Coercibility::kNumeric;
   return type;
-}
-
-Type unify_fixed_binary_types(std::span<const ExpressionType> types) {
-  const FixedBinaryType& kind =
-      *std::ranges::find_if(types, &Type::is_fixed_binary)->collation->fixed_binary;
-  for (const ExpressionType& type : types) {
-    if (type.is_fixed_binary() && type.collation->fixed_binary != &kind) {
-      throw_error(ErrorNumber::kIllegalOperandTypes, "Illegal parameter data types {} and {}",
-                  kind.name, get_type_name(type));
-    }
-  }
-  return make_fixed_binary_type(kind);
 }
 
 }  // namespace tenantdb::sql

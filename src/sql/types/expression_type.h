@@ -94,7 +94,5 @@ std::uint8_t get_parameter_scale(Value value);
 // The type of a UNION column or of CASE over `types`; convert each input with make_conversion.
 // `operation` is for the error about collations that cannot be mixed.
 ExpressionType unify_types(std::span<const ExpressionType> types, std::string_view operation);
-// Returns the FixedBinaryType that some of `types` have. Throws error 4078 if they have several.
-Type unify_fixed_binary_types(std::span<const ExpressionType> types);
 
 }  // namespace tenantdb::sql

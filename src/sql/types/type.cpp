@@ -1,4 +1,5 @@
 #include "sql/types/type.h"
+#include "sql/types/uuid.h"
 
 #include <algorithm>
 #include <limits>
@@ -109,7 +110,7 @@ std::string format_type_arguments(const Type& type) {
   if (type.id == TypeId::kDecimal || (type.is_floating() && type.scale < kFloatingScale)) {
     return fmt::format("{},{}", type.length, type.scale);
   }
-  const bool has_length = !type.is_floating() && !type.is_large_object() && !type.is_fixed_binary();
+  const bool has_length = !type.is_floating() && !type.is_large_object() && !type.is_uuid();
   return has_length && type.id != TypeId::kNull ? std::to_string(type.length) : "";
 }
 
@@ -120,7 +121,7 @@ std::uint16_t get_protocol_id(const Collation& collation) {
   constexpr std::uint16_t kUtf8mb3UnicodeId = 192;
   constexpr std::uint16_t kUtf8mb4UnicodeId = 224;
   if (collation.id < kFirstUca1400Id) return collation.id;
-  if (collation.fixed_binary != nullptr) return get_default_collation(Charset::kAscii).id;
+  if (collation.is_uuid) return get_default_collation(Charset::kAscii).id;
   return collation.charset == Charset::kUtf8mb3 ? kUtf8mb3UnicodeId : kUtf8mb4UnicodeId;
 }
 
@@ -222,11 +223,8 @@ Type make_string_type(TypeId id, const Collation& collation, std::uint32_t lengt
   return type;
 }
 
-Type make_fixed_binary_type(const FixedBinaryType& kind) {
-  return make_string_type(
-      TypeId::kChar,
-      *std::ranges::find(list_fixed_binary_collations(), &kind, &Collation::fixed_binary),
-      kind.max_text_length);
+Type make_uuid_type() {
+  return make_string_type(TypeId::kChar, get_uuid_collation(), kNilUuid.size());
 }
 
 Type make_geometry_type(GeometryKind kind) {
@@ -314,7 +312,7 @@ std::string format_type(const Type& type) {
 }
 
 std::string_view get_type_name(const Type& type) {
-  if (type.is_fixed_binary()) return type.collation->fixed_binary->name;
+  if (type.is_uuid()) return "uuid";
   if (type.is_geometry()) return get_geometry_name(type.geometry);
   const TypeTraits& traits = get_traits(type.id);
   const bool is_binary = type.get_charset() == Charset::kBinary && !traits.binary_name.empty();
@@ -350,7 +348,7 @@ Value get_implicit_default(const Type& type) {
     case ValueKind::kString:
       break;
   }
-  if (type.is_fixed_binary()) return Value::from_string(type.collation->fixed_binary->zero_text);
+  if (type.is_uuid()) return Value::from_string(kNilUuid);
   const bool is_padded = type.id == TypeId::kChar && type.get_charset() == Charset::kBinary;
   return Value::from_string({kZeroBytes, is_padded ? std::min(type.length, kMaxCharLength) : 0});
 }

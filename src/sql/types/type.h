@@ -97,10 +97,7 @@ struct Type {
   bool is_temporal() const { return id >= TypeId::kDate && id <= TypeId::kTimestamp; }
   bool is_string() const { return id >= TypeId::kChar && id <= TypeId::kJson; }
   bool is_large_object() const { return id >= TypeId::kTinyText && id <= TypeId::kJson; }
-  bool is_fixed_binary() const {
-    return collation != nullptr && collation->fixed_binary != nullptr;
-  }
-  bool is_address() const { return is_fixed_binary() && collation->fixed_binary != &kUuidType; }
+  bool is_uuid() const { return collation != nullptr && collation->is_uuid; }
   bool is_geometry() const { return geometry != GeometryKind::kNone; }
   bool has_members() const { return id >= TypeId::kEnum; }
   bool has_collation() const { return id >= TypeId::kChar; }
@@ -130,7 +127,7 @@ Type make_temporal_type(TypeId id, int scale = 0);
 // `length` applies to kChar and kVarchar.
 Type make_string_type(TypeId id, const Collation& collation, std::uint32_t length = 0);
 Type make_json_type();
-Type make_fixed_binary_type(const FixedBinaryType& kind);
+Type make_uuid_type();
 Type make_geometry_type(GeometryKind kind);
 Type make_member_type(TypeId id, const Collation& collation, std::vector<std::string> members);
 // VARCHAR, or the smallest TEXT type when `character_count` is too large for it.

@@ -127,7 +127,7 @@ ExpressionType unify_non_null_types(std::span<const ExpressionType> types,
                                     std::string_view operation) {
   const bool have_same_id = std::ranges::all_of(
       types, [&](const ExpressionType& type) { return type.id == types.front().id; });
-  if (std::ranges::any_of(types, &Type::is_fixed_binary)) return unify_fixed_binary_types(types);
+  if (std::ranges::any_of(types, &Type::is_uuid)) return make_uuid_type();
   if (std::ranges::all_of(types, &Type::is_geometry)) {
     const GeometryKind kind = types.front().geometry;
     const bool have_same_kind =
@@ -163,8 +163,7 @@ UnifiedCollation unify_collations(std::span<const ExpressionType> types, std::st
     UnifiedCollation next{
         type.has_collation() ? type.collation : &get_default_collation(Charset::kBinary),
         type.coercibility};
-    if (type.is_fixed_binary())
-      next = {&get_default_collation(Charset::kAscii), Coercibility::kNumeric};
+    if (type.is_uuid()) next = {&get_default_collation(Charset::kAscii), Coercibility::kNumeric};
     const auto unified = result.collation != nullptr ? unify_pair(result, next) : next;
     has_conflict = has_conflict || !unified;
     result = unified.value_or(result);

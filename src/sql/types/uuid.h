@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-// The forms of a UUID; see also fixed_binary.h.
+// A value of MariaDB's UUID type is its canonical text, in a CHAR(36) with a collation of its own.
 namespace tenantdb::sql {
 
 inline constexpr std::size_t kUuidBytes = 16;
