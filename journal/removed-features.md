@@ -53,7 +53,9 @@ Export, rollback and `import --all` share a commit, and so do the support tools,
 | `e63b0640` | Remove host names in logins |
 | `066ba887` | Refuse the types INET4 and INET6 |
 
-[The early release of a silent gateway's locks](silent-gateways.md) went too, with its setting.
+Four changes went because an independent check showed that they did more harm than the bugs that they addressed: [the early release of a silent gateway's locks](silent-gateways.md),
+[the reuse of a returned server's copy](bugs/returned_copy_displaces_intact_standby.md), [the migration of a table at its first use](bugs/table_migration_overwrites_correct_stored_values.md),
+and [MariaDB's backslash in `sjis`](bugs/upgrade_hides_sjis_rows_with_backslash.md).
 
 ## Parts that stay
 
@@ -66,7 +68,5 @@ Export, rollback and `import --all` share a commit, and so do the support tools,
 | The setup token in etcd | [A new disk on an emptied etcd started a new cluster](bugs/new_disk_on_emptied_etcd_starts_new_cluster.md). |
 | The metric of accounts with too few copies | `status` reported the problem, but no alert could. |
 | Compound batches of an import, and its check of `STORED` columns | Imports did not keep up with busy accounts, and recomputed stored values. |
-| Legacy `sjis` collations | [The backslash had another code](bugs/sjis_backslash_has_other_code.md). |
-| The check of a table's generated columns at its first use | [An upgrade changed stored results](bugs/upgrade_changes_results_of_stored_expressions.md). |
 | The preparation of `SET`, `DO`, `SET STATEMENT` and `FLUSH TABLES` | [It skipped nested queries](bugs/preparation_skips_nested_queries.md). |
 | Implied conditions, skip scans, sorts before joins, multi-column `IN`, the stored `COUNT(*)`, and an instant `ADD COLUMN … DEFAULT CURRENT_TIMESTAMP` | Speed. None changes what SQL is accepted. |

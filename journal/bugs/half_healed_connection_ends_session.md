@@ -8,7 +8,6 @@
 - Cause: Inferred from the times in the logs. Each direction of a TCP connection has its own retransmission timer, and after a partition of 2 s
   they fire up to 0.5 s apart, 3.0 to 3.7 s after its start. The gateway took the connection for usable once its own data was acknowledged, and resumed a
   moved session on it. The owner's replies and probes still waited, so it took the gateway for silent.
-- Fix: A connection that has been in backoff takes no new stream until it has also received data. A sibling was found by reading: a session could resume
-  between its probe and its timeout, so the timeout now repeats the probe under the same lock.
-- Test: `RpcConnectionTest.TakesNoStreamAfterAnOutageUntilBothDirectionsHaveRecovered`, `SessionRegistryTest.SessionThatResumesAfterItsProbeDoesNotTimeOut`
+- Fix: A connection that has been in backoff takes no new stream until it has also received data. [The probes](../silent-gateways.md) have since been removed.
+- Test: `RpcConnectionTest.TakesNoStreamAfterAnOutageUntilBothDirectionsHaveRecovered`
 - Cost: At most one more connection for each outage.
