@@ -222,21 +222,27 @@ TableDefinition decode_definition(std::string_view bytes) {
 class DefinitionPool {
  public:
   TableDefinitionPtr intern(const std::string& bytes) {
+    if (TableDefinitionPtr definition = find_definition(bytes)) return definition;
+    // Decoding has preemption points, so no lock is held. Not make_shared, with which the weak
+    // reference would keep the object's memory.
+    TableDefinitionPtr decoded = std::make_unique<const TableDefinition>(decode_definition(bytes));
     const std::lock_guard lock(mutex_);
     std::weak_ptr<const TableDefinition>& entry = definitions_[bytes];
-    TableDefinitionPtr definition = entry.lock();
-    if (!definition) {
-      // Not make_shared, with which the weak reference would keep the object's memory.
-      definition = std::make_unique<const TableDefinition>(decode_definition(bytes));
-      entry = definition;
-      key_bytes_ += bytes.size();
-      remove_expired_entries();
-    }
-    return definition;
+    if (TableDefinitionPtr definition = entry.lock()) return definition;
+    entry = decoded;
+    key_bytes_ += bytes.size();
+    remove_expired_entries();
+    return decoded;
   }
 
  private:
   static constexpr std::size_t kMinimumSweepBytes = 256 << 10;
+
+  TableDefinitionPtr find_definition(const std::string& bytes) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = definitions_.find(bytes);
+    return entry != definitions_.end() ? entry->second.lock() : nullptr;
+  }
 
   void remove_expired_entries() {
     if (key_bytes_ < sweep_bytes_) return;
