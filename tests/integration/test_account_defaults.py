@@ -75,6 +75,7 @@ def test_refused_statement_changes_nothing(account: Account) -> None:
         ]:
             statement = f"SET GLOBAL time_zone = '+01:00', {assignment}"
             assert get_error_number(connection, statement) == error_number
+            assert get_error_number(connection, f"{statement}, @other = 1") == error_number
         with open_connection(connection.port, login, "secret") as other:
             assert get_error_number(other, "SET GLOBAL time_zone = '+01:00'") == 1227
     assert account.execute("SELECT @@time_zone") == [("SYSTEM",)]

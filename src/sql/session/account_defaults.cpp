@@ -96,17 +96,6 @@ bool is_set_by_handshake_collation(std::string_view name) {
          name == "character_set_results" || name == "collation_connection";
 }
 
-// The greeting announces these two before the login names the account, and some drivers never
-// read the flags of the login's reply.
-void check_announced_variables(const SystemVariables& defaults) {
-  if (!defaults.is_autocommit || defaults.sql_mode.has(SqlMode::kNoBackslashEscapes)) {
-    throw_error(ErrorNumber::kNotSupported,
-                "{} cannot be an account's default, because drivers would not notice it; set it in "
-                "each session",
-                defaults.is_autocommit ? "sql_mode=NO_BACKSLASH_ESCAPES" : "autocommit=0");
-  }
-}
-
 }  // namespace
 
 const SystemVariables& get_cached_defaults(CatalogCache& catalog, StatementId reader) {
@@ -120,9 +109,17 @@ const SystemVariables& get_cached_defaults(CatalogCache& catalog, StatementId re
   return change != nullptr ? change->previous_values : defaults.values;
 }
 
+void check_announced_variables(const SystemVariables& defaults) {
+  if (!defaults.is_autocommit || defaults.sql_mode.has(SqlMode::kNoBackslashEscapes)) {
+    throw_error(ErrorNumber::kNotSupported,
+                "{} cannot be an account's default, because drivers would not notice it; set it in "
+                "each session",
+                defaults.is_autocommit ? "sql_mode=NO_BACKSLASH_ESCAPES" : "autocommit=0");
+  }
+}
+
 void store_defaults(txn::Transaction& transaction, const SystemVariables& changes,
                     StatementId writer) {
-  check_announced_variables(changes);
   std::string buffer;
   const auto before = get_or_throw(
       transaction.get(kSystemSpace, kDefaultsKey, buffer, {.lock = txn::LockMode::kExclusive}));

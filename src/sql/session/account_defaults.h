@@ -13,6 +13,10 @@ namespace tenantdb::sql {
 // defaults, it holds the values which that attempt has read.
 const SystemVariables& get_cached_defaults(CatalogCache& catalog, StatementId reader = {});
 
+// Throws for a value that the greeting would have to announce. It precedes the login's name, and
+// some drivers never read the flags of the login's reply.
+void check_announced_variables(const SystemVariables& defaults);
+
 // Applies the assignments of `changes` to the stored defaults, unless `writer` has done so before.
 void store_defaults(txn::Transaction& transaction, const SystemVariables& changes,
                     StatementId writer = {});

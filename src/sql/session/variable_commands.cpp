@@ -154,6 +154,7 @@ class VariableChange {
     if (statement.empty()) {
       return;
     }
+    check_announced_variables(*default_changes_);
     if (transactions.is_in_transaction() || has_overrides_ || !assigned_variables_.empty() ||
         !user_values_.empty()) {
       transactions.note_external_effect();
