@@ -75,7 +75,7 @@ class SocketStream final : public Stream {
  public:
   SocketStream(SystemRuntime& runtime, BulkPacers& pacers, Descriptor descriptor,
                const SocketAddress& peer)
-      : pacers_(pacers), socket_(runtime, std::move(descriptor)), peer_(peer) {}
+      : runtime_(runtime), pacers_(pacers), socket_(runtime, std::move(descriptor)), peer_(peer) {}
 
   Result<void> start_connection() {
     if (connect(socket_.get_descriptor(), peer_.get_pointer(), peer_.length) == 0) {
@@ -160,7 +160,13 @@ class SocketStream final : public Stream {
   void set_has_reserved_descriptor(bool value) { has_reserved_descriptor_ = value; }
 
  private:
-  static constexpr std::size_t kMaxDiscardedBytes = std::size_t{1} << 20;
+  static constexpr Duration kMaxDiscardTime = 2s;
+
+  bool may_discard_write() {
+    const TimePoint now = runtime_.now();
+    discard_deadline_ = std::min(discard_deadline_, now + kMaxDiscardTime);
+    return now < discard_deadline_;
+  }
 
   Result<void> send_bytes(std::string_view data, TimePoint deadline) {
     while (!data.empty()) {
@@ -172,7 +178,7 @@ class SocketStream final : public Stream {
         return make_closed_error();
       } else if (errno == EAGAIN) {
         TDB_TRY(wait_for_edge(PolledSocket::kWrite, edge_count, deadline));
-      } else if (tolerates_peer_close_ && (discarded_bytes_ += data.size()) <= kMaxDiscardedBytes) {
+      } else if (tolerates_peer_close_ && may_discard_write()) {
         return {};
       } else {
         return make_socket_error("send", get_peer_address());
@@ -193,6 +199,7 @@ class SocketStream final : public Stream {
   // Names no address, because formatting one would slow every ordinary disconnection.
   static Error make_closed_error() { return {ErrorCode::kEndOfStream, "connection closed"}; }
 
+  SystemRuntime& runtime_;
   BulkPacers& pacers_;
   BulkPacer* pacer_ = nullptr;
   PolledSocket socket_;
@@ -200,7 +207,7 @@ class SocketStream final : public Stream {
   bool is_connecting_ = false;
   bool has_reserved_descriptor_ = false;
   std::atomic<bool> tolerates_peer_close_ = false;
-  std::size_t discarded_bytes_ = 0;
+  TimePoint discard_deadline_ = kNoDeadline;
   std::optional<std::uint64_t> drained_edge_count_;
 };
 

@@ -1,6 +1,7 @@
 """A call runs to its end although its client disconnects after the first result set."""
 
 import pytest
+from pymysql.constants import CLIENT
 
 from harness import Account, query_rows, query_value, wait_until
 from harness.shop import create_shop, open_session
@@ -48,6 +49,19 @@ def test_call_without_a_client_can_be_killed(shop, member):
         assert query_value(connection, "SELECT GET_LOCK('gate', 60)") == 1
 
 
-def test_endless_results_without_a_client_end_the_call(shop):
-    connection_id = start_and_disconnect(shop, "g0", "LOOP SELECT REPEAT('x', 9999); END LOOP;")
+@pytest.mark.parametrize("body", ["SELECT REPEAT('x', 9999);", "SELECT 1; DO SLEEP(0.2);"])
+def test_endless_results_without_a_client_end_the_call(shop, body):
+    connection_id = start_and_disconnect(shop, "g0", f"LOOP {body} END LOOP;")
     wait_until(lambda: not is_listed(shop, connection_id))
+
+
+@pytest.mark.parametrize("member", ["s0", "g0"])
+def test_statements_after_a_call_run_after_their_client_has_closed(shop, member):
+    shop.execute("CREATE TABLE shop.steps (n INT)",
+                 "CREATE PROCEDURE shop.work() BEGIN SELECT 1; DELETE FROM steps; END")
+    with shop.connect("shop", server=member, client_flag=CLIENT.MULTI_STATEMENTS) as connection:
+        connection_id = query_value(connection, "SELECT CONNECTION_ID()")
+        cursor = connection.cursor()
+        cursor.execute("CALL work(); BEGIN; INSERT steps VALUES (1); DO SLEEP(1.5); COMMIT")
+    wait_until(lambda: not is_listed(shop, connection_id))
+    assert shop.execute("SELECT n FROM shop.steps") == [(1,)]

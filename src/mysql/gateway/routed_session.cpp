@@ -63,12 +63,21 @@ Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
 // Each statement is a request of its own, so that a lost owner leaves at most one in doubt.
 Response RoutedSession::execute(Request request, ReplyChannel& channel) {
   const std::size_t text_bytes = request.text.size();
+  bool has_called = false;
+  const absl::Cleanup end_tolerance = [&] {
+    if (has_called) {
+      client_.set_tolerates_peer_close(false);
+    }
+  };
   while (true) {
     request.statement_number = ++statement_count_;
     activity_.set_statement(request.get_statement_text(), context_.runtime.now(),
                             request.statement_number);
     Response response = execute_statement(request, channel);
     if (response.completion == Completion::kSuspended) [[unlikely]] {
+      // Drivers return with the first result set, and the application may then disconnect.
+      has_called = true;
+      client_.set_tolerates_peer_close(true);
       response = finish_call(request, response, channel);
     }
     activity_.set_statement({}, context_.runtime.now());
@@ -95,9 +104,6 @@ Response RoutedSession::finish_call(const Request& request, const Response& susp
                              .allows_multiple_statements = suspension.executed_text_bytes != 0,
                              .has_binary_rows = request.kind == RequestKind::kExecute,
                              .statement_number = request.statement_number};
-  // Drivers return with the first result set, and the application may then disconnect.
-  client_.set_tolerates_peer_close(true);
-  const absl::Cleanup end_tolerance = [this] { client_.set_tolerates_peer_close(false); };
   Response response = suspension;
   while (response.completion == Completion::kSuspended) {
     if (client_.is_closed() || (!channel.get_writer().get_bytes().empty() && !channel.flush())) {
