@@ -233,7 +233,8 @@ Result<void> Service::open_storage() {
   TDB_ASSIGN(store_, txn::Store::open(runtime_, file_system, std::move(store_options)));
   const std::string upload_directory = configuration_.store.directory + "/uploads";
   TDB_TRY(create_directories(file_system, upload_directory));
-  TDB_ASSIGN(const auto unused_uploads, txn::list_generated_paths(file_system, upload_directory));
+  TDB_ASSIGN(const auto unused_uploads,
+             txn::list_generated_paths(file_system, upload_directory, "[0-9a-f]{16}"));
   for (const std::string& path : unused_uploads) {
     TDB_TRY(remove_tree(file_system, path));
   }

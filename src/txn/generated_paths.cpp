@@ -5,10 +5,9 @@
 namespace tenantdb::txn {
 
 Result<std::vector<std::string>> list_generated_paths(FileSystem& file_system,
-                                                      const std::string& directory) {
-  // Uploads, copies, scratch paths, staged table files, spilled writes and shared checkpoint files.
-  const std::regex pattern(
-      R"([0-9a-f]{16}(-[0-9a-f]+)?(\.\w+)?|spill-[0-9a-f]{16}|[0-9a-f]{8}-[0-9a-f]{8}\.parts)");
+                                                      const std::string& directory,
+                                                      const char* name_pattern) {
+  const std::regex pattern(name_pattern);
   TDB_ASSIGN(const auto names, file_system.list_directory(directory));
   std::vector<std::string> paths;
   for (const std::string& name : names) {

@@ -7,9 +7,10 @@
 
 namespace tenantdb::txn {
 
-// The entries of a subdirectory of the data directory whose names a server generates. Only these
-// may be removed as unused: an operator may have put the WAL or an archive beside them.
+// The entries of `directory` that match the regular expression `name_pattern`. Only names that a
+// server generates may be removed as unused: an operator may have put other files beside them.
 Result<std::vector<std::string>> list_generated_paths(FileSystem& file_system,
-                                                      const std::string& directory);
+                                                      const std::string& directory,
+                                                      const char* name_pattern);
 
 }  // namespace tenantdb::txn

@@ -21,8 +21,9 @@ def restart_and_wait_for_removal(server):
 
 def test_start_keeps_the_files_of_an_operator(make_cluster):
     server = make_cluster(server_count=1, copies=1).servers[0]
-    paths = [server.data_directory / name / "archive" / "object"
-             for name in ["accounts", "shared", "spool", "uploads"]]
+    paths = [server.data_directory / name / "object" for name in [
+        "accounts/0123456789abcdef", "shared/archive", *(f"{path}.bak" for path in GENERATED_PATHS),
+    ]]
     for path in paths:
         path.parent.mkdir(parents=True)
         path.write_text("kept")

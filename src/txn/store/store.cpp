@@ -324,10 +324,12 @@ class LocalStore final : public Store {
     for (const RecoveredCopy& copy : copies) {
       used_paths.insert(get_copy_directory(options_, copy.image.key));
     }
-    for (const std::string& directory :
-         {get_copies_directory(options_), get_shared_directory(options_),
-          scratch_.get_directory()}) {
-      TDB_ASSIGN(auto paths, list_generated_paths(file_system_, directory));
+    const std::pair<std::string, const char*> name_patterns[] = {
+        {get_copies_directory(options_), "[0-9a-f]{16}-[0-9a-f]{16}"},
+        {get_shared_directory(options_), R"([0-9a-f]{8}-[0-9a-f]{8}\.parts)"},
+        {scratch_.get_directory(), R"([0-9a-f]{16}(-\d+|\.staging)|spill-[0-9a-f]{16})"}};
+    for (const auto& [directory, pattern] : name_patterns) {
+      TDB_ASSIGN(auto paths, list_generated_paths(file_system_, directory, pattern));
       for (std::string& path : paths) {
         if (!used_paths.contains(path)) {
           scratch_.queue_removal(std::move(path));
