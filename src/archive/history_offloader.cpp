@@ -298,11 +298,15 @@ void HistoryOffloader::trim_copies() {
 
 Result<void> HistoryOffloader::trim_copy(txn::Account& account) {
   const AccountId id = account.get_key().account;
+  const Epoch epoch = account.get_first_owner_epoch();
+  const bool was_owner = account.is_owner();
   TDB_ASSIGN(const FoundRange found, find_range(account, options_.local_history_age));
   if (found.range.is_empty()) {
     return {};
   }
-  const Confirmation own{found.range.through, server_hash_, account.is_owner()};
+  // The range accounts for open transactions only if one ownership spans find_range().
+  const bool is_owner = was_owner && account.is_owner() && account.get_first_owner_epoch() == epoch;
+  const Confirmation own{found.range.through, server_hash_, is_owner};
   Sequence confirmed{};
   TDB_TRY(repository_.put_marker(own.get_key(id)));
   for (const Confirmation& other : found.confirmations) {

@@ -1,11 +1,13 @@
 """History that only the archive holds: moves omit it, commands read it, and it is deleted."""
 
+import fcntl
 import secrets
 import shutil
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import pytest
 
@@ -299,6 +301,59 @@ def test_erasure_reaches_a_standby_that_restarts(make_source):
     wait_until_archived(cluster)
     account.move_to(standby.name)
     assert secret not in str(account.read_change_log("shop"))
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_erasure_survives_a_crash(make_source, copies):
+    cluster = make_source(3, copies=copies, **{"storage.checkpoint_interval": "1h"})
+    account = create_shop(cluster, "acme", "s0")
+    secret = secrets.token_hex()
+    account.execute(f"INSERT INTO shop.t VALUES (9, '{secret}')")
+    sequence = account.get_status()["sequence"]
+    account.execute("DELETE FROM shop.t")
+    standby = wait_until(lambda: account.get_status()["standby"]) if copies > 1 else "s0"
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    wait_until_archived(cluster)
+    cluster.stop(force=True)
+    cluster.start()
+
+    account.move_to(standby)
+    with pytest.raises(CommandError, match="oldest"):
+        cluster.run("restore", "copy", "--from-account", "acme", "--to-sequence", sequence)
+    account.move_to("s2" if standby == "s1" else "s1")
+    assert secret not in str(account.read_change_log("shop"))
+
+
+@contextmanager
+def block_opens(path):
+    """Holds a write lease, for which other processes' opens of `path` wait."""
+    with open(path) as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored.
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0,
+                   f"no other process has {path} open", ignored=(BlockingIOError,))
+        yield
+
+
+def test_trim_that_spans_a_cutover_keeps_the_history_of_an_open_transaction(make_source, directory):
+    cluster = make_source(3, copies=3, **{
+        "archive.local_history_size": "64KiB", "archive.local_history_age": "100ms"})
+    account = create_shop(cluster, "acme", "s0")
+    with account.connect("shop", server="s0") as reader:
+        query_rows(reader, "BEGIN")
+        assert query_rows(reader, "SELECT id FROM t") == []
+        write_history(account)
+        wait_until_archived(cluster)
+        wait_until(lambda: len(list(directory.rglob("*found*"))) >= 3, "all copies trim")
+        time.sleep(1)
+        # A trim reads its bounds, and then the archive's marker.
+        with block_opens(directory / "cluster"):
+            insert_row(account, 2)  # A commit makes the next trim due.
+            time.sleep(0.5)
+            account.move_to("s1")
+        time.sleep(1)
+        account.move_to("s0")
+        account.move_to("s1")  # It rebuilds the snapshot from its own history.
+        assert query_rows(reader, "SELECT id FROM t") == []
 
 
 def test_purge_during_an_outage_is_completed_after_a_crash(make_source, directory):

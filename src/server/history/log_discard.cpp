@@ -41,6 +41,12 @@ Result<void> discard_archived_history(const ServerParts& server, txn::Account& a
   return account.discard_history();
 }
 
+// Until the next checkpoint, a recovery would read the discarded commits from the WAL and the
+// shared files. The other accounts' small tails need no flush.
+Result<void> make_discard_durable(const ServerParts& server) {
+  return server.store.run_checkpoint(/*flush_deadline=*/server.runtime.now());
+}
+
 }  // namespace
 
 OperationResult discard_change_logs(const ServerParts& server, Request& request) {
@@ -51,12 +57,14 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
   if (!is_standby) {
     TDB_TRY(server.archiver != nullptr ? discard_archived_history(server, *copy.account)
                                        : copy.account->discard_history());
+    TDB_TRY(make_discard_durable(server));
     // The wait for readers can outlast a move. The command then repeats this on the new owner.
     TDB_TRY(get_owned_copy(server, account_name));
   } else if (const auto damage = copy.account->get_tolerated_damage();
              get_flag(request.get_parameters(), "is_erasure") ||
              (damage && !damage->affects_tables)) {
     TDB_TRY(copy.account->discard_history());
+    TDB_TRY(make_discard_durable(server));
   }
   return json::object{{"retained_bytes", copy.account->get_statistics().log_bytes}};
 }
