@@ -59,10 +59,11 @@ class SegmentReader {
 class Scanner {
  public:
   Scanner(Runtime& runtime, FileSystem& file_system, const WalOptions& options, Lsn start,
-          EntryVisitor visitor)
+          EntryVisitor visitor, std::optional<Lsn> end)
       : file_system_(file_system),
         options_(options),
         visitor_(visitor),
+        end_(end),
         readers_{{{runtime, file_system, options}, {runtime, file_system, options}}},
         index_(to_number(start) / options.segment_bytes),
         offset_(to_number(start) % options.segment_bytes) {}
@@ -77,6 +78,9 @@ class Scanner {
       get_reader(index_ + 1).start(index_ + 1, options_.segment_bytes);
       TDB_ASSIGN(const std::string_view segment, get_reader(index_).wait_for_contents());
       TDB_TRY(visit_groups(segment));
+      if (get_lsn(index_, offset_) == end_) {
+        return *end_;
+      }
       if (offset_ < segment.size()) {
         TDB_TRY(check_remaining_blocks(segment));
         break;
@@ -118,6 +122,9 @@ class Scanner {
 
   Result<void> visit_groups(std::string_view segment) {
     while (const std::optional<Group> group = parse_group_at(segment, offset_)) {
+      if (get_lsn(index_, offset_) == end_) {
+        break;
+      }
       if (group->header.version != GroupHeader::kVersion) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "unknown WAL format: path={} offset={} version={} expected_version={}",
@@ -181,6 +188,7 @@ class Scanner {
   FileSystem& file_system_;
   const WalOptions& options_;
   const EntryVisitor visitor_;
+  const std::optional<Lsn> end_;
   std::array<SegmentReader, 2> readers_;  // One reads ahead while the other's segment is parsed.
   std::uint64_t index_;
   std::uint64_t offset_;
@@ -190,8 +198,8 @@ class Scanner {
 }  // namespace
 
 Result<Lsn> scan_entries(Runtime& runtime, FileSystem& file_system, const WalOptions& options,
-                         Lsn start, EntryVisitor visitor) {
-  return Scanner(runtime, file_system, options, start, visitor).run();
+                         Lsn start, EntryVisitor visitor, std::optional<Lsn> end) {
+  return Scanner(runtime, file_system, options, start, visitor, end).run();
 }
 
 }  // namespace tenantdb::wal

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "txn/store/image_rebuild.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kPollInterval = 10ms;
 // For this long after a start, the WAL may grow further, which leaves the CPUs to redo.
 constexpr Duration kRedoTime = 2s;
 constexpr Duration kRetryInterval = 500ms;
+// From this many consecutive failures on, any cause other than a full disk counts as a write error.
+constexpr int kPersistentFailureCount = 5;
 
 }  // namespace
 
@@ -28,6 +31,7 @@ Checkpointer::Checkpointer(StoreContext& context, CopyTable& copies, const Check
       header_{checkpoint.store_id, checkpoint.incarnation, checkpoint.wal_checksum_seed,
               checkpoint.wal_segment_bytes},
       shared_(context, checkpoint),
+      durable_(checkpoint),
       start_time_(context.runtime.now()),
       next_time_(start_time_ + context.options.checkpoint_interval) {
   const std::lock_guard guard(mutex_);
@@ -50,7 +54,9 @@ void Checkpointer::run_if_due() {
   if (const Result<void> result = run(/*shares_tails=*/true);
       !result.ok() && !context_.is_stopping) {
     TDB_PROBE("checkpoint.failed");
-    context_.write_error_count += result.has_error(ErrorCode::kIoError) ? 1 : 0;
+    const bool is_persistent =
+        !result.has_error(ErrorCode::kNoSpace) && ++failure_count_ >= kPersistentFailureCount;
+    context_.write_error_count += is_persistent || result.has_error(ErrorCode::kIoError) ? 1 : 0;
     log_warning("checkpoint failed, will retry: {}", result.error().message);
     retry_time_ = context_.runtime.now() + kRetryInterval;
   }
@@ -125,7 +131,7 @@ Result<void> Checkpointer::run(bool shares_tails) {
     TDB_ASSIGN(copies, context_.runtime.run_blocking(
                            [&] { return shared_.write_tails(copies, checkpoint.copies); }));
   }
-  TDB_TRY(flush_copies(copies, /*tolerates_full_disk=*/shares_tails, checkpoint.copies));
+  TDB_TRY(flush_copies(copies, /*tolerates_full_disk=*/shares_tails, checkpoint));
   // The images may reflect entries that are still queued, deletions among them.
   TDB_TRY(context_.wal.sync());
 
@@ -140,12 +146,14 @@ Result<void> Checkpointer::run(bool shares_tails) {
   context_.wal.release_before(checkpoint.lsn);
   shared_.record_checkpoint(checkpoint.copies);
   context_.disk_budget.set_checkpoint_lsn(checkpoint.lsn);
+  durable_ = std::move(checkpoint);
+  failure_count_ = 0;
   ++checkpoint_count_;
   return {};
 }
 
 Result<void> Checkpointer::flush_copies(const CopyTable::Copies& copies, bool tolerates_full_disk,
-                                        std::vector<CopyImage>& images) {
+                                        Checkpoint& checkpoint) {
   const Pace pace{.start_time = context_.runtime.now(),
                   .start_wal_bytes = context_.disk_budget.get_wal_bytes_since_checkpoint(),
                   .turn_count = std::max<std::size_t>(copies.size(), 1)};
@@ -162,10 +170,25 @@ Result<void> Checkpointer::flush_copies(const CopyTable::Copies& copies, bool to
       },
       Placement::kBulkLoop);
 
+  std::vector<AccountCopy*> failed_copies;
   for (std::size_t index = 0; index < copies.size(); ++index) {
-    if (!copies[index]->get_log().is_deleted()) {
-      TDB_ASSIGN(images.emplace_back(), std::move(results[index]));
+    Result<CopyImage>& result = results[index];
+    if (copies[index]->get_log().is_deleted()) {
+      continue;
     }
+    if (result.ok() || result.has_error(ErrorCode::kNoSpace) || context_.is_stopping) {
+      TDB_ASSIGN(checkpoint.copies.emplace_back(), std::move(result));
+    } else {
+      log_warning("the checkpoint takes an account's commits from the WAL: copy={} error={}",
+                  get_copy_name(copies[index]->get_key()), result.error().message);
+      failed_copies.push_back(copies[index].get());
+    }
+  }
+  if (!failed_copies.empty()) {
+    TDB_ASSIGN(std::vector<CopyImage> images, context_.runtime.run_blocking([&] {
+      return rebuild_images(context_, durable_, checkpoint.lsn, failed_copies);
+    }));
+    std::ranges::move(images, std::back_inserter(checkpoint.copies));
   }
   return {};
 }

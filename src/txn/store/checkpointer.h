@@ -39,7 +39,7 @@ class Checkpointer {
   // Returns whether it has reached every copy by `deadline`.
   bool flush_tails(TimePoint deadline) TDB_REQUIRES(mutex_);
   Result<void> flush_copies(const CopyTable::Copies& copies, bool tolerates_full_disk,
-                            std::vector<CopyImage>& images) TDB_REQUIRES(mutex_);
+                            Checkpoint& checkpoint) TDB_REQUIRES(mutex_);
   void retain_files(const Checkpoint& checkpoint) TDB_REQUIRES(mutex_);
   void wait_for_turn(const Pace& pace, std::size_t turn) const TDB_REQUIRES(mutex_);
   void divide_log_budget() TDB_REQUIRES(mutex_);
@@ -54,11 +54,13 @@ class Checkpointer {
   Mutex mutex_;
   const Checkpoint header_;  // Without an LSN and copies.
   SharedCheckpoint shared_;  // Changed under `mutex_`.
+  Checkpoint durable_;       // Changed under `mutex_`.
   // The files of the last durable checkpoint, and of failed ones that may have replaced it.
   std::map<std::string_view, ScratchSpace::Path> retained_files_ TDB_GUARDED_BY(mutex_);
   const TimePoint start_time_;
   TimePoint next_time_ TDB_GUARDED_BY(mutex_);
   TimePoint retry_time_ TDB_GUARDED_BY(mutex_);
+  int failure_count_ TDB_GUARDED_BY(mutex_) = 0;  // Since `durable_`.
 };
 
 }  // namespace tenantdb::txn

@@ -108,6 +108,16 @@ std::vector<RecoveredCopy> Recovery::finish() {
   return recovered;
 }
 
+std::vector<RecoveredCopy> Recovery::take_copies() {
+  std::vector<RecoveredCopy> recovered;
+  for (auto& [key, copy] : copies_) {
+    copy.end_chunk();
+    recovered.push_back({std::move(copy.image), copy.damage});
+  }
+  std::ranges::sort(recovered, {}, [](const RecoveredCopy& copy) { return copy.image.key; });
+  return recovered;
+}
+
 Result<void> Recovery::State::append_records(std::string_view new_records) {
   while (!new_records.empty()) {
     const changelog::Record record = changelog::take_record(new_records);

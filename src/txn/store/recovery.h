@@ -28,6 +28,8 @@ class Recovery {
   Result<void> apply_entry(std::string_view entry);
   // Returns the copies, those with the most to redo first.
   std::vector<RecoveredCopy> finish();
+  // Instead of finish(), if the WAL continues: an incomplete commit stays in its image.
+  std::vector<RecoveredCopy> take_copies();
 
  private:
   struct State : RecoveredCopy {

@@ -6,13 +6,19 @@
 
 namespace tenantdb::txn {
 
-Result<void> ScratchSpace::create_directory_if_missing() {
-  if (!file_system_.get_status(directory_).has_error(ErrorCode::kNotFound)) {
-    return {};
+Result<bool> recreate_missing_directory(FileSystem& file_system, const std::string& directory) {
+  if (!file_system.get_status(directory).has_error(ErrorCode::kNotFound)) {
+    return false;
   }
-  TDB_TRY(file_system_.create_directory(directory_));
-  log_warning("created the missing scratch directory: directory={}", directory_);
-  return file_system_.sync_directory(get_parent_path(directory_));
+  TDB_TRY(file_system.create_directory(directory));
+  log_warning("created a missing directory: directory={}", directory);
+  TDB_TRY(file_system.sync_directory(get_parent_path(directory)));
+  return true;
+}
+
+Result<void> ScratchSpace::create_directory_if_missing() {
+  TDB_TRY(recreate_missing_directory(file_system_, directory_));
+  return {};
 }
 
 std::string ScratchSpace::generate_path() {

@@ -11,6 +11,10 @@
 
 namespace tenantdb::txn {
 
+// Creates a directory that another program has removed, durably. Returns whether it was missing.
+// Blocks.
+Result<bool> recreate_missing_directory(FileSystem& file_system, const std::string& directory);
+
 // Names temporary files and directories, and removes them in the background, so that no commit or
 // cutover waits for an unlink. Thread-safe.
 class ScratchSpace {

@@ -126,6 +126,11 @@ std::size_t SharedCheckpoint::choose_kept_file_count(std::span<const Tail> tails
 
 Result<CopyTable::Copies> SharedCheckpoint::write_tails(const CopyTable::Copies& copies,
                                                         std::vector<CopyImage>& images) {
+  const std::string directory = get_shared_directory(context_.options);
+  TDB_ASSIGN(const bool was_missing, recreate_missing_directory(context_.file_system, directory));
+  if (was_missing) {
+    files_.clear();  // No part is kept, so the copies whose parts are lost find that out.
+  }
   CopyTable::Copies others;
   std::vector<Tail> tails = capture_tails(copies, others);
   const std::size_t kept_count = choose_kept_file_count(tails);
@@ -135,8 +140,7 @@ Result<CopyTable::Copies> SharedCheckpoint::write_tails(const CopyTable::Copies&
   };
 
   SharedFileWriter writer(
-      context_, fmt::format("{}/{:08x}-{:08x}.parts", get_shared_directory(context_.options),
-                            incarnation_, ++file_number_));
+      context_, fmt::format("{}/{:08x}-{:08x}.parts", directory, incarnation_, ++file_number_));
   for (Tail& tail : tails) {
     yield_thread_if_due();
     if (context_.is_stopping) {

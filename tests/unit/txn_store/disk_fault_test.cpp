@@ -61,6 +61,40 @@ TEST_F(DiskFaultTest, AMissingOrUnusableChangeLogFailsNoCheckpoint) {
   }
 }
 
+TEST_F(DiskFaultTest, ACheckpointTakesUnreadableUnflushedCommitsFromTheWal) {
+  constexpr int kRowCount = 40;  // Several WAL segments, and more than a small tail.
+  constexpr std::size_t kValueBytes = 10'000;
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  Account& neighbour = server.create_owner(kOtherKey);
+  commit_rows(account, "flushed", 1);
+  server.get_store().run_checkpoint().value();
+  // A flush now writes the change logs and then fails, and the change logs cannot be read.
+  const std::string directory =
+      get_parent_path(get_parent_path(server.find_files("2-1.log").at(0)));
+  server.get_file_system().fail_syncs(directory + "/engine");
+  server.get_file_system().set_read_hook([&](const std::string& path) -> Result<void> {
+    return path.starts_with(directory + "/log/") ? Error{ErrorCode::kIoError, "injected"}
+                                                 : Result<void>();
+  });
+  for (const std::string prefix : {"first", "second"}) {
+    commit_rows(account, prefix, kRowCount, kValueBytes);
+    // The second checkpoint has no new entry of `account`.
+    for (const std::string suffix : {"a", "b"}) {
+      commit_rows(neighbour, prefix + suffix, kRowCount, kValueBytes);
+      const Result<void> result = server.get_store().run_checkpoint();
+      ASSERT_TRUE(result.ok()) << result.error().message;
+    }
+  }
+  commit_rows(account, "last", 1);
+  server.crash();
+  server.get_file_system().fail_syncs("");
+  server.get_file_system().set_read_hook(nullptr);
+  Account& restarted = server.restart_as_owner();
+  EXPECT_EQ(read_rows(restarted).size(), 2 * kRowCount + 2);
+  verify_history(server.get_store(), restarted).value();
+}
+
 TEST_F(DiskFaultTest, TheLastDescriptorsAreKeptForTheWalAndCheckpoints) {
   TestServer server(runtime_);
   Account& account = server.create_owner();

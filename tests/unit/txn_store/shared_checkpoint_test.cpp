@@ -214,6 +214,27 @@ TEST_F(SharedCheckpointTest, AnOpenCopyOutlivesItsDamagedPart) {
   EXPECT_EQ(read_rows(server.restart_as_owner()).at("key"), "the value");
 }
 
+TEST_F(SharedCheckpointTest, OpenCopiesOutliveTheSharedDirectory) {
+  TestServer server(runtime_, enable_checkpoints);
+  commit_rows(server.create_owner(), "key", 20);
+  Account& neighbour = server.create_owner(kOtherKey);
+  wait_for_checkpoint(server);
+  std::filesystem::rename(server.get_directory() + "/shared", server.get_directory() + "/removed");
+  commit_row(neighbour, "key").value();
+  wait_for_checkpoint(server);
+  EXPECT_THAT(read_rows(server.restart_as_owner()), SizeIs(20));
+  server.get_copy(kOtherKey).become_owner({.epoch = Epoch{2}}).value();
+  server.get_copy(kOtherKey).get_transactions().value();
+  EXPECT_THAT(read_rows(server.get_copy(kOtherKey)), SizeIs(1));
+}
+
+TEST_F(SharedCheckpointTest, APersistentFailureCountsAsAWriteError) {
+  TestServer server(runtime_, enable_checkpoints);
+  server.get_file_system().fail_syncs(".parts", ErrorCode::kNotFound);
+  commit_row(server.create_owner(), "key").value();
+  wait_until([&] { return server.get_store().get_statistics().write_error_count > 0; });
+}
+
 TEST_F(SharedCheckpointTest, AQuarantinedCopyKeepsItsTailReadable) {
   TestServer server(runtime_, enable_checkpoints);
   Account& account = server.create_owner();
