@@ -49,7 +49,9 @@ def test_restore_does_not_repeat_a_run(make_cluster, schedule, statuses):
         restored.verify()
 
 
-def test_in_place_restore_ends_a_run_and_keeps_the_schedule(cluster):
+@pytest.mark.parametrize("scope", [(), ("--database", "shop", "--table", "t")],
+                         ids=["account", "table"])
+def test_in_place_restore_ends_a_run_and_keeps_the_schedule(cluster, scope):
     account = cluster.create_account()
     account.execute(
         "CREATE DATABASE shop", "USE shop", "CREATE TABLE t (id INT)", "CREATE TABLE ticks LIKE t",
@@ -65,7 +67,7 @@ def test_in_place_restore_ends_a_run_and_keeps_the_schedule(cluster):
             END""")
         wait_until(lambda: read_ids(cluster, account.name) == [1])
         sequence = account.read_change_log("shop")[-1]["sequence"]
-        cluster.run("restore", account.name, "--in-place", "--to-sequence", sequence)
+        cluster.run("restore", account.name, "--in-place", "--to-sequence", sequence, *scope)
 
     tick_count = len(read_rows(account, "SELECT * FROM shop.ticks"))
     wait_until(lambda: len(read_rows(account, "SELECT * FROM shop.ticks")) >= tick_count + 2)

@@ -348,7 +348,7 @@ class RestoreAttempt {
       }
     }
     if (options_.table_name) {
-      return;
+      return end_event_runs(transaction_, database);
     }
     if (options_.clone_name) {
       return clone_programs(pair, database);

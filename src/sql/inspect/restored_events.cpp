@@ -9,13 +9,18 @@
 
 namespace tenantdb::sql {
 
-void reschedule_events(txn::Transaction& transaction, DatabaseId database, WallTime now,
-                       bool keeps_due_times) {
-  CatalogStore store(transaction, txn::LockMode::kExclusive);
+void end_event_runs(txn::Transaction& transaction, DatabaseId database) {
   ScheduleStore schedules(transaction, database, txn::LockMode::kExclusive);
   for (const EventRun& run : schedules.list_runs()) {
     schedules.erase_run(run.event->name);
   }
+}
+
+void reschedule_events(txn::Transaction& transaction, DatabaseId database, WallTime now,
+                       bool keeps_due_times) {
+  end_event_runs(transaction, database);
+  CatalogStore store(transaction, txn::LockMode::kExclusive);
+  ScheduleStore schedules(transaction, database, txn::LockMode::kExclusive);
   for (const EventTimer& timer : schedules.list_timers()) {
     if (const auto event = store.find_program(database, ProgramKind::kEvent, timer.name);
         !event || event->schedule.status != EventStatus::kEnabled) {

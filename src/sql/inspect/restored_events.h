@@ -6,6 +6,9 @@
 // A restore to an earlier point must not repeat what an event has done since.
 namespace tenantdb::sql {
 
+// Makes the unfinished runs of `database` fail at their next commit. Throws SqlError.
+void end_event_runs(txn::Transaction& transaction, DatabaseId database);
+
 // Ends the unfinished runs of `database`, and gives each enabled event its first time after `now`,
 // or drops or disables it if it has none. With `keeps_due_times`, the existing timers are those of
 // the present, so the times from there on have not run and remain. Throws SqlError.
