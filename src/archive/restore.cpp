@@ -150,6 +150,9 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
   if (account.name_time >= plan.accounts[name].name_time) {
     plan.accounts[name] = std::move(account);
   }
+  if (!listing.supersession_time) {
+    plan.name_holders[name].push_back(id);
+  }
   return {};
 }
 

@@ -27,7 +27,9 @@ struct ArchivedAccount {
 
 struct RestorePlan {
   std::map<std::string, ArchivedAccount> accounts;  // By name.
-  std::vector<Error> errors;                        // Those that no account name is known for.
+  // All accounts that had each name at the target time, except for the superseded ones.
+  std::map<std::string, std::vector<AccountId>> name_holders;
+  std::vector<Error> errors;  // Those that no account name is known for.
 };
 
 // Finds the accounts that existed at `time`, which is WallTime::max() for the latest state.

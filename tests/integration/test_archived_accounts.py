@@ -47,6 +47,19 @@ def test_successor_replaces_a_lost_account_for_good(make_cluster):
     assert restore_all(cluster, get_url(cluster)) == {}
 
 
+def test_repeated_restore_supersedes_the_lost_account(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    restore_lost_account(cluster, create_packed_shop(cluster, "s1"))
+    # The state after a restore that has failed between the successor's upload and the marker.
+    (marker,) = cluster.directory.glob("archive/accounts/*/superseded-*")
+    marker.unlink()
+
+    assert restore_all(cluster, get_url(cluster)) == {"acme": "already_restored"}
+    cluster.run("account", "drop", "acme", "--purge")
+    wait_until_archived(cluster)
+    assert restore_all(cluster, get_url(cluster)) == {}
+
+
 def test_restored_account_knows_its_origin(make_cluster, tmp_path):
     cluster = make_cluster(server_count=1, settings=SETTINGS)
     account = create_packed_shop(cluster)

@@ -53,34 +53,40 @@ Result<void> create_archived_account(const ServerParts& server, const Request& r
 
 // In the cluster's own archive, a lost account would keep its name, and return once its successor
 // is dropped. The marker follows the successor's upload, so that one of them is always restorable.
-Result<void> supersede_lost_account(const ServerParts& server, archive::Repository& repository,
-                                    const std::string& name, AccountId lost_id) {
-  if (server.archiver == nullptr ||
+// Once that upload has ended, the plan selects the successor, so every holder of `name` is checked.
+Result<void> supersede_lost_accounts(const ServerParts& server, archive::Repository& repository,
+                                     const archive::RestorePlan& plan, const std::string& name) {
+  const auto holders = plan.name_holders.find(name);
+  if (server.archiver == nullptr || holders == plan.name_holders.end() ||
       !repository.check_marker(server.archive->get_cluster_id()).ok()) {
     return {};
   }
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
   const AccountId id = copy.status.record.id;
   const Sequence sequence = copy.account->get_progress().applied;
-  TDB_ASSIGN(const bool is_successor,
-             id == lost_id ? false : sql::is_restored_from(*copy.account, lost_id, Sequence{0}));
-  if (!is_successor) {
-    return {};
+  for (const AccountId holder : holders->second) {
+    TDB_ASSIGN(const bool is_ancestor,
+               holder == id ? false : sql::is_restored_from(*copy.account, holder, Sequence{0}));
+    if (!is_ancestor) {
+      continue;
+    }
+    if (server.archiver->wait_until_archived(id, sequence, server.runtime.now() + kUploadTimeout) <
+        sequence) {
+      return Error{ErrorCode::kUnavailable,
+                   "it is restored but not yet archived; repeat the command"};
+    }
+    TDB_TRY(server.archive->put_marker(
+        archive::make_supersession_key(holder, server.runtime.get_wall_time())));
   }
-  if (server.archiver->wait_until_archived(id, sequence, server.runtime.now() + kUploadTimeout) <
-      sequence) {
-    return Error{ErrorCode::kUnavailable,
-                 "it is restored but not yet archived; repeat the command"};
-  }
-  return server.archive->put_marker(
-      archive::make_supersession_key(lost_id, server.runtime.get_wall_time()));
+  return {};
 }
 
 // Returns the account's row of the report, which is empty if another server handles the account.
 OperationResult restore_archived_account(const ServerParts& server, const Request& request,
                                          archive::Repository& repository, const std::string& name,
-                                         const archive::ArchivedAccount& planned, WallTime time,
+                                         const archive::RestorePlan& plan, WallTime time,
                                          bool is_assigned) {
+  const archive::ArchivedAccount& planned = plan.accounts.at(name);
   const auto existing = cluster::Registry(*server.directory)
                             .get_account(name, server.runtime.now() + kOperationTimeout);
   if (!existing.has_error(ErrorCode::kNotFound)) {
@@ -110,7 +116,7 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
     TDB_TRY(result);
   }
   TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
-  TDB_TRY(supersede_lost_account(server, repository, name, planned.id));
+  TDB_TRY(supersede_lost_accounts(server, repository, plan, name));
   return json::object{{"name", name},
                       {"server", server.name},
                       {"sequence", to_number(target.sequence)},
@@ -191,9 +197,8 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
   std::vector<OperationResult> results(names.size(), json::object());
   run_in_parallel(server.runtime, names.size(), kRestoreConcurrency, [&](std::size_t index) {
     const std::string& name = names[index];
-    results[index] =
-        restore_archived_account(server, request, *repository, name, plan.accounts.at(name), time,
-                                 compute_hash64(name) % shard_count == shard_index);
+    results[index] = restore_archived_account(server, request, *repository, name, plan, time,
+                                              compute_hash64(name) % shard_count == shard_index);
   });
   json::array accounts;
   json::array problems;
