@@ -96,7 +96,6 @@ class Archiver final : private GarbageCollector::Host {
   enum class UpdateKind : std::uint8_t { kAppend, kList, kCheck, kErase };
 
   Result<void> check_running() const override;
-  void request_segments() override;
   bool request_segments(AccountId account) override;
 
   std::shared_ptr<const Ownerships> get_ownerships() const;

@@ -55,13 +55,6 @@ void Archiver::start_updates() {
   }
 }
 
-void Archiver::request_segments() {
-  for (const auto ownerships = get_ownerships(); const auto& [id, ownership] : *ownerships) {
-    request_segments(id);
-    yield_if_due();
-  }
-}
-
 bool Archiver::request_segments(AccountId account) {
   const std::lock_guard guard(mutex_);
   const auto entry = ownerships_->find(account);

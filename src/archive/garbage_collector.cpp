@@ -230,20 +230,21 @@ Result<void> GarbageCollector::advance_erasures() {
       TDB_TRY(delete_late_objects(erasure));
     }
   }
-  TDB_ASSIGN(const bool is_done, erase_from_packs(started, servers));
+  TDB_ASSIGN(const std::set<Erasure> pending, erase_from_packs(started, servers));
   TDB_TRY(repository_.check_marker());
   has_scanned_packs_ = true;
   lock.lock();
   for (const Erasure& erasure : started) {
-    erasures_.at(erasure).is_done = is_done;
+    erasures_.at(erasure).is_done = !pending.contains(erasure);
     erasures_.at(erasure).registered_servers = removed_servers ? registered_servers : std::nullopt;
   }
   return {};
 }
 
-Result<bool> GarbageCollector::erase_from_packs(const std::vector<Erasure>& erasures,
-                                                const std::vector<std::string>& servers) {
-  bool is_done = true;
+Result<std::set<Erasure>> GarbageCollector::erase_from_packs(
+    const std::vector<Erasure>& erasures, const std::vector<std::string>& servers) {
+  std::set<Erasure> pending;
+  std::set<AccountId> packed_accounts;
   DeletionCheck check(repository_);
   for (const std::string& server : servers) {
     TDB_ASSIGN(const auto objects, repository_.list_objects(get_pack_prefix(server)));
@@ -251,14 +252,18 @@ Result<bool> GarbageCollector::erase_from_packs(const std::vector<Erasure>& eras
       TDB_TRY(host_.check_running());
       const Result<std::vector<PackEntry>> entries = read_pack_index(repository_, key);
       if (is_object_lost(entries)) {
-        is_done &= entries.has_error(ErrorCode::kNotFound);  // A damaged one goes as a whole.
+        if (!entries.has_error(ErrorCode::kNotFound)) {  // A damaged one goes as a whole.
+          pending.insert(erasures.begin(), erasures.end());
+        }
         continue;
       }
       TDB_TRY(entries);
       std::vector<PackEntry> kept;
       for (const PackEntry& entry : *entries) {
-        const bool is_erased = std::ranges::any_of(
-            erasures, [&](const Erasure& erasure) { return erasure.overlaps(entry.extent); });
+        const auto overlaps = [&](const Erasure& erasure) {
+          return erasure.overlaps(entry.extent);
+        };
+        const bool is_erased = std::ranges::any_of(erasures, overlaps);
         // The entry's later commits may need a segment first.
         TDB_ASSIGN(const bool is_removed, is_erased ? check.is_replaced(entry.extent) : false);
         if (!is_removed) {
@@ -266,7 +271,10 @@ Result<bool> GarbageCollector::erase_from_packs(const std::vector<Erasure>& eras
           const std::lock_guard guard(mutex_);
           uploaded_accounts_.insert(entry.extent.origin.account);
         }
-        is_done &= is_removed || !is_erased;
+        if (is_erased && !is_removed) {
+          std::ranges::copy_if(erasures, std::inserter(pending, pending.end()), overlaps);
+          packed_accounts.insert(entry.extent.origin.account);
+        }
       }
       if (kept.size() < entries->size()) {
         TDB_PROBE("archive.pack_rewritten");
@@ -278,10 +286,15 @@ Result<bool> GarbageCollector::erase_from_packs(const std::vector<Erasure>& eras
       }
     }
   }
-  if (!is_done) {
-    host_.request_segments();
+  for (const AccountId account : packed_accounts) {
+    TDB_TRY(request_segments(account));
   }
-  return is_done;
+  return pending;
+}
+
+Result<void> GarbageCollector::request_segments(AccountId account) {
+  return host_.request_segments(account) ? Result<void>()
+                                         : repository_.put_marker(make_repair_key(account));
 }
 
 Result<void> GarbageCollector::delete_garbage() {

@@ -20,9 +20,7 @@ class GarbageCollector {
    public:
     // Fails once the work must end.
     virtual Result<void> check_running() const = 0;
-    // Asks for segments of all packed commits of the owned accounts.
-    virtual void request_segments() = 0;
-    // The same for one account. Returns false if the server does not own it.
+    // Asks for segments of the packed commits. Returns false if the server does not own `account`.
     virtual bool request_segments(AccountId account) = 0;
 
    protected:
@@ -69,9 +67,11 @@ class GarbageCollector {
 
   Result<void> copy_tombstones();
   Result<void> advance_erasures();
-  // Returns whether no pack of `servers` has such commits any longer.
-  Result<bool> erase_from_packs(const std::vector<Erasure>& erasures,
-                                const std::vector<std::string>& servers);
+  // Returns those of `erasures` whose commits a pack of `servers` may still have.
+  Result<std::set<Erasure>> erase_from_packs(const std::vector<Erasure>& erasures,
+                                             const std::vector<std::string>& servers);
+  // Reaches an owner on another server through a marker.
+  Result<void> request_segments(AccountId account);
 
   // garbage_collector_checks.cpp
   Result<void> check_packs(bool includes_checked_packs);

@@ -75,8 +75,8 @@ Result<bool> GarbageCollector::repair_lost_pack(const std::string& key, const Lo
     TDB_ASSIGN(const bool is_replaced, check.is_replaced(extent));
     is_repaired &= is_superseded;
     is_needed |= pack.has_index && !is_replaced;
-    if (!is_superseded && !host_.request_segments(extent.origin.account)) {
-      TDB_TRY(repository_.put_marker(make_repair_key(extent.origin.account)));
+    if (!is_superseded) {
+      TDB_TRY(request_segments(extent.origin.account));
     }
   }
   // One that was only missing may be back, after a brief loss of the mount.

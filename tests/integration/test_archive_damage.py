@@ -87,6 +87,22 @@ def test_erasure_includes_the_packs_of_a_server_that_is_removed_later(make_clust
     assert not list_objects(cluster, f"packs/{owner}/*")
 
 
+def test_erasure_gets_segments_from_the_next_owner(make_cluster):
+    cluster = make_cluster(server_count=2, settings=SETTINGS)
+    hand_over(create_packed_shop(cluster))
+    assert list_objects(cluster, "packs/s0/*")
+    # An erasure that overlaps a pack entry whose last commit no snapshot or segment has.
+    (account_directory,) = list_objects(cluster, "accounts/*")
+    account_id = int(account_directory.name, 16)
+    marker = cluster.directory / f"archive/erasures/erase-{account_id:x}-ffff-0"
+    marker.parent.mkdir(exist_ok=True)
+    marker.touch()
+
+    wait_until(lambda: not list_objects(cluster, "packs/s0/*"))
+    wait_until_archived(cluster)
+    assert read_ids(restore_into_new_cluster(make_cluster, cluster), "acme") == [1]
+
+
 def test_verify_starts_again_if_objects_are_replaced_under_it(make_cluster):
     cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": "100ms"})
     account = create_packed_shop(cluster)
