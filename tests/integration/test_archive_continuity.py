@@ -5,6 +5,7 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 
@@ -51,9 +52,8 @@ def test_discard_uploads_the_commits_that_it_removes(make_source):
         assert account.read_change_log("shop") == commits
 
 
-def test_discard_under_load_leaves_no_gap(make_source):
-    cluster = make_source(1)
-    account = create_shop(cluster, "acme")
+@contextmanager
+def insert_continuously(account):
     stopped = threading.Event()
 
     def insert_rows():
@@ -66,14 +66,38 @@ def test_discard_under_load_leaves_no_gap(make_source):
     with ThreadPoolExecutor() as pool:
         writer = pool.submit(insert_rows)
         try:
-            for _ in range(3):
-                position = get_shop(account)["position"]
-                discard_log(account)
-                assert get_shop(account)["oldest_position"] > position
+            yield
         finally:
             stopped.set()
         writer.result()
+
+
+def test_discard_under_load_leaves_no_gap(make_source):
+    cluster = make_source(1)
+    account = create_shop(cluster, "acme")
+    with insert_continuously(account):
+        for _ in range(3):
+            position = get_shop(account)["position"]
+            discard_log(account)
+            assert get_shop(account)["oldest_position"] > position
     assert account.verify()["copies"][0]["origin"] == "empty"
+
+
+def test_erasure_under_load_leaves_the_standby_its_unarchived_commits(make_source):
+    cluster = make_source(2, **{"archive.upload_interval": "1h"})
+    account = create_shop(cluster, "acme")
+    wait_until(lambda: account.get_status()["standby"])
+    discard_log(account)  # Starts the first upload.
+    with insert_continuously(account):
+        wait_until(lambda: read_ids(cluster, "acme"))
+        erased_position = get_shop(account)["position"]
+        cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    account.move_to(wait_until(lambda: account.get_status()["standby"]))
+    assert get_shop(account)["oldest_position"] > erased_position
+
+    discard_log(account)  # Starts the new owner's upload.
+    assert read_problems(cluster) == ""
+    assert account.read_change_log("shop")[0]["position"] > erased_position
 
 
 def test_discard_during_an_outage_keeps_unarchived_commits(make_source, directory):

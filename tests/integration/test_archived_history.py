@@ -356,6 +356,24 @@ def test_trim_that_spans_a_cutover_keeps_the_history_of_an_open_transaction(make
         assert query_rows(reader, "SELECT id FROM t") == []
 
 
+def test_erasure_fails_while_a_reader_keeps_the_history(make_source):
+    cluster = make_source(1, **{"archive.segment_size": "8MiB"})
+    account = create_shop(cluster, "acme")
+    account.execute("CREATE DATABASE billing", "CREATE TABLE billing.cards (id INT)")
+    for row_id in range(32):  # More than the pipe and the sockets buffer.
+        insert_row(account, row_id, size=1 << 20)
+    command = ("log", "discard", "acme", "--archive", "--accept-history-loss")
+    reader = cluster.spawn("log", "show", "acme/shop", "--json")
+    assert reader.stdout.readline()
+    with pytest.raises(CommandError, match="the erasure is incomplete, because servers=s0"):
+        cluster.run(*command)
+
+    reader.communicate()
+    cluster.run(*command)
+    wait_until_archived(cluster)
+    assert account.read_change_log("billing") == []
+
+
 def test_purge_during_an_outage_is_completed_after_a_crash(make_source, directory):
     cluster = make_source(1)
     write_history(create_shop(cluster, "acme"))

@@ -176,10 +176,45 @@ Result<void> check_erasure(const ClusterClient& cluster, const std::string& acco
   if (!servers.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the erasure is incomplete, because servers={} may keep change logs of "
-                      "account={}; repeat the command once `status --check` passes",
+                      "account={}; repeat the command once `status --check` passes and no "
+                      "`log show`, `verify` or restore reads the account",
                       fmt::join(servers, ","), account);
   }
   return {};
+}
+
+struct DiscardResult {
+  OwnerResponse owner;
+  std::vector<cluster::CopyLocation> erased_copies;
+  bool has_retaining_copy = false;  // One has answered, and still has erased commits.
+};
+
+// `parameters` go to every copy.
+Result<DiscardResult> discard_on_copies(const ClusterClient& cluster, const std::string& account,
+                                        json::object parameters) {
+  DiscardResult result;
+  const auto add_response = [&](const cluster::CopyLocation& copy, const json::object& body) {
+    if (get_flag(body, "has_erased_commits")) {
+      result.has_retaining_copy = true;
+    } else {
+      result.erased_copies.push_back(copy);
+    }
+  };
+  parameters["account"] = account;
+  TDB_ASSIGN(result.owner, cluster.call_owner(account, {"log/discard", parameters}));
+  add_response(result.owner.record.owner, result.owner.body);
+  parameters["is_standby"] = true;
+  if (const json::value* archived = result.owner.body.if_contains("archived_sequence")) {
+    parameters["archived_sequence"] = *archived;
+  }
+  for (const cluster::CopyLocation& standby : result.owner.record.standbys) {
+    if (const auto response = cluster.call_server(standby.server, {"log/discard", parameters})) {
+      add_response(standby, *response);
+    } else {
+      print_diagnostic("The standby keeps its change logs: " + response.error().message);
+    }
+  }
+  return result;
 }
 
 Result<void> run_discard(Context& context, const DiscardOptions& options) {
@@ -188,34 +223,32 @@ Result<void> run_discard(Context& context, const DiscardOptions& options) {
                       "no restore can replay discarded commits; pass --accept-history-loss");
   }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  json::object parameters;
   if (options.erases_archive) {
-    TDB_TRY(cluster->call_owner(options.account, {"archive/erase"}));
+    TDB_ASSIGN(const OwnerResponse erasure,
+               cluster->call_owner(options.account, {"archive/erase"}));
+    parameters = {{"is_erasure", true},
+                  {"erased_sequence", get_number(erasure.body, "erased_sequence")}};
     TDB_TRY(wait_for_standbys(*cluster, options.account));
   }
-  TDB_ASSIGN(OwnerResponse response, cluster->call_owner(options.account, {"log/discard"}));
-  std::vector<cluster::CopyLocation> erased_copies{response.record.owner};
-  for (const cluster::CopyLocation& standby : response.record.standbys) {
-    const Result<json::object> result =
-        cluster->call_server(standby.server, {"log/discard",
-                                              {{"account", options.account},
-                                               {"is_standby", true},
-                                               {"is_erasure", options.erases_archive}}});
-    if (result) {
-      erased_copies.push_back(standby);
-    } else {
-      print_diagnostic("The standby keeps its change logs: " + result.error().message);
-    }
+  TDB_ASSIGN(DiscardResult result, discard_on_copies(*cluster, options.account, parameters));
+  // A busy standby's last segments also had unarchived commits. They are sealed now, and the owner
+  // archives those commits in the second round.
+  if (result.has_retaining_copy) {
+    TDB_ASSIGN(result, discard_on_copies(*cluster, options.account, parameters));
   }
+  const cluster::AccountRecord& record = result.owner.record;
+  json::object report{{"retained_bytes", result.owner.body.at("retained_bytes")}};
   std::string message = fmt::format(
       "Discarded the change logs of {} on {}, except for {} in use or not yet archived.",
-      options.account, response.record.owner.server,
-      format_cell(response.body.at("retained_bytes"), CellFormat::kByteCount));
+      options.account, record.owner.server,
+      format_cell(report.at("retained_bytes"), CellFormat::kByteCount));
   if (options.erases_archive) {
-    TDB_TRY(check_erasure(*cluster, options.account, erased_copies));
-    response.body["archive_erasure"] = "pending";
-    message += describe_pending_erasure(response.record.id);
+    TDB_TRY(check_erasure(*cluster, options.account, result.erased_copies));
+    report["archive_erasure"] = "pending";
+    message += describe_pending_erasure(record.id);
   }
-  print_result(context, response.body, message);
+  print_result(context, report, message);
   return {};
 }
 

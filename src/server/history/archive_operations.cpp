@@ -166,7 +166,7 @@ OperationResult erase_archived_history(const ServerParts& server, Request& reque
     TDB_TRY(get_owned_copy(server, name));
     return request.check_connected();
   }));
-  return json::object();
+  return json::object{{"erased_sequence", to_number(copy.account->get_progress().applied)}};
 }
 
 OperationResult restore_from_archive(const ServerParts& server, Request& request) {

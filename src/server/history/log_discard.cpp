@@ -8,6 +8,7 @@ namespace tenantdb::server {
 namespace {
 
 constexpr Duration kUploadTimeout = 20s;
+constexpr Duration kApplyTimeout = 20s;
 constexpr Duration kPinInterval = 100ms;
 
 bool has_unreadable_history(txn::Account& account) {
@@ -41,6 +42,16 @@ Result<void> discard_archived_history(const ServerParts& server, txn::Account& a
   return account.discard_history();
 }
 
+// The standby may be the next owner, so it keeps the commits that the owner has yet to archive.
+Result<void> erase_standby_history(const ServerParts& server, const json::object& parameters,
+                                   txn::Account& account) {
+  TDB_TRY(account.wait_until_applied(Sequence{get_number(parameters, "erased_sequence")},
+                                     server.runtime.now() + kApplyTimeout));
+  const std::optional<std::uint64_t> archived = find_number(parameters, "archived_sequence");
+  const auto pin = archived ? account.pin_history(Sequence{*archived}) : nullptr;
+  return account.discard_history();
+}
+
 // Until the next checkpoint, a recovery would read the discarded commits from the WAL and the
 // shared files. The other accounts' small tails need no flush.
 Result<void> make_discard_durable(const ServerParts& server) {
@@ -50,8 +61,9 @@ Result<void> make_discard_durable(const ServerParts& server) {
 }  // namespace
 
 OperationResult discard_change_logs(const ServerParts& server, Request& request) {
-  const std::string account_name = get_text(request.get_parameters(), "account");
-  const bool is_standby = get_flag(request.get_parameters(), "is_standby");
+  const json::object& parameters = request.get_parameters();
+  const std::string account_name = get_text(parameters, "account");
+  const bool is_standby = get_flag(parameters, "is_standby");
   TDB_ASSIGN(const LocalCopy copy, is_standby ? get_local_copy(server, account_name)
                                               : get_owned_copy(server, account_name));
   if (!is_standby) {
@@ -60,13 +72,24 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
     TDB_TRY(make_discard_durable(server));
     // The wait for readers can outlast a move. The command then repeats this on the new owner.
     TDB_TRY(get_owned_copy(server, account_name));
+  } else if (get_flag(parameters, "is_erasure")) {
+    TDB_TRY(erase_standby_history(server, parameters, *copy.account));
+    TDB_TRY(make_discard_durable(server));
   } else if (const auto damage = copy.account->get_tolerated_damage();
-             get_flag(request.get_parameters(), "is_erasure") ||
-             (damage && !damage->affects_tables)) {
+             damage && !damage->affects_tables) {
     TDB_TRY(copy.account->discard_history());
     TDB_TRY(make_discard_durable(server));
   }
-  return json::object{{"retained_bytes", copy.account->get_statistics().log_bytes}};
+  json::object response{{"retained_bytes", copy.account->get_statistics().log_bytes}};
+  if (const auto erased = find_number(parameters, "erased_sequence")) {
+    TDB_ASSIGN(const txn::HistoryBounds bounds, copy.account->get_history_bounds());
+    response["has_erased_commits"] = bounds.start < Sequence{*erased};
+    if (!is_standby && server.archiver != nullptr) {
+      response["archived_sequence"] =
+          to_number(server.archiver->get_archived_sequence(copy.status.record.id));
+    }
+  }
+  return response;
 }
 
 }  // namespace tenantdb::server
