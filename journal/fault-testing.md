@@ -142,3 +142,16 @@ At `c4dc983`, the one-copy network test failed once. About 0.3 s after `cut_link
 `s2` to `s1`. An open transaction of a client of `s0` was then replayed instead of resumed, a reply differed, and the
 client got error 1213. No write was lost. The cause is open. A first guess is that `s0` still reached `s1` through a relay
 or a connection that was backing off, so its session missed the carried transaction. The test is unchanged.
+
+It has not recurred. These attempts, on a busy machine, had no error after a link had returned:
+
+| Workload | Cuts |
+|---|---|
+| The fault test's network scenarios | 540, with the other network faults |
+| Open transactions with named locks, and a move up to 0.6 s after a cut of 1.5 to 2.6 s to the source or the destination | 48 |
+| A statement that is sent up to 0.3 s before the end of a cut, and a move up to 0.15 s after it | 52 |
+| Six clients of three servers that increment one row, beside 1,847 moves | 418 |
+
+The last had 11 errors 1213 *during* a cut, which the docs allow. Some came 0.3 s after a move: a request was lost on the way to the former owner, whose ping then timed out after 250 ms, so the gateway replayed the transaction.
+That fits the failure if both the session's connection and the ping's were still in TCP's backoff. A second ping on a new connection would avoid the replay, but the session would then wait for its own
+retransmission, for up to 3.1 s. It was not built.
