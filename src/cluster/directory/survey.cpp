@@ -46,6 +46,15 @@ Result<SurveyedCopy> decode_copy(const wire::SurveyedCopy& message, const std::s
       .logins = {message.logins().begin(), message.logins().end()}};
 }
 
+// Without its head, the log must count as longer than every copy. Requires: `label` has a record.
+SurveyedCopy describe_unsurveyed_log(const CopyLabel& label, const std::string& server) {
+  const AccountRecord& record = *label.record;
+  return {.account_id = record.id,
+          .location = {server, record.witness ? record.witness->location.copy_id : CopyId{}},
+          .label = label,
+          .head = {Sequence{UINT64_MAX}}};
+}
+
 // A read of such a record would wait for a fetch that starts only after the rebuild.
 bool is_record_missing(txn::Account& copy, Sequence sequence) {
   if (const Result<std::string> sources = copy.read_history_sources();
@@ -99,6 +108,7 @@ std::string encode_survey(const ServerSurvey& survey) {
   message.set_generation(to_number(survey.generation));
   message.set_copy_count(survey.copy_count);
   for (const SurveyedCopy& log : survey.witness_logs) {
+    message.add_witness_labels(encode_label(log.label));
     encode_copy(log, *message.add_witness_logs());
   }
   for (const SurveyedCopy& copy : survey.copies) {
@@ -124,6 +134,14 @@ Result<ServerSurvey> decode_survey(const std::string& bytes) {
   TDB_ASSIGN(survey.server, decode_server({"(a survey)", message.server(), Revision{1}}));
   for (const wire::SurveyedCopy& log : message.witness_logs()) {
     TDB_ASSIGN(survey.witness_logs.emplace_back(), decode_copy(log, survey.server.identity.name));
+  }
+  if (message.witness_logs().empty()) {
+    for (const std::string& encoded_label : message.witness_labels()) {
+      TDB_ASSIGN(const CopyLabel label, decode_label(encoded_label));
+      if (label.record) {
+        survey.witness_logs.push_back(describe_unsurveyed_log(label, survey.server.identity.name));
+      }
+    }
   }
   for (const wire::SurveyedCopy& copy : message.copies()) {
     TDB_ASSIGN(survey.copies.emplace_back(), decode_copy(copy, survey.server.identity.name));

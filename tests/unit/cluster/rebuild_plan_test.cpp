@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/directory/directory.pb.h"
 #include "cluster/ownership.h"
 
 namespace tenantdb::cluster {
@@ -95,6 +96,21 @@ TEST_F(RebuildPlanTest, UndecidedRecordNamesAWitnessThatOnlyItsOwnLabelKnows) {
   add_server("c").witness_logs = {
       {.account_id = kId, .label = {.record = record, .is_witness = true}}};
   EXPECT_THAT(decide_owner(true), HasSubstr("last known owner is missing"));
+  EXPECT_EQ(plan_.contents.accounts.at("shop").witness, record.witness);
+}
+
+// Release 0.4.0 sends and reads only the labels of witnesses.
+TEST_F(RebuildPlanTest, WitnessWhoseSurveyHasOnlyItsLabelIsKept) {
+  AccountRecord record = remove_standby(make_record(2, "a", "b"), "b");
+  record.witness = {make_location("c"), Sequence{90}};
+  add_copy("a", record, 3, 100);
+  ServerSurvey& survey = add_server("c");
+  survey.witness_logs = {{.account_id = kId, .label = {.record = record, .is_witness = true}}};
+  wire::Survey message;
+  ASSERT_TRUE(message.ParseFromString(encode_survey(survey)));
+  message.clear_witness_logs();
+  survey.witness_logs = decode_survey(message.SerializeAsString()).value().witness_logs;
+  EXPECT_EQ(decide_owner(true), "a");
   EXPECT_EQ(plan_.contents.accounts.at("shop").witness, record.witness);
 }
 
