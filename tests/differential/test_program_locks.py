@@ -171,3 +171,13 @@ def test_reachable_routines_cannot_change_until_the_transaction_ends(
     oracle: Endpoint, subject: Endpoint, invoker: str
 ) -> None:
     assert list_blocked_changes(subject, invoker) == list_blocked_changes(oracle, invoker)
+
+
+def test_procedure_keeps_no_lock_on_a_myisam_row(oracle: Endpoint, subject: Endpoint) -> None:
+    for endpoint in (oracle, subject):
+        with open_sessions(endpoint, *SCHEMA, "ALTER TABLE t ENGINE=MyISAM") as (caller, writer):
+            define_routines(caller, EXPRESSION_READS[0])
+            caller.query("BEGIN")
+            caller.query("CALL p()")
+            writer.query("SET innodb_lock_wait_timeout = 0")
+            assert not is_blocked(writer, "UPDATE t SET v = 2 WHERE id = 1")

@@ -31,7 +31,12 @@ txn::LockMode get_lock_mode(const TableReference& reference, const Table& table,
                ? kNone
                : kShared;
   }
-  return reference.lock != ReadLock::kNone || statement.locks_plain_reads ? kShared : kNone;
+  // MariaDB releases a table lock after the expression, so two callers that then write never
+  // deadlock.
+  const bool takes_row_locks = reference.lock == ReadLock::kExpressionInput
+                                   ? table.definition->engine == TableEngine::kInnoDb
+                                   : reference.lock != ReadLock::kNone;
+  return takes_row_locks || statement.locks_plain_reads ? kShared : kNone;
 }
 
 }  // namespace tenantdb::sql

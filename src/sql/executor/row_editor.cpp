@@ -84,8 +84,8 @@ TriggerRows RowEditor::run_triggers(TriggerTiming timing, TriggerEvent event,
   return rows;
 }
 
-// As in MariaDB, they read a deferred NULL as the implicit default.
-void RowEditor::preview_generated_columns() {
+// As in MariaDB, generated columns and defaults read a deferred NULL as the implicit default.
+void RowEditor::run_with_implicit_defaults(absl::FunctionRef<void()> function) {
   absl::InlinedVector<std::size_t, 8> null_columns;
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const ColumnDefinition& column = columns_[index];
@@ -93,14 +93,14 @@ void RowEditor::preview_generated_columns() {
     null_columns.push_back(index);
     row_[index] = get_implicit_default(column.type);
   }
-  compute_generated_columns();
+  function();
   for (const std::size_t index : null_columns) row_[index] = {};
 }
 
 TriggerRows RowEditor::run_before_triggers(TriggerEvent event, std::span<const Value> old_row,
                                            std::span<const std::uint32_t> omitted_columns) {
   if (triggers_->reads_generated_columns(TriggerTiming::kBefore, event))
-    preview_generated_columns();
+    run_with_implicit_defaults([this] { compute_generated_columns(); });
   TriggerRows rows = run_triggers(TriggerTiming::kBefore, event, old_row);
   const ScopedValue checks_nulls(defers_nulls_, false);
   for (std::size_t index = 0; index < columns_.size(); ++index) {
@@ -187,7 +187,14 @@ void RowEditor::assign_default(std::uint32_t index) {
   const ColumnDefinition& column = columns_[index];
   if (column.default_kind == DefaultKind::kExpression) {
     const Expression& expression = *target_.column_expressions[index];
-    assign_value(index, expression.evaluate(execution_), expression.type());
+    Value value;
+    const auto evaluate = [&] { value = expression.evaluate(execution_); };
+    if (defers_nulls_) {
+      run_with_implicit_defaults(evaluate);
+    } else {
+      evaluate();
+    }
+    assign_value(index, value, expression.type());
   } else if (column.default_kind == DefaultKind::kCurrentTimestamp) {
     row_[index] = get_current_timestamp(column.type, execution_);
   } else if (column.default_kind == DefaultKind::kValue || column.type.is_nullable) {

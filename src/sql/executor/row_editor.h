@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -123,7 +125,7 @@ class RowEditor {
       run_triggers(TriggerTiming::kAfter, event, old_row);
   }
   void refresh_virtual_columns();
-  void preview_generated_columns();
+  void run_with_implicit_defaults(absl::FunctionRef<void()> function);
   // Returns the columns that they have assigned. Requires: has_triggers().
   TriggerRows run_before_triggers(TriggerEvent event, std::span<const Value> old_row,
                                   std::span<const std::uint32_t> omitted_columns = {});

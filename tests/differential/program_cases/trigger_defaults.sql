@@ -35,3 +35,9 @@ CREATE FUNCTION pad(n INT(3) ZEROFILL) RETURNS INT(5) ZEROFILL RETURN CONCAT(1, 
 CREATE TRIGGER refer BEFORE INSERT ON invoices FOR EACH ROW SET NEW.reference = CONCAT_WS('-', NEW.number, pad(7), NEW.number + 1)
 INSERT INTO invoices (number) VALUES (42)
 SELECT * FROM invoices
+CREATE TABLE charges (fee INT NOT NULL, price INT, total INT NOT NULL DEFAULT (price + fee))
+CREATE TRIGGER set_fee BEFORE INSERT ON charges FOR EACH ROW SET NEW.fee = 3
+INSERT INTO charges (price) VALUES (10)
+INSERT INTO charges (fee, price) VALUES (NULL, 20)
+INSERT INTO charges VALUES (DEFAULT, 30, DEFAULT)
+SELECT * FROM charges ORDER BY price
