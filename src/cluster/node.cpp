@@ -912,6 +912,10 @@ Result<CopyStatus> Node::get_copy_status(const std::string& account_name) const 
   return controller->get_state().status;
 }
 
+std::size_t Node::count_needed_witness_logs() const {
+  return implementation_->witness_service.count_needed_logs();
+}
+
 NodeStatistics Node::get_statistics() const {
   const Implementation& node = *implementation_;
   return {.moves = node.moves.get_totals(),

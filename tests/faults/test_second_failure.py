@@ -85,6 +85,24 @@ def test_returning_member_and_witness_hold_every_commit(make_cluster, first_role
     account.verify()
 
 
+def test_drain_waits_until_a_standby_has_the_commits_of_a_witness(make_cluster):
+    cluster = make_cluster(settings=SLOW_REPAIR)
+    account = create_shop(cluster)
+    standby = cluster.get_server(wait_until(lambda: get_placement(cluster)["standby"]))
+    standby.kill()
+    account.execute("INSERT INTO shop.orders VALUES (1)")
+    witness = wait_until(lambda: get_placement(cluster)["witness"])
+    account.execute("INSERT INTO shop.orders VALUES (2)")
+    with ThreadPoolExecutor() as pool:
+        drain = pool.submit(cluster.run, "drain", witness)
+        time.sleep(3)
+        has_ended_early = drain.done()
+        standby.start()
+        drain.result()
+    assert not has_ended_early
+    assert get_placement(cluster)["standby"] == standby.name
+
+
 @pytest.mark.parametrize("first_role", ["standby", "server"])
 def test_archive_and_witness_hold_every_commit(make_cluster, tmp_path, first_role):
     settings = {"archive.url": f"file://{tmp_path}", "replication.restore_delay": "1s"}

@@ -46,6 +46,13 @@ Result<DrainProgress> read_drain_progress(AdminClient& client) {
           fmt::format("; {}: {}", get_text(copy, "account"), get_text(copy, "detail"));
     }
   }
+  // Such a log can be the only second copy of acknowledged commits.
+  if (const json::value* count = response.if_contains("needed_witness_log_count");
+      count != nullptr && *count != 0) {
+    const auto log_count = count->to_number<std::uint64_t>();
+    progress.remaining_count += log_count;
+    progress.detail += fmt::format("; {} are witness logs that wait for a standby", log_count);
+  }
   return progress;
 }
 

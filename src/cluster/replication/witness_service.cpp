@@ -140,6 +140,12 @@ Result<void> WitnessService::discard_diverged_logs(const std::string& name) {
   return {};
 }
 
+std::size_t WitnessService::count_needed_logs() const {
+  const std::lock_guard guard(mutex_);
+  return std::ranges::count_if(
+      witnesses_, [](const auto& entry) { return !entry.second->find_diverged_account(); });
+}
+
 std::size_t WitnessService::get_witness_count() const {
   const std::lock_guard guard(mutex_);
   return witnesses_.size();

@@ -32,6 +32,7 @@ class WitnessService {
   std::vector<std::string> list_diverged_accounts() const;
   Result<void> discard_diverged_logs(const std::string& name);
   std::size_t get_witness_count() const;
+  std::size_t count_needed_logs() const;  // All but those of list_diverged_accounts().
 
  private:
   std::shared_ptr<StoredWitness> open_witness(const AccountRecord& record) TDB_REQUIRES(mutex_);

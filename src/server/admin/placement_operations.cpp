@@ -138,7 +138,8 @@ OperationResult list_copies(const ServerParts& server, Request& /*request*/) {
                       {"disk_bytes", statistics.engine_bytes + statistics.log_bytes}});
     yield_if_due();
   }
-  return json::object{{"copies", std::move(copies)}};
+  return json::object{{"needed_witness_log_count", server.node.count_needed_witness_logs()},
+                      {"copies", std::move(copies)}};
 }
 
 }  // namespace tenantdb::server
