@@ -115,6 +115,19 @@ bool WitnessSelector::was_recently_silent(const std::string& server, bool is_urg
   return silence_end_times_.contains({server, is_urgent});
 }
 
+bool WitnessSelector::admit_inherited_bytes(std::size_t byte_count) {
+  constexpr std::uint64_t kMaxBytesPerInterval = std::uint64_t{4} << 20;
+  constexpr Duration kInterval = 2s;
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(mutex_);
+  if (now >= inheritance_reset_time_) {
+    inheritance_reset_time_ = now + kInterval;
+    inherited_bytes_ = 0;
+  }
+  inherited_bytes_ += byte_count;
+  return inherited_bytes_ <= kMaxBytesPerInterval;
+}
+
 void WitnessSelector::record_failure(const std::string& server, bool is_failed_attempt) {
   const Incarnation incarnation = links_.open_link(server)->peer_incarnation;
   const TimePoint now = context_.runtime.now();

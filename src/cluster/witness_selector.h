@@ -23,6 +23,9 @@ class WitnessSelector {
   // For a server that answers, but has failed as a member. Other servers are preferred for a time.
   // That doubles with each `is_failed_attempt`; see action::ChooseWitness. Never suspends.
   void record_failure(const std::string& server, bool is_failed_attempt);
+  // Limits what all accounts that commit alone pass to new witnesses. They name those at the same
+  // time when a server returns, and every commit on the link then waits for these logs.
+  bool admit_inherited_bytes(std::size_t byte_count);
 
  private:
   struct Backoff {
@@ -43,6 +46,8 @@ class WitnessSelector {
   PeerSelector& peers_;
   OutgoingLinks& links_;
   ThreadMutex mutex_;
+  TimePoint inheritance_reset_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
+  std::uint64_t inherited_bytes_ TDB_GUARDED_BY(mutex_) = 0;
   std::map<std::string, Backoff> backoffs_ TDB_GUARDED_BY(mutex_);
   // Until these times, a search uses the server if it answers, but does not wait for that. The
   // second part of the key is `is_urgent`, since the other searches may rest on earlier attempts.

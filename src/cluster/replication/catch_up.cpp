@@ -17,6 +17,9 @@ constexpr std::uint64_t kMaxReplayedBytes = std::uint64_t{1} << 20;
 // throttle then gets frequent reports, and a replica that reaches the end is close to current.
 constexpr std::size_t kMinChunkBytes = std::size_t{16} << 10;
 constexpr std::size_t kMaxChunkBytes = std::size_t{2} << 20;
+// A short backlog does not yield to commits. Many small accounts would otherwise share less than
+// they write, and none would catch up.
+constexpr std::uint64_t kMaxUnyieldingBytes = std::uint64_t{1} << 20;
 constexpr Duration kChunkTime = 50ms;
 constexpr Duration kQueuePollInterval = 50ms;
 constexpr Duration kTailInterval = 20ms;
@@ -261,7 +264,9 @@ Result<bool> CatchUp::send_records() {
   if (byte_count == 0) {
     return true;
   }
-  if (progress_.purpose == TransferPurpose::kPlacement && !is_standby(record_, replica_)) {
+  record_bytes_ += byte_count;
+  if (progress_.purpose == TransferPurpose::kPlacement && !is_standby(record_, replica_) &&
+      record_bytes_ > kMaxUnyieldingBytes) {
     context_.transfers.yield_to_commits(byte_count);
   }
   const TimePoint start_time = context_.runtime.now();

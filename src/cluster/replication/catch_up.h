@@ -95,6 +95,7 @@ class CatchUp {
   std::shared_ptr<net::RpcStream> control_stream_;  // Opened on demand.
   std::unique_ptr<txn::CommitStream> records_;
   std::size_t chunk_bytes_;
+  std::uint64_t record_bytes_ = 0;
   Duration min_latency_ = Duration::max();  // Of a chunk.
   TimePoint admission_time_;
 };

@@ -39,11 +39,10 @@ Result<void> describe_records(txn::Account& account, const changelog::Head& base
 
 std::optional<Sequence> find_earliest_start(txn::Account& account,
                                             const std::vector<Sequence>& starts,
-                                            std::uint64_t max_bytes) {
+                                            absl::FunctionRef<bool(std::size_t)> admit_bytes) {
   constexpr std::size_t kChunkBytes = std::size_t{16} << 10;
   std::optional<Sequence> earliest_start;
   Sequence end = account.get_progress().sequenced.sequence;
-  std::uint64_t total_bytes = 0;
   for (const Sequence start : starts) {
     const auto stream = account.open_stream(start, txn::StreamEnd::kSequenced);
     if (!stream.ok() || !account.find_head(start).ok()) {
@@ -51,8 +50,7 @@ std::optional<Sequence> find_earliest_start(txn::Account& account,
     }
     for (std::string chunk; (*stream)->get_sequence() < end; chunk.clear()) {
       const Result<std::size_t> byte_count = (*stream)->read_records(chunk, kChunkBytes);
-      total_bytes += chunk.size();
-      if (!byte_count.ok() || *byte_count == 0 || total_bytes > max_bytes) {
+      if (!byte_count.ok() || *byte_count == 0 || !admit_bytes(chunk.size())) {
         return earliest_start;
       }
       yield_if_due();

@@ -14,11 +14,11 @@ namespace tenantdb::cluster {
 // False also if that commit is no longer retained.
 Result<bool> contains_head(txn::Account& account, const changelog::Head& head);
 
-// Returns the last of `starts`, which descend, after which the log is retained and has at most
-// `max_bytes`. It reads no more than that.
+// Returns the last of `starts`, which descend, after which the log is retained and `admit_bytes`
+// accepts the size of each part of it. It reads no further than that.
 std::optional<Sequence> find_earliest_start(txn::Account& account,
                                             const std::vector<Sequence>& starts,
-                                            std::uint64_t max_bytes);
+                                            absl::FunctionRef<bool(std::size_t)> admit_bytes);
 
 // On the replica. `account` is nullptr without a copy; `base` is that of the owner's Attach. It
 // reads only the records in doubt, so an idle account stays closed.

@@ -65,9 +65,14 @@ Result<WitnessChoice> choose_witness(NodeContext& context, txn::Account& copy,
   WitnessChoice choice;
   TDB_ASSIGN(choice.server, context.witness_servers.choose_server(request));
   if (choice.server) {
-    choice.start = find_earliest_start(
-        copy, request.earlier_starts,
-        std::min(kMaxInheritedBytes, context.get_options().max_witness_bytes / 2));
+    const std::uint64_t max_bytes =
+        std::min(kMaxInheritedBytes, context.get_options().max_witness_bytes / 2);
+    std::uint64_t total_bytes = 0;
+    choice.start = find_earliest_start(copy, request.earlier_starts, [&](std::size_t byte_count) {
+      total_bytes += byte_count;
+      return total_bytes <= max_bytes &&
+             (!request.commits_alone || context.witness_servers.admit_inherited_bytes(byte_count));
+    });
   }
   return choice;
 }

@@ -15,13 +15,14 @@ Scenario make_scenario(std::size_t server_count = 3, int copy_count = 2) {
   return scenario;
 }
 
-// Connections that each insert again as soon as their last insert has ended.
+// Connections that each insert again `pause` after their last insert has ended.
 class Connections {
  public:
-  Connections(ScriptedCluster& cluster, std::string account, int count, std::size_t value_bytes)
+  Connections(ScriptedCluster& cluster, std::string account, int count, std::size_t value_bytes,
+              Duration pause = {})
       : cluster_(cluster), account_(std::move(account)), tasks_(cluster.root) {
     for (int index = 0; index < count; ++index) {
-      tasks_.spawn("connection", [this, value_bytes] {
+      tasks_.spawn("connection", [this, value_bytes, pause] {
         while (!is_stopped_) {
           const std::string key = cluster_.generate_bytes(8);
           const TimePoint start_time = cluster_.root.now();
@@ -31,6 +32,9 @@ class Connections {
             ++error_count;
           }
           max_latency = std::max(max_latency, cluster_.root.now() - start_time);
+          if (pause > 0s) {
+            cluster_.root.sleep_for(pause);
+          }
         }
       });
     }
@@ -161,6 +165,40 @@ TEST(OverloadTest, MovesOnAFullLinkChangeNoRoleAndComplete) {
       EXPECT_LT(status->write_pause, 2s);
     }
     EXPECT_EQ(role_check.describe_changes(), "");
+  });
+}
+
+TEST(OverloadTest, SmallAccountsMoveWhileANeighbourFillsTheLink) {
+  ScriptedCluster::run(make_scenario(), [](ScriptedCluster& cluster) {
+    std::vector<std::string> names = create_accounts(cluster, 21);
+    const Connections neighbour(cluster, names.back(), 8, 200'000);
+    names.pop_back();
+    std::deque<Connections> writers;
+    for (const std::string& name : names) {
+      writers.emplace_back(cluster, name, 1, 10'000, 200ms);
+    }
+    cluster.root.sleep_for(2s);
+    for (const std::string& name : names) {
+      ASSERT_TRUE(cluster.start_move(name, "s2").ok());
+    }
+    const auto has_moved = [&](const std::string& name) {
+      return cluster.get_record(name).owner.server == "s2";
+    };
+    EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::all_of(names, has_moved); }, 50s));
+  });
+}
+
+TEST(OverloadTest, ServerThatReturnsToAccountsThatCommitAloneStallsNoWriter) {
+  ScriptedCluster::run(make_scenario(2), [](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts(cluster, 7);
+    cluster.get_machine("s1").kill(std::nullopt);
+    for (int index = 0; index < 6 * 30; ++index) {
+      cluster.insert_key(names[1 + index % 6], std::to_string(index), 100'000).value();
+    }
+    const Connections writer(cluster, names[0], 1, 100, 50ms);
+    cluster.get_machine("s1").start();
+    cluster.root.sleep_for(12s);
+    EXPECT_LT(writer.max_latency, 2s);
   });
 }
 
