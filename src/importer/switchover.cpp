@@ -212,10 +212,8 @@ Result<void> Switchover::record_fence(const BinlogPosition& position) {
   TDB_ASSIGN(events_before_fence_, read_event_states(parts_.control, parts_.context.databases));
   for (const StoredObject& event : parts_.account.objects) {
     if (event.kind == "EVENT" && events_before_fence_[event.name].is_enabled) {
-      record.event_disabling_statements.push_back(
-          format_event_change(event.source_definer, event, "DISABLE"));
-      record.event_enabling_statements.push_back(
-          format_event_change(event.source_definer, event, "ENABLE"));
+      record.event_disabling_statements.push_back(format_source_event_change(event, "DISABLE"));
+      record.event_enabling_statements.push_back(format_source_event_change(event, "ENABLE"));
     }
   }
   return {};
@@ -247,7 +245,7 @@ Result<void> Switchover::record_opening() {
         state.has_completed) {
       continue;
     }
-    if (event.is_enabled_event == state.is_dormant) {
+    if (state.is_enabled || event.is_enabled_event == state.is_dormant) {
       return make_error(ErrorCode::kAborted, "event {} has been started or stopped at the source",
                         event.name.to_quoted());
     }

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import wait_until
+from harness import query_rows, wait_until
 from harness.hosted_account import read_import_result
 from imports.contents import assert_same_contents, override_globals
 from integration.test_server_process import call_admin_api
@@ -94,6 +94,42 @@ def test_events_of_an_interrupted_fence_are_enabled_again(customer, cluster, pro
     customer.run_import(cluster, option)
     assert customer.execute(STATUS_QUERY)[0][1] == "ENABLED"
     customer.execute("DROP EVENT tick")
+
+
+def test_interrupted_fence_keeps_the_character_set_of_an_event(customer, cluster, proxy):
+    database, port = f"{customer.name}_é", cluster.servers[0].sql_port
+    customer.databases.append(database)
+    query = ("SELECT status, character_set_client, collation_connection, sql_mode, definer FROM "
+             f"information_schema.events WHERE event_schema = '{database}'")
+    customer.execute("CREATE TABLE notes (s TEXT) CHARSET utf8mb4", f"CREATE DATABASE {database}")
+    with customer.connect(charset="latin1") as connection:
+        for statement in [
+            f"USE {database}", "SET collation_connection = utf8mb4_bin, sql_mode = 'ANSI_QUOTES'",
+            "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND "
+            f"DO INSERT {customer.databases[0]}.notes VALUES ('fällig')",
+        ]:
+            query_rows(connection, statement)
+    [expected] = customer.execute(query)
+    kill_import_at(proxy, "HANDLER FOR 1094", customer, cluster, proxy.port)
+    assert customer.execute_as_administrator(query) == [("DISABLED", *expected[1:])]
+    customer.run_import(cluster, "--no-switch")
+    assert customer.execute(query) == [expected]
+    customer.run_import(cluster)
+    customer.execute("DELETE FROM notes", port=port)
+    wait_until(lambda: customer.execute("SELECT s FROM notes", port=port), "a run in tenantdb")
+    assert customer.execute("SELECT DISTINCT s FROM notes", port=port) == [("fällig",)]
+
+
+@pytest.mark.xfail(strict=True, reason="ALTER EVENT stores the database's current collation")
+def test_cancelled_import_keeps_the_database_collation_of_an_event(customer, cluster):
+    query = ("SELECT database_collation FROM information_schema.events "
+             "WHERE event_schema = DATABASE()")
+    expected = customer.execute(
+        "ALTER DATABASE COLLATE latin1_bin", "CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1",
+        "ALTER DATABASE COLLATE utf8mb4_general_ci", query)
+    customer.run_import(cluster)
+    customer.run_import(cluster, "--cancel", "--accept-data-loss")
+    assert customer.execute(query) == expected
 
 
 def test_switched_record_of_the_previous_release_resumes(customer, proxies):

@@ -41,15 +41,32 @@ bool is_name(const Token& token) {
   return token.type >= TokenType::kWord && token.type <= TokenType::kQuotedIdentifier;
 }
 
+std::set<ObjectName> collect_qualified_names(const StatementEvent& statement,
+                                             const std::vector<Token>& tokens) {
+  std::set<ObjectName> names;
+  sql::Arena arena;
+  for (std::size_t index = 0; index + 2 < tokens.size(); ++index) {
+    const bool is_first_part =
+        index < 2 || !tokens[index - 1].matches(".") || !is_name(tokens[index - 2]);
+    if (is_first_part && is_name(tokens[index]) && tokens[index + 1].matches(".")) {
+      const Token& next = tokens[index + 2];
+      const std::string_view second_part = is_name(next)
+                                               ? sql::decode_token(next, statement.dialect, arena)
+                                           : next.matches("*") ? next.text
+                                                               : "";
+      names.insert({std::string(sql::decode_token(tokens[index], statement.dialect, arena)),
+                    std::string(second_part)});
+    }
+  }
+  return names;
+}
+
 // A statement about a database is logged with that database as its default.
 std::set<std::string> collect_qualifiers(const StatementEvent& statement,
                                          const std::vector<Token>& tokens) {
   std::set<std::string> qualifiers{std::string(statement.default_database)};
-  sql::Arena arena;
-  for (std::size_t index = 0; index + 1 < tokens.size(); ++index) {
-    if (is_name(tokens[index]) && tokens[index + 1].matches(".")) {
-      qualifiers.emplace(sql::decode_token(tokens[index], statement.dialect, arena));
-    }
+  for (const ObjectName& name : collect_qualified_names(statement, tokens)) {
+    qualifiers.insert(name.database);
   }
   return qualifiers;
 }
@@ -109,8 +126,8 @@ bool StatementEffect::may_change(const ObjectName& table) const {
          (kind == Kind::kNamedTables && may_contain(identifiers, table.name));
 }
 
-std::set<std::string> list_qualifiers(const StatementEvent& statement) {
-  return collect_qualifiers(statement, read_tokens(statement));
+std::set<ObjectName> list_qualified_names(const StatementEvent& statement) {
+  return collect_qualified_names(statement, read_tokens(statement));
 }
 
 StatementEffect classify_statement(const StatementEvent& statement,

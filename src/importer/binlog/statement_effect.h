@@ -35,8 +35,9 @@ struct StatementEffect {
   bool may_change(const ObjectName& table) const;
 };
 
-// Returns the default database, and each name that precedes a period.
-std::set<std::string> list_qualifiers(const StatementEvent& statement);
+// Returns the first two parts of each name that has a period. They may also be a table and its
+// column. The second is empty if it is neither a name nor `*`.
+std::set<ObjectName> list_qualified_names(const StatementEvent& statement);
 
 StatementEffect classify_statement(const StatementEvent& statement,
                                    std::span<const std::string> databases);

@@ -10,7 +10,7 @@
 
 namespace tenantdb::importer {
 
-// Which databases the views, triggers and routines of the source's other databases name. It reads
+// Which databases the views, triggers and routines of the source's other databases use. It reads
 // each database's definitions once, on demand.
 class DatabaseReferences {
  public:

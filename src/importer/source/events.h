@@ -23,10 +23,12 @@ using EventStates = std::map<ObjectName, EventState>;
 
 Result<EventStates> read_event_states(Connection& source, std::span<const std::string> databases);
 
-// Applies `clause` and keeps the event's sql_mode, for which it changes that of the session.
+// Both apply `clause` and keep the event's settings, for which they change those of the session.
+// The first is for the destination.
 std::string format_event_change(const std::string& definer, const StoredObject& event,
                                 std::string_view clause);
-// Runs statements of format_event_change() at the source, and skips events that have been dropped.
+std::string format_source_event_change(const StoredObject& event, std::string_view clause);
+// Runs statements of format_source_event_change(), and skips events that have been dropped.
 Result<void> change_events(Connection& source, std::span<const std::string> statements);
 
 }  // namespace tenantdb::importer

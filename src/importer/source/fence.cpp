@@ -90,6 +90,14 @@ bool may_belong_to_account(const Row& session, const SourceAccount& account) {
           }));
 }
 
+// ACCOUNT LOCK ends no session, and after REVOKE a session keeps its privileges on its current
+// database. With those it could run DDL on a sealed table.
+bool may_have_revoked_access(const Row& session, const SourceAccount& account) {
+  return account.logins.skipped_ddl_names.contains(session[1]) ||
+         (!account.logins.administrator_names.contains(session[1]) &&
+          std::ranges::count(account.schema.databases, session[2], &Database::name) > 0);
+}
+
 }  // namespace
 
 Result<void> TableLock::connect(const Endpoint& source) {
@@ -153,7 +161,9 @@ Result<void> close_all_sessions(Connection& source, const SourceAccount& account
   for (int pass_index = 0, empty_pass_count = 0; empty_pass_count < 2; ++pass_index) {
     TDB_ASSIGN(auto sessions, list_sessions(source, SessionSelection::kAll));
     std::erase_if(sessions, [&](const Row& session) {
-      return !killed_ids.contains(session[0]) && !may_belong_to_account(session, account);
+      // Other logins may reconnect, and then have only their current privileges.
+      return !killed_ids.contains(session[0]) && !may_belong_to_account(session, account) &&
+             (pass_index > 0 || !may_have_revoked_access(session, account));
     });
     empty_pass_count = sessions.empty() ? empty_pass_count + 1 : 0;
     if (!sessions.empty() && std::chrono::steady_clock::now() > deadline) {

@@ -51,8 +51,9 @@ enum class SessionSelection : std::uint8_t { kLongRunning, kAll };
 
 Result<void> close_sessions(Connection& source, const std::set<std::string>& login_names,
                             SessionSelection selection);
-// Closes each session that may belong to the account, including its running events, and waits until
-// all have ended. Requires: its logins are locked and its events disabled.
+// Closes each session that may belong to the account, including its running events, or may
+// have kept revoked privileges on it, and waits until all have ended. Requires: its logins are
+// locked and its events disabled.
 Result<void> close_all_sessions(Connection& source, const SourceAccount& account, TableLock& lock);
 // Names the oldest sessions of the whole server that may keep a table from being locked.
 Result<std::string> describe_long_running_sessions(Connection& source);

@@ -260,7 +260,8 @@ void GrantTables::add_user(const std::string& name, const User& user, bool is_ma
 }
 
 // Only a locked login is kept from reading stale rows, and from DDL, which fires no trigger.
-void GrantTables::check_unfenced_access(const AccountScope& scope, Findings& findings) const {
+void GrantTables::check_unfenced_access(const AccountScope& scope, AccountLogins& logins,
+                                        Findings& findings) const {
   for (const std::string& database : scope.databases) {
     if (public_user_.can_use(database)) {
       findings.add_blocker(
@@ -275,10 +276,13 @@ void GrantTables::check_unfenced_access(const AccountScope& scope, Findings& fin
       return LoginAttributes(entry.second).is_locked();
     };
     for (const std::string& name : scope.skipped_logins) {
-      if (const auto user = users_.find(name);
-          user != users_.end() && !user->second.is_administrator &&
-          std::ranges::any_of(user->second.grants, allows_ddl) &&
-          !std::ranges::all_of(user->second.attributes_by_host, is_locked)) {
+      const auto user = users_.find(name);
+      if (user == users_.end() || user->second.is_administrator ||
+          std::ranges::none_of(user->second.grants, allows_ddl)) {
+        continue;
+      }
+      logins.skipped_ddl_names.insert(name);
+      if (!std::ranges::all_of(user->second.attributes_by_host, is_locked)) {
         findings.add_blocker(
             "the seal cannot stop TRUNCATE or DDL of the skipped login {}; lock it, or revoke its "
             "CREATE, DROP, ALTER and TRIGGER on database {}",
@@ -289,12 +293,15 @@ void GrantTables::check_unfenced_access(const AccountScope& scope, Findings& fin
 }
 
 AccountLogins GrantTables::select_logins(const AccountScope& scope, Findings& findings) const {
-  check_unfenced_access(scope, findings);
   AccountLogins logins;
+  check_unfenced_access(scope, logins, findings);
   for (const auto& entry : users_) {
     const auto& [name, user] = entry;
     const auto can_use = [&entry](const auto& database) { return entry.second.can_use(database); };
     const bool is_main = name == scope.name;
+    if (user.is_administrator) {
+      logins.administrator_names.insert(name);
+    }
     if (std::ranges::count(scope.skipped_logins, name) > 0 ||
         !(std::ranges::any_of(scope.databases, can_use) || (is_main && user.is_administrator))) {
       continue;

@@ -35,6 +35,10 @@ struct AccountLogins {
   std::optional<std::string> main_password_hash;
   bool main_requires_tls = false;
   std::vector<Login> other_logins;
+  // The names that can use every database.
+  std::set<std::string> administrator_names;
+  // The other skipped names that are granted DDL on the account's databases, and must be locked.
+  std::set<std::string> skipped_ddl_names;
 
   bool operator==(const AccountLogins&) const = default;
 };
@@ -75,7 +79,8 @@ class GrantTables {
   static void add_user(const std::string& name, const User& user, bool is_main,
                        AccountLogins& logins, Findings& findings);
 
-  void check_unfenced_access(const AccountScope& scope, Findings& findings) const;
+  void check_unfenced_access(const AccountScope& scope, AccountLogins& logins,
+                             Findings& findings) const;
 
   std::vector<std::string> databases_;
   std::map<std::string, User> users_;

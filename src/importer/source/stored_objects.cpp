@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "importer/source/definers.h"
 #include "importer/source/events.h"
+#include "importer/source/logins.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/printer.h"
 
@@ -42,7 +44,7 @@ void replace_part(std::string& text, std::string_view part, std::string_view rep
 }
 
 void assign_definer(StoredObject& object, const std::set<std::string>& imported_logins,
-                    Findings& findings) {
+                    const DefinerResolver& definers, Findings& findings) {
   sql::Lexer lexer = skip_past(object.definition, "DEFINER");
   if (!lexer.read_token().matches("=")) {
     return;
@@ -54,13 +56,14 @@ void assign_definer(StoredObject& object, const std::set<std::string>& imported_
   sql::Arena arena;
   const std::string name(sql::decode_token(user, kHeaderDialect, arena));
   object.definer_name = name;
-  object.source_definer = sql::quote_identifier(name);
-  if (has_host) {
-    object.source_definer +=
-        '@' + sql::quote_identifier(sql::decode_token(next, kHeaderDialect, arena));
-  }
+  const std::string host(has_host ? sql::decode_token(next, kHeaderDialect, arena) : "");
+  object.source_definer = has_host ? quote_login(name, host) : sql::quote_identifier(name);
   if (imported_logins.contains(name)) {
-    object.destination_definer = object.source_definer;
+    // The destination finds a definer only by its exact host.
+    const std::string login_host = definers.find_login_host(name, host).value_or(host);
+    object.destination_definer =
+        login_host == host ? object.source_definer : quote_login(name, login_host);
+    replace_part(object.definition, definer, object.destination_definer);
     return;
   }
   object.destination_definer = "CURRENT_USER";
@@ -99,6 +102,7 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
   object.definition = row.at(index);
   object.sql_mode = is_view ? "" : row[1];
   object.client_charset = row.at(index + 1);
+  object.connection_collation = row.at(index + 2);
   object.database_collation = is_view ? "" : row.at(index + 3);
   // The account's default zone stands for the source's system zone; see read_session_defaults().
   const bool has_system_zone = is_event && row[2] == "SYSTEM";
@@ -115,7 +119,7 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
   object.settings = fmt::format(
       "SET sql_mode = {}, time_zone = {}, character_set_client = {}, collation_connection = {}",
       quote_string(object.sql_mode), zone, quote_string(object.client_charset),
-      quote_string(row.at(index + 2)));
+      quote_string(object.connection_collation));
   if (is_event) {
     if (const sql::Token status = skip_past(object.definition, "PRESERVE").read_token();
         status.matches("ENABLE")) {
@@ -159,6 +163,7 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                                                       Findings& findings) {
   TDB_ASSIGN(std::vector<StoredObject> listed, list_stored_objects(source, databases));
   TDB_ASSIGN(EventStates event_states, read_event_states(source, databases));
+  TDB_ASSIGN(const DefinerResolver definers, DefinerResolver::read(source));
   std::vector<StoredObject> objects;
   std::set<std::string> fenced_databases;
   for (StoredObject& object : listed) {
@@ -175,7 +180,7 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
       }
     }
     TDB_TRY(read_definition(source, object, findings));
-    assign_definer(object, imported_logins, findings);
+    assign_definer(object, imported_logins, definers, findings);
     if (object.kind == "EVENT") {
       assign_event_status(object, event_states[object.name], findings);
     }

@@ -19,11 +19,13 @@ struct StoredObject {
   ObjectName name;
   std::string sql_mode;
   std::string client_charset;
+  std::string connection_collation;
   std::string settings;    // The SET statement for the session that creates it.
   std::string definition;  // It creates an event disabled, and with ON COMPLETION PRESERVE.
   // That of its database when it was created, which its variables have. Empty for a view.
   std::string database_collation;
-  // Quoted. They differ if the definer is not imported, and so becomes the main login.
+  // Quoted. The second names the login that matches the first, or the main login if that one is not
+  // imported.
   std::string source_definer;
   std::string destination_definer;
   std::string definer_name;       // Of `source_definer`, unquoted and without the host.

@@ -1,0 +1,40 @@
+"""The source's other logins neither change a sealed account nor stop its import."""
+
+import pytest
+
+from harness import query_rows
+from harness.hosted_account import HostedAccount
+from harness.sql import get_error_number
+
+
+@pytest.mark.parametrize("remedy, is_skipped, uses_database", [
+    ("ALTER USER {login} ACCOUNT LOCK", True, False),
+    ("REVOKE CREATE, DROP, ALTER, TRIGGER ON {database}.* FROM {login}", True, True),
+    ("REVOKE ALL ON {database}.* FROM {login}", False, True),
+], ids=["locked", "ddl_revoked", "all_revoked"])
+def test_session_with_revoked_access_is_closed(
+        customer, cluster, source, remedy, is_skipped, uses_database):
+    neighbour, database = HostedAccount(source), customer.databases[0]
+    customer.execute_as_administrator(
+        "CREATE TABLE t SELECT 1 AS n", f"GRANT ALL ON {database}.* TO {neighbour.login}")
+    with neighbour.connect() as connection, source.connect(database) as administrator:
+        if uses_database:
+            query_rows(connection, f"USE {database}")
+        query_rows(administrator, remedy.format(login=neighbour.login, database=database))
+        customer.run_import(cluster, *(["--skip-logins", neighbour.login] if is_skipped else []))
+        assert get_error_number(connection, f"TRUNCATE {database}.t") in (2006, 2013)
+        assert query_rows(administrator, "SELECT * FROM t") == [(1,)]
+
+
+def test_table_or_alias_named_like_a_database_of_the_account(customer, cluster, proxy, source):
+    neighbour, (first, second) = HostedAccount(source), customer.databases
+    customer.execute("CREATE TABLE t (n INT)")
+    neighbour.execute(
+        f"CREATE TABLE {first} (t INT, id INT)", "CREATE TABLE visits (id INT)",
+        f"CREATE VIEW v AS SELECT t FROM {first}",
+        f"CREATE VIEW w AS SELECT id FROM visits AS {second}",
+        f"CREATE PROCEDURE p() SELECT {first}.id, {first}.* FROM {first}")
+    proxy.intercept_statement("` WRITE", lambda: neighbour.execute_as_administrator(
+        "SET binlog_format = STATEMENT", "INSERT visits VALUES (1)"))
+    assert customer.run_import(cluster, port=proxy.port)["retries"] == []
+    assert not proxy.has_pending_callbacks()
