@@ -101,7 +101,7 @@ The estimate is too low if the previous owner lost the archive earlier than the 
 **Invariant.** A server reports a lost pack until a listing shows that each of its accounts is restorable as far without it. It asks other owners with `erasures/repair-ID`, since every server lists that prefix anyway.
 The owner deletes the request when it schedules the segments, and the server repeats it at each check. A call to the owner would need the directory's record of each account, and retries across moves.
 
-**Invariant.** `superseded-TIME` is written only once the archive has the successor's restore commit, so one of the two accounts is always restorable. Archiving an ordinary drop for the lost account
+**Invariant.** `superseded-TIME-SUCCESSOR` is written only once the archive has the successor's restore commit, so one of the two accounts is always restorable. Archiving an ordinary drop for the lost account
 was rejected, because the procedure needs it back live.
 
 ## Idle accounts

@@ -79,7 +79,8 @@ Result<AccountWriter::Outcome> AccountWriter::erase_history(const Outcome& previ
 Result<AccountListing> AccountWriter::list_live_account() const {
   TDB_ASSIGN(AccountListing listing, repository.list_checked_account(get_id()));
   if (listing.supersession_time) {  // The account has a copy after all.
-    TDB_TRY(repository.delete_object(make_supersession_key(get_id(), *listing.supersession_time)));
+    TDB_TRY(repository.delete_object(
+        make_supersession_key(get_id(), *listing.supersession_time, listing.successor)));
     return list_live_account();
   }
   if (!listing.is_purged) {

@@ -100,8 +100,9 @@ AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects)
       listing.confirmations.push_back({Sequence{(*found)[0]}, (*found)[1], (*found)[2] != 0});
     } else if (const auto creation = parse_name(key, "created", 1)) {
       listing.creation_time = decode_time(creation->front());
-    } else if (const auto supersession = parse_name(key, "superseded", 1)) {
+    } else if (const auto supersession = parse_name(key, "superseded", 2)) {
       listing.supersession_time = decode_time(supersession->front());
+      listing.successor = AccountId{supersession->back()};
     } else if (key == make_tombstone_key(account)) {
       listing.is_purged = true;
     }
@@ -190,8 +191,9 @@ std::string make_creation_key(AccountId account, WallTime time) {
   return get_account_prefix(account) + format_name("created", {encode_time(time)});
 }
 
-std::string make_supersession_key(AccountId account, WallTime time) {
-  return get_account_prefix(account) + format_name("superseded", {encode_time(time)});
+std::string make_supersession_key(AccountId account, WallTime time, AccountId successor) {
+  return get_account_prefix(account) +
+         format_name("superseded", {encode_time(time), to_number(successor)});
 }
 
 std::string make_repair_key(AccountId account) {

@@ -87,6 +87,7 @@ struct AccountListing {
   WallTime creation_time = WallTime::min();
   // When a restore replaced the account, which had no copy left to archive its drop.
   std::optional<WallTime> supersession_time;
+  AccountId successor{};  // The account that this restore created.
   std::vector<Confirmation> confirmations;
   std::vector<ObjectInfo> objects;  // Of all kinds.
 
@@ -129,7 +130,7 @@ std::string make_segment_key(const Extent& extent, std::uint64_t nonce);
 std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor);
 std::string make_damage_key(AccountId account, std::string_view damaged_key);
 std::string make_creation_key(AccountId account, WallTime time);
-std::string make_supersession_key(AccountId account, WallTime time);
+std::string make_supersession_key(AccountId account, WallTime time, AccountId successor);
 // Asks the account's owner for segments of its packed commits. It is among the erasures, which
 // every server lists regularly.
 std::string make_repair_key(AccountId account);

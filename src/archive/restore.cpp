@@ -156,6 +156,28 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
   return {};
 }
 
+using ObjectsByAccount = std::map<AccountId, std::vector<ObjectInfo>>;
+
+Result<void> add_successor_chains(Repository& repository, ObjectsByAccount& objects,
+                                  PackCatalog& catalog, ArchivedAccount& account) {
+  std::set<AccountId> visited{account.id};
+  AccountListing listing = parse_listing(account.id, objects[account.id]);
+  while (listing.supersession_time && visited.insert(listing.successor).second) {
+    const AccountId id = listing.successor;
+    listing = parse_listing(id, objects[id]);
+    for (const PackEntry& entry : catalog.accounts[id]) {
+      listing.extents.push_back(entry.extent);
+    }
+    const Tip tip = find_tip(listing);
+    if (Result<Chain> chain = find_chain(repository, listing, tip.head, tip.timeline);
+        !is_object_lost(chain)) {
+      TDB_TRY(chain);
+      account.successor_chains.push_back(std::move(*chain));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool ArchivedAccount::choose_earlier_base() {
@@ -179,7 +201,7 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
   // Packs come next: one that is deleted meanwhile has its commits in segments.
   TDB_ASSIGN(PackCatalog catalog, read_pack_catalog(repository));
   TDB_ASSIGN(auto objects, repository.list_objects(kAccountPrefix));
-  std::map<AccountId, std::vector<ObjectInfo>> account_objects;
+  ObjectsByAccount account_objects;
   for (ObjectInfo& object : objects) {
     if (std::uint64_t id = 0;
         absl::SimpleHexAtoi(object.key.substr(object.key.find('/') + 1, 2 * sizeof id), &id)) {
@@ -204,6 +226,10 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
                                        describe_name(repository, listing, packed, evidence[id]),
                                        to_number(id), result.error().message));
     }
+    yield_if_due();
+  }
+  for (auto& [name, account] : plan.accounts) {
+    TDB_TRY(add_successor_chains(repository, account_objects, catalog, account));
     yield_if_due();
   }
   return plan;

@@ -16,6 +16,9 @@ struct ArchivedAccount {
   WallTime name_time;            // When it was last known to have its name.
   std::string placement_key;     // For read_copy_count(). Only in a RestorePlan.
 
+  // Of the accounts that have replaced it after a loss, oldest first. Only in a RestorePlan.
+  std::vector<Chain> successor_chains;
+
   // It may have later commits; see RestoreEvidence.
   std::string damaged_pack_key;
   WallTime last_intact_time = WallTime::max();

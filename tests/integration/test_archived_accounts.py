@@ -147,6 +147,24 @@ def test_earlier_time_has_the_latest_passwords_and_locks(make_cluster, pack_age)
             read_ids(target, login)
 
 
+@pytest.mark.parametrize("is_history_erased", [False, True])
+def test_time_before_a_loss_has_the_successors_password(make_cluster, is_history_erased):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    time_before_loss = format_current_time()
+    restore_lost_account(cluster, account)
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    if is_history_erased:
+        cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    wait_until_archived(cluster)
+
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", time_before_loss)
+    assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
+    with pytest.raises(pymysql.OperationalError, match="Access denied"):
+        read_ids(target, "acme")
+
+
 def test_undrop_and_restore_refuse_a_reserved_name(cluster):
     account = cluster.create_account()
     with pytest.raises(CommandError, match="the name is reserved"):

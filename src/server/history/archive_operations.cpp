@@ -4,6 +4,7 @@
 #include "archive/restore.h"
 #include "base/hash.h"
 #include "cluster/directory/registry.h"
+#include "server/history/archived_credentials.h"
 #include "server/history/commit_feed.h"
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
@@ -36,10 +37,9 @@ Result<void> create_archived_account(const ServerParts& server, const Request& r
   const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
     TDB_ASSIGN(const auto transactions, account->get_transactions());
     TDB_ASSIGN(const txn::AccountContents contents, account->get_contents());
-    sql::CredentialChanges later;
-    TDB_TRY(archive::visit_later_records(
-        repository, source.chain, target.sequence, kSystemDatabase,
-        [&](const changelog::Record& record) { return later.add_record(record); }));
+    TDB_ASSIGN(
+        const sql::CredentialChanges later,
+        read_later_credentials(server, request, repository, source, target.sequence, *account));
     TDB_TRY(sql::begin_successor_account(
         *transactions,
         {source.id, archive::remove_drop_suffix(name), target.sequence, contents.time}, later));
@@ -76,7 +76,7 @@ Result<void> supersede_lost_accounts(const ServerParts& server, archive::Reposit
                    "it is restored but not yet archived; repeat the command"};
     }
     TDB_TRY(server.archive->put_marker(
-        archive::make_supersession_key(holder, server.runtime.get_wall_time())));
+        archive::make_supersession_key(holder, server.runtime.get_wall_time(), id)));
   }
   return {};
 }

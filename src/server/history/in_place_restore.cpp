@@ -152,7 +152,7 @@ class InPlaceRestore {
     if (local.sequence > Sequence{0}) {
       TDB_ASSIGN(const std::optional<archive::Snapshot> base, history_.find_snapshot(target_));
       if (base) {
-        TDB_TRY(upload_.emplace(server_).download_files(*base, request_));
+        TDB_TRY(upload_.emplace(server_).download_files(*server_.archive, *base, request_));
         TDB_TRY(replay_forward(upload_->get_directory(), base->head.sequence));
         return true;
       }

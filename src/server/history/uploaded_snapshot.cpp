@@ -24,13 +24,14 @@ Result<SnapshotManifest> UploadedSnapshot::receive_files(Request& request) {
   return manifest;
 }
 
-Result<void> UploadedSnapshot::download_files(const archive::Snapshot& snapshot,
+Result<void> UploadedSnapshot::download_files(archive::Repository& repository,
+                                              const archive::Snapshot& snapshot,
                                               const Request& request) {
   TDB_ASSIGN(const archive::SnapshotManifest manifest,
-             archive::read_manifest(*server_.archive, snapshot));
+             archive::read_manifest(repository, snapshot));
   TDB_ASSIGN(const auto reservation,
              server_.store.reserve_disk(manifest.get_total_bytes(), manifest.files.size()));
-  return archive::download_snapshot(*server_.archive, snapshot,
+  return archive::download_snapshot(repository, snapshot,
                                     std::bind_front(&UploadedSnapshot::create_file, this),
                                     [&] { return request.check_connected(); });
 }

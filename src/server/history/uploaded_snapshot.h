@@ -18,7 +18,8 @@ class UploadedSnapshot {
 
   // Fails unless a restore would accept the files.
   Result<SnapshotManifest> receive_files(Request& request);
-  Result<void> download_files(const archive::Snapshot& snapshot, const Request& request);
+  Result<void> download_files(archive::Repository& repository, const archive::Snapshot& snapshot,
+                              const Request& request);
   const std::string& get_directory() const { return directory_; }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "sql/access/logins.h"
 #include "sql/inspect/restore_origin.h"
+#include "sql/inspect/space_differences.h"
 #include "sql/inspect/system_transaction.h"
 #include "sql/parser/printer.h"
 
@@ -36,6 +37,13 @@ Result<void> read_logged_logins(changelog::Reader& system_log, std::vector<Login
       return {};
     }
     TDB_TRY(decode_logged_logins(*record, logins));
+  }
+}
+
+void add_credentials(const std::vector<Login>& logins, CredentialChanges& changes) {
+  for (const Login& login : logins) {
+    (login.is_main ? changes.main_login.emplace()
+                   : changes.by_name_and_host[{login.name, login.host}]) = login.credentials;
   }
 }
 
@@ -101,11 +109,21 @@ void record_origin(txn::Transaction& transaction, const RestoredCommit& commit,
 Result<void> CredentialChanges::add_record(const changelog::Record& record) {
   std::vector<Login> logins;
   TDB_TRY(decode_logged_logins(record, logins));
-  for (const Login& login : logins) {
-    (login.is_main ? main_login.emplace() : by_name_and_host[{login.name, login.host}]) =
-        login.credentials;
-  }
+  add_credentials(logins, *this);
   return {};
+}
+
+Result<void> CredentialChanges::add_snapshot(const engine::Snapshot& snapshot) {
+  return catch_errors([&] {
+    std::vector<Login> logins;
+    const auto cursor =
+        open_space_cursor(snapshot, {kSystemDatabase, txn::kCatalogSpace}, kLoginKeyPrefix);
+    while (get_or_throw(cursor->next())) {
+      decode_logins(cursor->key().substr(txn::kSpacePrefixBytes + kLoginKeyPrefix.size()),
+                    cursor->value(), logins);
+    }
+    add_credentials(logins, *this);
+  });
 }
 
 Result<LatestCredentials> read_latest_credentials(txn::Account& account,

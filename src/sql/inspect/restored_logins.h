@@ -25,6 +25,8 @@ struct LatestCredentials {
 struct CredentialChanges {
   // Requires: `record` is of the system database, and follows those that were added before.
   Result<void> add_record(const changelog::Record& record);
+  // Adds every login of `snapshot`.
+  Result<void> add_snapshot(const engine::Snapshot& snapshot);
 
   std::optional<Credentials> main_login;
   std::map<std::pair<std::string, std::string>, Credentials> by_name_and_host;

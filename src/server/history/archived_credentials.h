@@ -1,0 +1,17 @@
+#pragma once
+
+#include "archive/restore.h"
+#include "server/admin/request.h"
+#include "sql/inspect/restored_logins.h"
+
+namespace tenantdb::server {
+
+// Returns the credentials that `source` after `target`, and its successors, have last archived.
+// Skips lost objects. `restored` is the new account.
+Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
+                                                      const Request& request,
+                                                      archive::Repository& repository,
+                                                      const archive::ArchivedAccount& source,
+                                                      Sequence target, txn::Account& restored);
+
+}  // namespace tenantdb::server
