@@ -7,6 +7,7 @@
 #include "importer/binlog/row_statements.h"
 #include "importer/binlog/statement_effect.h"
 #include "importer/row_text.h"
+#include "importer/source/account.h"
 
 namespace tenantdb::importer {
 namespace {
@@ -66,8 +67,31 @@ Result<void> BinlogApplier::verify_continuity() {
   return continuity_.verify(context_.source_endpoint, control_);
 }
 
+Result<void> BinlogApplier::create_scratch_tables() {
+  for (const auto& [name, table] : schema_.tables) {
+    if (!has_stored_expression(table) || std::ranges::any_of(table.columns, &Column::is_key) ||
+        scratch_tables_.contains(&table)) {
+      continue;
+    }
+    Table scratch{
+        .quoted_name = fmt::format("{}.scratch_{}", kStateDatabase, scratch_tables_.size()),
+        .columns = table.columns};
+    const Result<void> created = destination_.execute(
+        fmt::format("CREATE OR REPLACE TABLE {0} LIKE {1}; "
+                    "ALTER TABLE {0} ADD tenantdb_scratch_key TINYINT DEFAULT 0 PRIMARY KEY",
+                    scratch.quoted_name, table.quoted_name));
+    // A table that has no room for another column or index is scanned instead.
+    if (!created.has_error(ErrorCode::kFailedPrecondition)) {
+      TDB_TRY(created);
+      scratch_tables_.emplace(&table, std::move(scratch));
+    }
+  }
+  return {};
+}
+
 Result<void> BinlogApplier::apply_events(const BinlogPosition& target) {
   if (!stream_) {
+    TDB_TRY(create_scratch_tables());
     TDB_ASSIGN(stream_,
                BinlogStream::open(context_.source_endpoint, context_.state.get_applied_position()));
   }
@@ -236,7 +260,7 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
       continue;
     }
     if (adds_row && has_stored_expression(table)) {
-      append_generated_check(begin_statement({&table, 1}), table, after);
+      add_generated_check(table, after);
     }
     written_tables_.insert(&table);
     TDB_TRY(send_batch_if_full());
@@ -253,6 +277,17 @@ void BinlogApplier::add_insert(const Table& table, const RowImage& row) {
     begin_statement({&table, 1, true}) += format_insert_prefix(table);
   }
   append_insert_values(batch_, table, row);
+}
+
+void BinlogApplier::add_generated_check(const Table& table, const RowImage& row) {
+  const Table* checked_table = &table;
+  if (const auto entry = scratch_tables_.find(&table); entry != scratch_tables_.end()) {
+    checked_table = &entry->second;
+    begin_statement({}) += "DELETE FROM " + checked_table->quoted_name;
+    append_insert_values(begin_statement({&table, 1}) += format_insert_prefix(*checked_table),
+                         *checked_table, row);
+  }
+  append_generated_check(begin_statement({&table, 1}), *checked_table, row);
 }
 
 std::string& BinlogApplier::begin_statement(const ExpectedOutcome& expected) {

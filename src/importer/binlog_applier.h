@@ -39,7 +39,7 @@ class BinlogApplier {
 
  private:
   struct ExpectedOutcome {
-    const Table* table = nullptr;  // Null for a statement that writes no rows.
+    const Table* table = nullptr;  // Null if the statement's outcome is not checked.
     std::uint64_t row_count = 0;
     bool is_insert = false;
     std::size_t end_offset = 0;  // Of the statement in `batch_`.
@@ -56,6 +56,8 @@ class BinlogApplier {
   };
 
   Result<void> verify_continuity();
+  // Requires: the destination has no open transaction.
+  Result<void> create_scratch_tables();
   Result<void> apply_events(const BinlogPosition& target);
   Result<void> apply_statement(const StatementEvent& statement);
   void add_savepoint(std::optional<std::string> name);
@@ -66,6 +68,7 @@ class BinlogApplier {
   // Whether the range of `row` was read before the current event.
   bool needs_event(const Table& table, const RowImage& row) const;
   void add_insert(const Table& table, const RowImage& row);
+  void add_generated_check(const Table& table, const RowImage& row);
   // Returns the batch, to which the caller appends the statement.
   std::string& begin_statement(const ExpectedOutcome& expected);
   Result<void> send_batch_if_full();
@@ -90,6 +93,9 @@ class BinlogApplier {
   std::optional<BinlogStream> stream_;
   DatabaseReferences references_;
   std::set<const Table*> rejected_tables_;
+  // Finding a row in a table without a key takes a scan. So its STORED values are checked in a
+  // scratch table, which has the same columns and holds only the last row.
+  std::map<const Table*, Table> scratch_tables_;
   // The prepared XA transactions that have not written to the account.
   std::set<std::string> unrelated_xa_ids_;
 

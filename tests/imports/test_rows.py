@@ -306,8 +306,20 @@ def test_large_rows(customer, cluster, source):
         assert customer.run_import(cluster)["retries"] == []
 
 
-def test_stored_value_that_depends_on_the_session_stops_the_import(customer, cluster, proxy):
-    customer.execute("CREATE TABLE t (id INT KEY, at TIMESTAMP, h INT AS (HOUR(at)) STORED)")
+def test_insert_into_a_keyless_table_with_a_stored_column_needs_no_scan(customer, proxies):
+    cluster = proxies.cluster
+    customer.execute("CREATE TABLE t (id INT AUTO_INCREMENT, s TEXT, n INT AS (LENGTH(s)) STORED, "
+                     "KEY (id), FULLTEXT (s))", "INSERT t (s) VALUES ('first')")
+    customer.run_import(cluster, "--no-switch", "--server=s0")
+    customer.execute("INSERT t (s) VALUES ('a'), ('a'), (NULL), ('abc')")
+    proxies.destination.intercept_statement(f"UPDATE `{customer.databases[0]}`.`t`", lambda: None)
+    finish_without_copying(customer, cluster)
+    assert proxies.destination.has_pending_callbacks()
+
+
+@pytest.mark.parametrize("key", ["KEY", ""])
+def test_stored_value_that_depends_on_the_session_stops_the_import(customer, cluster, proxy, key):
+    customer.execute(f"CREATE TABLE t (id INT {key}, at TIMESTAMP, h INT AS (HOUR(at)) STORED)")
     proxy.intercept_statement("` WRITE", lambda: customer.execute(
         "SET time_zone = '+05:00'", "INSERT t (id, at) VALUES (1, '2020-01-01 12:00')"))
     assert "8 times" in read_import_result(customer.start_import(cluster, port=proxy.port), 1)
