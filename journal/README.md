@@ -11,7 +11,7 @@ Figures here belong to the commit and machine that the entry names. The current 
 | Reference point | [The `baseline` commit](baseline.md), [faults of the benchmark](benchmark-faults.md), [figures of 0.1.0](figures-0.1.0.md), [every run of `cab679d`](figures-cab679d.md), [figures between the releases](figures-before-0.4.0.md), [figures of 0.4.0](figures-0.4.0.md) |
 | Storage | [Engine](engine-choice.md), [dropped tables and level 0](level-0.md), [background I/O](io-scheduler.md), [commit protocol](commit-protocol.md), [the shared checkpoint](shared-checkpoint.md), [speed of the commit path](commit-path-speed.md), [wake-ups of a commit](commit-wake-ups.md), [locks and write sets](transactions.md), [staged transactions](staged-transactions.md), [restore and retention](restore-and-retention.md) |
 | Cluster | [Cutover](cutover.md), [the one-message hand-over](one-message-handover.md), [large transactions and old snapshots in a move](carried-state.md), [the stall of a move](move-stall.md), [pacing on a limited link](link-pacing.md), [the cost of a copy](copy-cost.md), [history after the switch](history-after-switch.md), [latency tails](tail-latency.md), [convergence](convergence.md), [leases and failover](leases-and-failover.md), [witnesses and three copies](witnesses.md), [writes that exceed the link](replication-window.md), [replacing a damaged copy](copy-replacement.md), [reads without a clock](read-confirmation.md), [confirming beside the statement](parallel-confirmation.md), [fast takeover](fast-takeover.md), [failover of many accounts](dense-failover.md), [the cost of idle accounts](idle-accounts.md), [slow standbys](slow-standbys.md), [etcd client](directory-client.md), [rebuilding the directory](directory-rebuild.md), [old files of etcd](rollback-check.md), [dropping an account](account-drop.md), [server identity](server-identity.md), [routes](routing.md), [verification](verification.md), [fleet](fleet.md), [locks behind a silent gateway](silent-gateways.md) |
-| Serving | [Execution model](execution-model.md), [the request path](request-path.md), [CPU cost of a statement](statement-cost.md), [steady-state throughput](steady-state.md), [an abusive tenant](abusive-tenant.md), [overload](overload.md), [resource isolation](resource-isolation.md), [session hand-over](session-handover.md), [sessions after a failover](session-recovery.md), [recovery machines and the kill table](session-machines.md), [stored programs](stored-programs.md), [statements during a move](running-statements.md), [writes behind a table replacement](table-replacement-order.md) |
+| Serving | [Execution model](execution-model.md), [the request path](request-path.md), [CPU cost of a statement](statement-cost.md), [steady-state throughput](steady-state.md), [an abusive tenant](abusive-tenant.md), [overload](overload.md), [resource isolation](resource-isolation.md), [session hand-over](session-handover.md), [sessions after a failover](session-recovery.md), [recovery machines and the kill table](session-machines.md), [stored programs](stored-programs.md), [statements during a move](running-statements.md), [names in repeated statements](name-bindings.md), [writes behind a table replacement](table-replacement-order.md) |
 | SQL | [Values](values.md), [variables, instants and frames](late-bound-values.md), [planner and executor](query-planner.md), [plan cache](plan-cache.md), [online DDL](online-ddl.md), [engines, cascades and definers](schema-semantics.md), [verdicts on the differences from MariaDB](mariadb-differences.md), [default variables](account-defaults.md), [application compatibility](application-compatibility.md), [partitions, sequences and large files](partitions-and-sequences.md) |
 | Operations | [Limits, failing disks, certificates and installation](operations.md), [importing from MariaDB](import.md), [the binlog](binlog.md), [the archive](archive.md), [restoring in place](in-place-restore.md), [documented limits](documented-limits.md), [maintenance and placement rules](maintenance.md), [moving back to MariaDB](export.md), [replacing a gateway](gateway-replacement.md), [balancing and CPU shares](balancing.md), [support records and roles](support.md) |
 | Testing | [Simulator](simulator.md), [black-box faults](fault-testing.md), [soak](soak.md), [differential testing](differential-testing.md), [fuzzing and sanitizers](fuzzing-and-sanitizers.md), [audit of the promises](promise-audit.md) and [that of the first release](promise-audit-first-release.md), [independent checks of 0.4.0](independent-checks-0.4.md) and [the review of its last changes](review-0.4.md), [assumptions about storage](assumptions-storage.md) and about [etcd and the MySQL protocol](assumptions-etcd-mysql.md) |

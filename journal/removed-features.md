@@ -69,4 +69,4 @@ and [MariaDB's backslash in `sjis`](bugs/upgrade_hides_sjis_rows_with_backslash.
 | The metric of accounts with too few copies | `status` reported the problem, but no alert could. |
 | Compound batches of an import, and its check of `STORED` columns | Imports did not keep up with busy accounts, and recomputed stored values. |
 | The preparation of `SET`, `DO`, `SET STATEMENT` and `FLUSH TABLES` | [It skipped nested queries](bugs/preparation_skips_nested_queries.md). |
-| Implied conditions, skip scans, sorts before joins, multi-column `IN`, the stored `COUNT(*)`, and an instant `ADD COLUMN … DEFAULT CURRENT_TIMESTAMP` | Speed. None changes what SQL is accepted. |
+| Implied conditions, skip scans, sorts before joins, multi-column `IN`, the stored `COUNT(*)`, and an instant `ADD COLUMN … DEFAULT CURRENT_TIMESTAMP` | Speed. Only the last changes what SQL is accepted: `ALGORITHM=INSTANT` got error 1846. |

@@ -13,10 +13,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} do not serve"}
       - alert: TenantdbAccountsWithoutStandby
-        expr: tenantdb_accounts_degraded{problem=~"no_standby|missing_history"} > 0
+        expr: tenantdb_accounts_degraded{problem=~"no_standby|missing_history|too_few_copies"} > 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} have one copy"}
+        annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} lack a copy"}
       - alert: TenantdbAccountsDamaged
         expr: tenantdb_accounts_degraded{problem="damaged"} > 0
         for: 15m
