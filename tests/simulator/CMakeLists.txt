@@ -15,10 +15,10 @@ set_target_properties(simulator_test PROPERTIES ENABLE_EXPORTS ON)
 target_compile_options(simulator_test PRIVATE -O0)
 target_link_libraries(simulator_test PRIVATE tenantdb_simulation GTest::gmock_main)
 # A simulated crash leaks its fibers, and one process for all tests would reach vm.max_map_count.
-foreach(shard RANGE 7)
+foreach(shard RANGE 15)
   add_test(NAME simulator_parts_${shard} COMMAND simulator_test)
   set_tests_properties(simulator_parts_${shard} PROPERTIES TIMEOUT 900
-    ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+    ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard}")
 endforeach()
 
 add_test(NAME simulator_seeds COMMAND tenantdb-simulator --count 200 --jobs 2 --log-lines 30)
