@@ -1,0 +1,35 @@
+"""Writes whose results differ from MariaDB's. Each case names its journal record."""
+
+import pytest
+
+from differential.client import Endpoint
+from differential.runner import open_databases
+from harness.sql import get_error_number, query_rows
+
+# The statements' error numbers are compared, and then the rows of table t.
+CASES = {
+    "table_expressions_ignore_div_precision_increment": [
+        "SET div_precision_increment = 12",
+        "CREATE TABLE t (a INT, b INT, quotient DECIMAL(20, 12) AS (a / b) STORED)",
+        "INSERT INTO t (a, b) VALUES (1, 3)"],
+    "upsert_from_select_misses_omitted_column": [
+        "CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)",
+        "INSERT INTO t (id) SELECT 1 ON DUPLICATE KEY UPDATE amount = 2"],
+    "trigger_changes_omitted_timestamp": [
+        "SET timestamp = 1700000000",
+        "CREATE TABLE t (id INT, change_time TIMESTAMP NOT NULL ON UPDATE CURRENT_TIMESTAMP)",
+        "CREATE TRIGGER keep_id BEFORE INSERT ON t FOR EACH ROW SET NEW.id = NEW.id",
+        "INSERT INTO t (id) VALUES (1)"],
+}
+
+
+@pytest.mark.parametrize("name", [
+    pytest.param(name, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md"))
+    for name in CASES])
+def test_write_equals_mariadbs(oracle: Endpoint, subject: Endpoint, name: str) -> None:
+    with open_databases(oracle, subject, "open_writes") as connections:
+        expected, actual = (
+            ([get_error_number(connection, statement) for statement in CASES[name]],
+             query_rows(connection, "SELECT * FROM t")) for connection in connections)
+    assert actual == expected

@@ -1,0 +1,158 @@
+"""Restores that return a wrong state or a false error. Each test names its journal record."""
+
+import fcntl
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+
+import pymysql
+import pytest
+
+from harness import Account, query_rows, wait_until
+from harness.archive import (create_packed_shop, create_shop, damage_object, insert_row, read_ids,
+                             wait_until_archived)
+from test_restored_events import wait_for_due_events
+
+SETTINGS = {"archive.upload_interval": "100ms"}
+
+
+def mark_open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+def list_objects(cluster, pattern):
+    return set((cluster.directory / "archive").glob(pattern))
+
+
+def upload_snapshot(cluster, command):
+    """Runs `account drop` or `account undrop`, and returns the manifests that it has added."""
+    earlier_paths = list_objects(cluster, "accounts/*/snapshot-*")
+    cluster.run("account", command, "acme")
+    paths = wait_until(lambda: list_objects(cluster, "accounts/*/snapshot-*") - earlier_paths)
+    wait_until_archived(cluster)
+    return paths
+
+
+def wait_for_segments(cluster):
+    wait_until_archived(cluster)
+    wait_until(lambda: not list_objects(cluster, "packs/*/*"), "segments have replaced the packs")
+
+
+def run_restore(target, archive_directory, *arguments):
+    return target.run("restore", "--all", "--archive", f"file://{archive_directory}", *arguments,
+                      check=False)
+
+
+@pytest.mark.parametrize("is_damaged", [False, pytest.param(
+    True, marks=mark_open_bug("damaged_undrop_manifest_restores_account_as_dropped"))])
+def test_undropped_account_is_restored_live_or_refused(make_cluster, is_damaged):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    upload_snapshot(cluster, "drop")
+    manifest_paths = upload_snapshot(cluster, "undrop")
+    insert_row(account, 2)
+    target_time = datetime.now(timezone.utc).isoformat()
+    insert_row(account, 3)
+    wait_until_archived(cluster)
+    # A state from before `target_time` would supply the name.
+    state_paths = list_objects(cluster, "states/*/*")
+    cluster.servers[0].restart()
+    insert_row(account, 4)
+    wait_until(lambda: list_objects(cluster, "states/*/*") - state_paths, "a later state exists")
+    wait_until_archived(cluster)
+    cluster.stop()
+    for path in manifest_paths if is_damaged else []:
+        damage_object(path)
+
+    target = make_cluster(server_count=1)
+    result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
+    assert "restored_as_dropped" not in result.stdout
+    if result.returncode == 0 or not is_damaged:
+        assert read_ids(target, "acme") == [1, 2]
+
+
+@pytest.mark.parametrize("is_damaged", [False, pytest.param(
+    True, marks=mark_open_bug("damaged_segment_revives_replaced_password"))])
+def test_replaced_password_is_not_restored(make_cluster, is_damaged):
+    cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": "100ms"})
+    account = create_packed_shop(cluster)
+    target_time = datetime.now(timezone.utc).isoformat()
+    insert_row(account, 2)  # The restore reads the log up to this commit.
+    wait_for_segments(cluster)
+    earlier_paths = list_objects(cluster, "accounts/*/commits-*")
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    wait_for_segments(cluster)
+    segment_paths = list_objects(cluster, "accounts/*/commits-*") - earlier_paths
+    upload_snapshot(cluster, "drop")
+    upload_snapshot(cluster, "undrop")
+    cluster.stop()
+    for path in segment_paths if is_damaged else []:
+        damage_object(path)
+
+    target = make_cluster(server_count=1)
+    result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
+    try:
+        ids = read_ids(target, "acme")  # Logs in with the replaced password.
+    except pymysql.OperationalError:
+        ids = None
+    assert ids is None, f"the replaced password is valid: exit_code={result.returncode}"
+    assert is_damaged or result.returncode == 0
+
+
+@pytest.mark.parametrize("is_dropped", [False, pytest.param(
+    True, marks=mark_open_bug("snapshot_restore_after_drop_repeats_event"))])
+def test_snapshot_restore_does_not_repeat_an_event(make_cluster, tmp_path, is_dropped):
+    cluster = make_cluster(server_count=1)
+    account = create_shop(cluster, "acme")
+    insert_row(account, 1)
+    with account.connect() as connection:
+        # The lock delays the DELETE until the snapshot exists.
+        query_rows(connection, "DO GET_LOCK('gate', 0)")
+        query_rows(connection, "CREATE EVENT shop.e ON SCHEDULE AT NOW() + INTERVAL 1 SECOND"
+                   " DO BEGIN DO GET_LOCK('gate', 600); DELETE FROM t; END")
+        cluster.run("snapshot", "create", "acme", "--output", tmp_path / "snapshot")
+    wait_until(lambda: read_ids(cluster, "acme") == [], "the event has deleted the row")
+    if is_dropped:
+        cluster.run("account", "drop", "acme")
+    cluster.run("restore", "copy", "--snapshot", tmp_path / "snapshot", "--no-replay")
+    copy = Account(cluster, "copy", account.password)
+    wait_for_due_events(copy)
+    wait_until(lambda: not copy.execute(
+        "SELECT id FROM information_schema.processlist WHERE info LIKE 'BEGIN%'"), "no event runs")
+    assert read_ids(cluster, "copy") == [1]
+
+
+@pytest.mark.parametrize("is_pack_replaced", [False, pytest.param(
+    True, marks=mark_open_bug("restore_all_reports_replaced_pack_as_lost"))])
+def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, is_pack_replaced):
+    """The restore reads a copy of the archive, so that the source never waits for the lease."""
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    server, archive_copy = cluster.servers[0], tmp_path / "archive"
+    server.terminate()
+    shutil.copytree(cluster.directory / "archive", archive_copy)
+    server.configure({"archive.pack_age": "100ms"})
+    server.start()
+    wait_for_segments(cluster)
+    cluster.stop()
+
+    target = make_cluster(server_count=1)
+    first_segment = min(archive_copy.glob("accounts/*/commits-*"))
+    with ThreadPoolExecutor() as pool, open(first_segment) as file:
+        # The lease suspends the restore when it opens the segment, which is after its listing.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        restore = pool.submit(run_restore, target, archive_copy)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        if is_pack_replaced:
+            for path in list_objects(cluster, "accounts/*/commits-*"):
+                copy_path = archive_copy / path.relative_to(cluster.directory / "archive")
+                if not copy_path.exists():
+                    shutil.copy(path, copy_path)
+            for path in list(archive_copy.glob("packs/*/*")):
+                path.unlink()
+    first_result = restore.result()
+    run_restore(target, archive_copy).check_returncode()  # The archive lacks nothing.
+    assert first_result.returncode == 0, first_result.stderr
+    assert read_ids(target, "acme") == [1]
