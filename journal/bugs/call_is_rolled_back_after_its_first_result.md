@@ -9,6 +9,6 @@
 - Fix: All five ask the client's socket. For the rest of the command, that reports only a local shutdown, which `KILL`, a stop and the memory limit use, and it discards writes to a closed peer.
   A result more than 2 s after the first discarded one ends the call; MariaDB ends it at the first failed write.
   An independent check found two flaws in the first fix. It covered only the call, so a later `COMMIT` of the same command was still dropped. And it discarded up to 1 MiB, so a loop that
-  reported its progress kept its locks for 10 minutes.
+  reported its progress kept its locks for 10 minutes. A second check found that a call which had sent no result outlived its client too.
 - Test: `tests/integration/test_disconnected_calls.py`
 - Cost: A call that loops without results keeps its connection slot until the account's time limit or a `KILL`, as it does with a client.

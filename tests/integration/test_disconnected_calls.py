@@ -1,7 +1,7 @@
 """A call runs to its end although its client disconnects after the first result set."""
 
 import pytest
-from pymysql.constants import CLIENT
+from pymysql.constants import CLIENT, COMMAND
 
 from harness import Account, query_rows, query_value, wait_until
 from harness.shop import create_shop, open_session
@@ -65,3 +65,15 @@ def test_statements_after_a_call_run_after_their_client_has_closed(shop, member)
         cursor.execute("CALL work(); BEGIN; INSERT steps VALUES (1); DO SLEEP(1.5); COMMIT")
     wait_until(lambda: not is_listed(shop, connection_id))
     assert shop.execute("SELECT n FROM shop.steps") == [(1,)]
+
+
+@pytest.mark.parametrize("member", ["s0", "g0"])
+def test_call_without_a_result_ends_with_its_client(shop, member):
+    shop.execute("CREATE TABLE shop.steps (n INT)", """CREATE PROCEDURE shop.work() BEGIN
+        INSERT steps VALUES (1); DO GET_LOCK('gate', 600); END""")
+    with open_session(shop, "DO GET_LOCK('gate', 0)"):
+        with open_session(shop, member=member) as connection:
+            connection_id = query_value(connection, "SELECT CONNECTION_ID()")
+            connection._execute_command(COMMAND.COM_QUERY, "CALL work()")
+            wait_until(lambda: shop.execute("SELECT n FROM shop.steps"))
+        wait_until(lambda: not is_listed(shop, connection_id))

@@ -75,9 +75,7 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
                             request.statement_number);
     Response response = execute_statement(request, channel);
     if (response.completion == Completion::kSuspended) [[unlikely]] {
-      // Drivers return with the first result set, and the application may then disconnect.
       has_called = true;
-      client_.set_tolerates_peer_close(true);
       response = finish_call(request, response, channel);
     }
     activity_.set_statement({}, context_.runtime.now());
@@ -106,7 +104,12 @@ Response RoutedSession::finish_call(const Request& request, const Response& susp
                              .statement_number = request.statement_number};
   Response response = suspension;
   while (response.completion == Completion::kSuspended) {
-    if (client_.is_closed() || (!channel.get_writer().get_bytes().empty() && !channel.flush())) {
+    const bool has_output = !channel.get_writer().get_bytes().empty();
+    // Drivers return with the first result set, and the application may then disconnect.
+    if (has_output || response.has_sent_rows) {
+      client_.set_tolerates_peer_close(true);
+    }
+    if (client_.is_closed() || (has_output && !channel.flush())) {
       return kClosedResponse;
     }
     yield_if_due();
