@@ -178,7 +178,7 @@ def test_reset_of_the_binlog_after_the_comparison(
     neighbour.execute_as_administrator("RESET MASTER", "CREATE TABLE padding (s LONGTEXT)")
     customer.execute("CREATE TABLE t SELECT SPACE(10000) AS s")
     proxy.intercept_statement(step, reset_binlog)
-    customer.run_import(cluster, port=proxy.port)
+    assert "reset its binlog" in str(customer.run_import(cluster, port=proxy.port)["retries"])
     assert not proxy.has_pending_callbacks()
     assert_same_contents(customer, cluster)
 
