@@ -7,6 +7,7 @@ from typing import Any
 from harness.cluster import Cluster
 from harness.hosted_account import HostedAccount, read_import_result
 from harness.mariadb import MariaDb
+from harness.polling import wait_until
 from harness.statement_proxy import StatementProxy
 
 VICTIMS = ["command", "source", "destination"]
@@ -47,8 +48,16 @@ class ImportProxies:
                 victim]()
             was_killed.set()
 
+        # The command does not wait for the seal, so it notices only a loss that precedes its end.
+        def delay_opening() -> None:
+            if step == "opening":
+                kill_victim()
+            wait_until(lambda: was_killed.is_set() and not self.source.clients)
+
         side, text = STEPS[step]
         getattr(self, side).intercept_statement(text, kill_victim)
+        if victim == "source" and step in ("opening", "sealing"):
+            self.destination.intercept_statement(STEPS["opening"][1], delay_opening)
         command = account.start_import(self.cluster, "--server=s0", port=self.source.port)
         while not was_killed.wait(0.1):
             assert command.poll() in (None, -signal.SIGKILL), command.communicate()

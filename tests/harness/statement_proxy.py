@@ -13,6 +13,7 @@ class StatementProxy:
         self._target = ("127.0.0.1", target_port)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._callbacks: dict[bytes, Callable[[], object]] = {}
+        self.clients: set[socket.socket] = set()  # Those that are not yet closed.
         self.port: int = self._listener.getsockname()[1]
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
@@ -31,6 +32,7 @@ class StatementProxy:
         with suppress(OSError):
             while True:
                 client = self._listener.accept()[0]
+                self.clients.add(client)
                 threading.Thread(target=self._serve_client, args=(client,), daemon=True).start()
 
     def _serve_client(self, client: socket.socket) -> None:
@@ -39,6 +41,7 @@ class StatementProxy:
             replies.start()
             self._copy_bytes(client, server, True)
             replies.join()
+        self.clients.discard(client)
 
     def _copy_bytes(self, source: socket.socket, target: socket.socket, is_request: bool) -> None:
         with suppress(OSError):
