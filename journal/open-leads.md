@@ -9,15 +9,25 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | | Disjoint updates of 490,000 rows beside a small writer deadlocked in 9 of 28 runs at `30549bb`, probably through lock escalation. |
 | Replay | Django's tests got one unexplained error 1213 under failovers, and TCP resets under load gave some too. |
 | Upgrade | A session with a new temporary table can get error 1053 in a move to an old server. |
-| Servers | Clients stalled for 6.3 s with gateways cut from two of three servers, 5 s after a host lost one of its addresses, and 3.5 s behind a paused relay. Some `move` commands timed out around faults. |
+| Servers | Clients stalled for 5 s after a host lost one of its addresses, and for 3.5 s behind a paused relay. Some `move` commands timed out around faults. |
 | Backups | `restore --no-replay` failed once during moves, and its message was not kept. It did not recur in 150 restores beside 410 moves among three servers. |
 | SQL | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
 | | Its memory check [fails](independent-checks-0.4.md#the-final-code) with several clients, through `verify`. |
-| Import | One rollback under load did not end within 150 s; its single connection may not keep up with the binlog. A large `LOAD DATA` starts again after each move, and never ended under five moves a second. |
-| Balancing | With an interval of 300 ms, a stale load reading made the balancer move both of two equal hot accounts. |
+| Import | A non-ASCII `COMMENT` of a latin1 routine or event, `--skip-character-set-client-handshake`, `--on-switch` before the source is identified, and `FLUSH TABLES WITH READ LOCK` during the seal are not handled, by reading. |
 | Moves | On one simulated schedule, the move of `MoveTest.AThrottledLargeCommitDoesNotStallTheWritersOfItsRows` was still catching up after 30 s. A move to a disk with syncs of 75 to 200 ms can switch and then fail, because the new owner leaves its degraded disk by a failover. |
 | SQL | An unfinished differential run on `417a8ea9` showed two results that `fa871b1` has too, and that were not analyzed. Seed 9101017: `YEARWEEK('0000-01-01', 7)` is −48, and 4294967248 in MariaDB. Seed 9104073: a quotient that prints as 0 equals the text `00 01` only in MariaDB. |
-| Tests | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
+| Archive | A real gap hides the earlier history from a running cluster. The lag is too low if two successive owners lose the archive at different times. A witness's takeover and `restore --from-account` try only the newest snapshot. |
+| | Two live accounts of one name are resolved silently, by time. A standby's `log discard` for damage keeps no unarchived commits. A password returns if 0.4.0 has restored the account's successor. |
+| Witnesses | Backlog files are read only at a takeover, so their damage is found late. If the owner is lost while a new witness catches up, or restarts while its witness is dead, the account appears to need `account recover`. |
+| | With `allow_commits_alone = false`, a session that resumes before a new witness has caught up may get its OK early. |
+| Failover | The check for old files of etcd adds about 1 s when the owner, etcd's leader and a third server are silent: stalls of 1.86 to 2.14 s. 25% packet loss stalled clients for 5.6 s. |
+| | A new owner does not know a transaction until its gateway replays it, so a trim may remove its history first. [Error 1213 just after a link returns](fault-testing.md#open-error-1213-in-a-move-just-after-a-link-returns) was seen once. |
+| Overload | One of 14 runs of 50 moves on a busy link lost a standby, on an overloaded machine and without logs. Simulator seeds 10096 and 11534 removed a standby without a fault at `f9e8a499`, and seed 8014 stalled for 2.06 s; none was traced. |
+| Backups | `verify --snapshot` failed twice during moves at `6ef244d5`. |
+| SQL | Seen once each, and not analyzed: a grouped `MAX` drops `ZEROFILL`; a multi-table `DELETE` lacks error 1093; a writing `IN (subquery)` or a recursive `UNION` gets error 1037 instead of continuing on disk; `ALTER EVENT` with `STARTS` after the old `ENDS` gets error 1589; an executed `SET STATEMENT last_insert_id` persists. |
+| | `TYPE OF` has no privilege check. `get_range_size` keeps a reference to a `thread_local` across a read that can change threads. |
+| Tests | MariaDB itself once answered `DROP DATABASE` with "Directory not empty" in the differential test with audit triggers. |
+| | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
 | | `CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated` passes without `count_compaction_write`. `OpenEngineRewritesADamagedManifestOrCurrentFile` injects no failed sync. No test covers the severity that `status` gives an outage with missing history. |
 
 ## Which could be a loss or a wrong answer
@@ -27,5 +37,4 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | The serial re-execution | The only one with other rows. It is not reproducible: [the experiments](interleavings.md#serial-re-execution) found two causes that MariaDB shares, and a lost upsert has since been fixed. |
 | Errors 1213 and 1053 | Neither. Error 1213 follows a complete rollback, and 1053 claims no outcome. |
 | The failed `restore --no-replay` | Neither. It reported its failure, and a restore only reads its source. |
-| The import's rollback that did not end | Neither, since it reported no success |
-| The stalls, the balancer and the slow moves | They cost time only |
+| The stalls and the slow moves | They cost time only |

@@ -5,6 +5,40 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [Witnesses' logs fill the disk of other accounts](witness_logs_fill_disk_of_other_tenants.md)
+- [A `DETERMINISTIC` function reads a user variable before a derived table assigns it](view_function_reads_previous_user_variable.md)
+- [`INSERT … SELECT … ON DUPLICATE KEY UPDATE` misses error 1364](upsert_from_select_misses_omitted_column.md)
+- [Rows of an earlier release can violate checks and generated columns whose functions were corrected](upgrade_changes_results_of_stored_expressions.md)
+- [A `BEFORE INSERT` trigger changes the value of an omitted `TIMESTAMP`](trigger_changes_omitted_timestamp.md)
+- [Generated columns and default expressions ignore `div_precision_increment`](table_expressions_ignore_div_precision_increment.md)
+- [Snapshots pin memtables beyond the server's memory limit](snapshots_pin_memtables_beyond_server_memory.md)
+- [A snapshot's restore repeats an event if the original account is dropped](snapshot_restore_after_drop_repeats_event.md)
+- [A backslash converted to `sjis` has another code than in MariaDB](sjis_backslash_has_other_code.md)
+- [`SELECT ... INTO` reads an earlier target's old value](select_into_reads_variables_before_assignment.md)
+- [A `FLOAT(M,D)` default that rounds beyond its range blocks an import](rounded_float_default_blocks_import.md)
+- [`restore --all` reports lost sequences if a running cluster replaces a pack](restore_all_reports_replaced_pack_as_lost.md)
+- [`remove-server` accepts a stopped server whose witness log is still needed](remove_server_forgets_needed_witness.md)
+- [A program's variable is not typed as a constant](program_variable_is_not_typed_as_constant.md)
+- [Open snapshots fill the disk beyond their account's storage limit](open_snapshots_fill_disk_beyond_storage_limit.md)
+- [MySQL's built-in functions hide stored functions](mysql_builtin_hides_stored_function.md)
+- [A move abandons an event that has only read its temporary table](move_abandons_event_that_reads_temporary_table.md)
+- [A lost standby stalls writes for over 2 s behind a slow etcd](lost_standby_stalls_writes_behind_slow_etcd.md)
+- [A standby whose checkpoint lags is removed](lagging_checkpoint_removes_standby.md)
+- [An import fails on rows that violate a check at the source](import_refuses_rows_of_added_json_column.md)
+- [`import` accepts programs that read `seq_1_to_N`](import_misses_sequence_engine_tables.md)
+- [An import's fence replaces an event's database collation](import_fence_replaces_database_collation_of_event.md)
+- [A gateway's link that returns after 1.6 s stalls its sessions for 3 s](healed_gateway_link_stalls_for_three_seconds.md)
+- [A gateway that is cut off from an account's owner and standby uses no other server](gateway_does_not_relay_through_third_server.md)
+- [A full witness log is deleted although no other member has its commits](full_witness_log_is_deleted.md)
+- [The flush of small tails uses up the disk's margin](flush_of_small_tails_fills_the_disk.md)
+- [First logins fail behind a slow etcd](first_logins_fail_behind_slow_etcd.md)
+- [Events ignore the commit rate](events_ignore_commit_rate.md)
+- [An event's interval in hours ignores daylight saving time](event_interval_shifts_with_daylight_saving.md)
+- [An event's small `DELETE` fails at the storage limit](event_delete_fails_at_storage_limit.md)
+- [An event logs its open cursor with each commit](event_cursor_multiplies_change_log.md)
+- [A damaged manifest makes `restore --all --to-time` restore a live account as dropped](damaged_undrop_manifest_restores_account_as_dropped.md)
+- [A damaged segment makes `restore --all --to-time` revive a replaced password](damaged_segment_revives_replaced_password.md)
+- [The lookup of an owner's address never completes behind a slow etcd](address_lookup_never_completes_behind_slow_etcd.md)
 - [An image from during a delayed write of the directory serves without the last commits](image_after_delayed_takeover.md)
 - [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
 - [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
@@ -19,6 +53,45 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [A witness with a damaged log goes on acknowledging commits](witness_with_damaged_log_keeps_acknowledging.md)
+- [A start deleted a WAL below `shared/`](wal_directory_inside_shared_deletes_wal.md)
+- [An `UPDATE` with a derived table ran no trigger](update_with_derived_table_skips_triggers.md)
+- [The undrop of an idle account was not archived](undropped_idle_account_is_restored_as_dropped.md)
+- [Two recent disk images serve without the third copy's later commits](two_recent_images_outvote_intact_third_copy.md)
+- [A table's restore let a running event delete the rows again](table_restore_lets_running_event_delete_rows_again.md)
+- [A table's first use after an upgrade overwrote correct generated values](table_migration_overwrites_correct_stored_values.md)
+- [The source's events kept writing after an interrupted switch](source_event_writes_after_interrupted_switch.md)
+- [A skipped login could truncate a sealed table](skipped_login_truncates_sealed_table.md)
+- [A short pause of the witness erases its log](short_pause_of_witness_erases_its_log.md)
+- [A session in a routine of another definer survived an import's switch](session_in_definer_routine_survives_import.md)
+- [A `SERIALIZABLE` function in an autocommit `SELECT` lost updates](serializable_function_loses_updates.md)
+- [A returning server's retired copy displaced an intact standby](returned_copy_displaces_intact_standby.md)
+- [A restore let an event delete the same rows again](restore_repeats_event_that_deleted_rows.md)
+- [`restore --all` succeeded without the commits of a missing last object](restore_all_hides_missing_last_segment.md)
+- [`restore --all` preferred a lost account to its successor, and revived it after a purge](restore_all_confuses_lost_account_and_successor.md)
+- [A restart acknowledges a waiting commit on one disk](restart_acknowledges_commit_on_one_disk.md)
+- [A recovery keeps unacknowledged commits, and drops the witness's](recovery_keeps_diverged_tail_over_witness_log.md)
+- [`directory rebuild` did not see the witnesses of the other release](rebuild_ignores_witness_of_other_release.md)
+- [A subquery in a procedure's `SET` or `IF` took no lock](procedure_subquery_takes_no_lock.md)
+- [A failed move or a new copy makes the record forget the predecessor](predecessor_is_forgotten_with_its_candidate.md)
+- [Commits in a former owner's packs were not found, and then deleted](packed_commits_are_lost_after_discard_and_moves.md)
+- [`log discard` removed commits before their upload](log_discard_cuts_off_archived_history.md)
+- [An import sealed another server that it had not copied](import_takes_other_source_for_finished_one.md)
+- [An import started events that never ran at the source](import_starts_dormant_events.md)
+- [An import left out views that call stored functions](import_omits_valid_views_that_call_functions.md)
+- [An import missed a statement that wrote through another database's objects](import_misses_write_through_other_database.md)
+- [An import missed writes within `CREATE TABLE … SELECT` and `ANALYZE UPDATE`](import_misses_write_inside_create_select.md)
+- [An import lost the writes that followed `RESET MASTER`](import_loses_writes_after_reset_master.md)
+- [An import lost a password change during the switch](import_loses_password_changed_during_switch.md)
+- [A failed `REPLACE` under a handler deleted the row](handled_replace_deletes_row.md)
+- [The greeting contradicted an account's `autocommit` and `NO_BACKSLASH_ESCAPES`](greeting_ignores_account_defaults.md)
+- [A function on a MyISAM table issued duplicate numbers](function_on_myisam_table_issues_duplicates.md)
+- [An erasure discarded the standby's unarchived commits](erasure_on_standby_discards_unarchived_commits.md)
+- [`drain` ended while the server had the only second copy of commits](drained_witness_takes_only_second_copy_away.md)
+- [`DELETE … LIMIT` ran no trigger on a table with cascades](delete_with_limit_skips_triggers.md)
+- [A gateway acknowledged a query that never ran](deferred_last_statement_replaces_next_query.md)
+- [A call was rolled back if its client disconnected after the first result](call_is_rolled_back_after_its_first_result.md)
+- [A damaged pack was deleted although nothing had replaced its commits](archive_status_clears_damage_of_former_owners_pack.md)
 - [The archive's lag stayed low for a new account while an upload hung](new_account_hides_archive_lag.md)
 - [A takeover from the archive lost the history just before its snapshot](archive_takeover_leaves_gap_in_history.md)
 - [A rebuild of the directory dropped a witness that had more commits than the owner](rebuild_drops_longer_witness_log.md)
@@ -106,10 +179,40 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [Variables and function results lost their `ZEROFILL` padding](zerofill_is_dropped_in_programs.md)
+- [`verify` reported a mismatch when archived objects expired under it](verify_reports_mismatch_during_archive_expiry.md)
+- [`verify` reported that intact change logs end early](verify_overtakes_applied_mark.md)
+- [After an upgrade, searches missed `sjis` rows with a backslash](upgrade_hides_sjis_rows_with_backslash.md)
+- [`UPDATE IGNORE` ran no AFTER trigger for a row that a key rejected](update_ignore_skips_after_trigger.md)
+- [`OLD` had a virtual column's value in its writer's time zone](trigger_reads_virtual_column_of_another_time_zone.md)
+- [A trigger left `foreign_key_checks` off](trigger_leaves_foreign_key_checks_off.md)
+- [One statement used two versions of a function](statement_mixes_two_versions_of_function.md)
+- [`SET NAMES` in a procedure changed its caller's character set](set_names_in_procedure_changes_callers_character_set.md)
+- [`restore --all --to-time` used a name that the account got later](restore_all_to_time_uses_later_name.md)
+- [A replayed transaction read another table after a `RENAME` swap](replayed_transaction_reads_half_filled_table_after_swap.md)
+- [A recurring event ran twice for one time at an import](recurring_event_runs_twice_at_import.md)
+- [Preparing a `SET STATEMENT` changed `LAST_INSERT_ID()`](prepare_applies_last_insert_id_of_set_statement.md)
+- [`OPEN` did not set `FOUND_ROWS()`](open_cursor_leaves_found_rows_stale.md)
+- [A `JSON` variable was nested as a document](json_variable_is_nested_as_document.md)
+- [An import cut `FLOAT` defaults to six digits](import_rounds_float_defaults.md)
+- [An import recomputed `STORED` columns in UTC](import_recomputes_stored_column_in_utc.md)
+- [An imported program lost the privileges of a definer at another host](import_loses_privileges_of_definer_at_other_host.md)
+- [An import ignored grants to `PUBLIC`](import_ignores_grants_to_public.md)
+- [An import ignored the source's `init_connect`](import_ignores_forced_client_character_set.md)
+- [An import's fence damaged the text of a latin1 event](import_fence_corrupts_event_text.md)
+- [An import disabled an event that ran at the source](import_disables_running_event.md)
+- [An import changed the collation of routines' variables](import_changes_character_set_of_routine_variables.md)
+- [A stored function's collation overrode a column's](function_result_overrides_column_collation.md)
+- [A one-time event ran on both sides of an import](event_runs_on_both_sides_of_import.md)
+- [A continued result read another table after a `RENAME` swap](continued_result_reads_half_filled_table_after_swap.md)
+- [A clone kept a qualifier that followed a slash](clone_keeps_qualifier_after_slash.md)
+- [A `BEFORE INSERT` trigger read 0 instead of NULL](before_insert_trigger_reads_zero_for_null.md)
+- [A `BEFORE INSERT` trigger made a default expression NULL](before_insert_trigger_makes_default_expression_null.md)
+- [The archive's lag restarted at each change of owner](archive_lag_restarts_at_change_of_owner.md)
+- [`ALTER EVENT` removed the end time](alter_event_schedule_drops_end_time.md)
+- [An account from `restore --all` did not know its origin](account_from_archive_has_no_origin.md)
 - [A swap whose gateway was silent for 350 ms succeeded after writes had overtaken it](silent_swap_succeeds_after_writes.md)
 - [Preparing `SET STATEMENT`, `SET`, `DO` or `FLUSH` did not resolve its tables](preparation_skips_nested_queries.md)
-- [A backslash converted to `sjis` had another code than in MariaDB](sjis_backslash_has_other_code.md)
-- [Rows of an earlier release kept the results of functions that were corrected](upgrade_changes_results_of_stored_expressions.md)
 - [`ADD COLUMN` stored zero dates under `NO_ZERO_DATE`](added_column_stores_forbidden_zero_date.md)
 - [`ADDTIME` added at most 838 hours](addtime_clamps_long_interval.md)
 - [`ALTER IGNORE TABLE` deleted referenced rows](alter_ignore_deletes_referenced_parents.md)
@@ -374,6 +477,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: crashes
 
+- [380 nested handlers overflowed the stack and crashed the server](nested_handlers_crash_server.md)
+- [A deep expression that compiled a deep function crashed the server](nested_expression_compiles_nested_function_and_crashes.md)
 - [A standby aborted when it took over 18,000 accounts](takeover_of_many_accounts_aborts_standby.md)
 - [A chain of aliases through subqueries overflowed the stack](alias_chain_overflows_stack.md)
 - [A command could crash after it had succeeded](command_crashes_at_exit.md)
@@ -396,6 +501,14 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: security
 
+- [`account undrop --as` and `restore` accepted reserved names](undrop_accepts_reserved_name.md)
+- [`TRIGGER` alone let a login read and change rows](trigger_reads_and_writes_columns_without_grant.md)
+- [`AWS_CA_BUNDLE` did not replace the system's authorities](s3_ca_bundle_keeps_system_authorities.md)
+- [`restore --all --to-time` brought back replaced passwords](restore_all_revives_changed_password.md)
+- [A replaced login's programs ran as the main login](renamed_main_login_lends_privileges_to_restricted_definer.md)
+- [An import revived expired passwords](import_revives_password_past_its_lifetime.md)
+- [Erased history returned after a crash](erased_history_returns_after_crash.md)
+- [A limited definer saw and killed its caller's connections](definer_sees_and_kills_callers_sessions.md)
 - [The process list showed freed memory between the requests of a `CALL`](process_list_reads_freed_call_text.md)
 - [account sessions printed a password](account_sessions_prints_literals.md)
 - [A customer could take the login `root`](customer_can_create_root_login.md)
@@ -412,6 +525,10 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: hangs
 
+- [Locking statements get no reply from an owner that refuses commits](statements_hang_when_commits_alone_are_refused.md)
+- [One account's failed flush blocked all commits](one_accounts_failed_flush_blocks_all_commits.md)
+- [A missing `shared/` directory blocked all commits](missing_shared_directory_blocks_all_commits.md)
+- [Loading a wide `DECIMAL` default deadlocked the server](decimal_default_deadlocks_server.md)
 - [A former owner kept its role after a takeover](former_owner_keeps_its_role.md)
 - [`account recover --lost-server` omitted the accounts that wait only for that server's witness](lost_server_recovery_omits_witness_accounts.md)
 - [Concurrent large commits hung the server when the WAL's device was full](concurrent_commits_hang_on_full_wal_device.md)
@@ -480,6 +597,57 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [Writes that outrun the replication link make the owner commit alone](write_burst_makes_owner_commit_alone.md)
+- [Witnesses' logs exceed the server's memory limit](witness_logs_exceed_server_memory.md)
+- [`verify` failed when a trim removed the fragments of a large commit](verify_fails_when_trim_removes_fragments.md)
+- [A variable named `role` or `statement` could not be assigned](variable_named_role_cannot_be_set.md)
+- [A trim during a cutover removed history that an open transaction needed](trim_during_cutover_removes_history_of_open_transaction.md)
+- [A trigger's cascade into its own table got error 1442](trigger_cascade_into_own_table_is_refused.md)
+- [An open session of a skipped login truncated a sealed table](skipped_login_with_open_session_truncates_sealed_table.md)
+- [A gateway's outage of 0.7 s ended a session that held a contended row](short_gateway_outage_ends_session_that_holds_a_row.md)
+- [Rollbacks to savepoints stopped an import](savepoint_rollback_stops_import.md)
+- [Listing routines or events held all their definitions](routine_listing_exceeds_server_memory.md)
+- [An upgraded owner could not copy an account to a server of 0.4.0](rolling_upgrade_cannot_copy_to_earlier_server.md)
+- [A server's return stalled the writes of an owner that committed alone](returning_server_stalls_all_writes.md)
+- [`restore --all` revived a password that a successor had replaced](restore_all_revives_password_changed_on_successor.md)
+- [`restore --all --to-time` refused a retained time of an idle account](restore_all_refuses_retained_time_of_idle_account.md)
+- [One failed S3 request in 200 kept `restore --all` from restoring anything](restore_all_never_completes_with_rare_s3_errors.md)
+- [A repeated `restore --all` never superseded the lost account](repeated_restore_all_never_supersedes_lost_account.md)
+- [A purge during a change of `archive.url` missed one of the archives](purge_during_url_change_misses_new_archive.md)
+- [Procedures that read and then update a MyISAM row deadlocked](procedure_on_myisam_table_deadlocks.md)
+- [An owner commits alone beside a server that could hold the commit](owner_commits_alone_beside_reachable_server.md)
+- [An expired event left an imported account without service](overdue_event_leaves_import_without_service.md)
+- [A neighbour's table that was named like a database stopped an import](neighbour_view_on_table_named_like_database_stops_import.md)
+- [A neighbour's `LOAD DATA` stopped every import](neighbour_load_data_stops_every_import.md)
+- [Fifty moves on a busy link remove all standbys](moves_on_busy_link_remove_all_standbys.md)
+- [Moves of small accounts failed while a neighbour filled the link](moves_fail_while_neighbour_fills_link.md)
+- [A move closed the connection of a recursive call](move_closes_recursive_call.md)
+- [An import scanned a keyless table for each inserted row](import_scans_keyless_table_for_each_insert.md)
+- [An import read a large MyISAM table under one lock](import_reads_whole_myisam_table_under_one_lock.md)
+- [An import never switched over a slow link](import_never_switches_over_slow_link.md)
+- [An import ended before the test's kill of the source](import_ends_before_source_is_killed.md)
+- [An import's check misreported a reserved account name](import_check_misreports_reserved_name.md)
+- [An import accepted programs that call unsupported functions](import_accepts_trigger_with_unsupported_function.md)
+- [An import accepted programs that use other databases](import_accepts_trigger_that_leaves_the_account.md)
+- [A queue of TLS handshakes is taken for a blocked port](handshake_queue_is_taken_for_blocked_port.md)
+- [`GeometryCollection` with many arguments exceeded the server's memory limit](geometry_constructor_exceeds_server_memory.md)
+- [A flush counted its new files twice, and then not at all](flush_miscounts_inodes.md)
+- [A failover ended a call that had set a named time zone](failover_ends_call_that_sets_time_zone.md)
+- [`EXISTS` on two columns exceeded the query memory](exists_on_two_columns_exceeds_query_memory.md)
+- [An event that selected large rows escaped the time limit](event_escapes_statement_time.md)
+- [An erasure succeeded while a reader kept the history](erasure_succeeds_while_reader_keeps_history.md)
+- [An erasure stayed pending after a move](erasure_stays_pending_after_move.md)
+- [An erasure missed a standby that was restarting](erasure_misses_restarting_standby.md)
+- [An erasure counted as complete while a removed server's packs remained](erasure_is_complete_while_removed_servers_packs_remain.md)
+- [Many variables of one `ENUM` type blocked an event loop](enum_variables_block_event_loop.md)
+- [A drain of many idle accounts fails their cutovers](drain_fails_cutovers_of_idle_accounts.md)
+- [One `DECLARE` of many variables exceeded the server's memory limit](declared_variables_exceed_server_memory.md)
+- [A damaged snapshot blocked a restore that did not need it](damaged_snapshot_blocks_restore_of_complete_log.md)
+- [A damaged marker stopped all uploads and every restore](damaged_marker_blocks_restore_of_every_account.md)
+- [The variables of suspended calls exceeded a gateway's memory limit](call_state_exceeds_gateway_memory.md)
+- [An idle account's cached programs denied memory to its neighbours](cached_programs_deny_memory_to_other_accounts.md)
+- [`column = BINARY 'text'` scanned and locked the whole table](binary_equality_locks_whole_table.md)
+- [`verify` still found a repaired mismatch in the archive](archive_keeps_wrong_checksums_after_remedy.md)
 - [A session was ended as silent 1.7 s after a partition had healed](half_healed_connection_ends_session.md)
 - [A crash just after `account recover` required the command again](recovery_is_undone_by_a_crash.md)
 - [No process logged `remove-server`](remove_server_is_not_logged.md)
