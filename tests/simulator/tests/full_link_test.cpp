@@ -1,0 +1,101 @@
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "simulator/role_check.h"
+#include "simulator/tests/witness_scripts.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+// Returns the names of `count` new accounts on s0 whose standbys are on the server `standby`.
+std::vector<std::string> create_accounts_with_standby(ScriptedCluster& cluster, std::size_t count,
+                                                      const std::string& standby) {
+  std::vector<std::string> names;
+  for (int index = 0; names.size() < count; ++index) {
+    const std::string name = fmt::format("shop_{}_{}", standby, index);
+    cluster.create_account(name, "s0");
+    if (cluster.get_record(name).standbys.at(0).server == standby) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+// Expected to fail: journal/bugs/moves_on_full_link_fail_or_remove_standbys.md.
+TEST(FullLinkTest, MovesCompleteWhileANeighbourFillsTheLinkToTheirDestination) {
+  Scenario scenario = make_scripted_scenario(3, 2);
+  scenario.network.bytes_per_second = 4'000'000;
+  scenario.cluster.move_stall_timeout = 10s;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts_with_standby(cluster, 12, "s1");
+    const std::string neighbour = create_accounts_with_standby(cluster, 1, "s2").front();
+    const RoleCheck role_check;
+    bool is_stopped = false;
+    TaskGroup connections(cluster.root);
+    for (int index = 0; index < 8; ++index) {
+      connections.spawn("connection", [&] {
+        while (!is_stopped) {
+          EXPECT_TRUE(cluster.insert_key(neighbour, cluster.generate_bytes(8), 200'000).ok());
+        }
+      });
+    }
+    std::deque<Writer> writers;
+    for (const std::string& name : names) {
+      writers.emplace_back(cluster, name, 200ms, 1'000);
+    }
+    cluster.root.sleep_for(2s);
+    for (const std::string& name : names) {
+      EXPECT_TRUE(cluster.start_move(name, "s2").ok());
+    }
+    std::string move_errors;
+    for (const std::string& name : names) {
+      const auto status = cluster.call_node("s0", [&](cluster::Node& node, TimePoint deadline) {
+        return node.wait_for_move(name, deadline);
+      });
+      if (status.value().phase != cluster::MovePhase::kCompleted) {
+        move_errors += fmt::format("{}: {}\n", name, status->detail);
+      }
+    }
+    is_stopped = true;
+    connections.join();
+    EXPECT_EQ(role_check.describe_changes(), "");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_errors, ""), "waiting for a shorter pause");
+  });
+}
+
+// Expected to fail: journal/bugs/witness_replacement_stalls_all_writes.md.
+TEST(FullLinkTest, ReplacementOfManyWitnessesStallsNoWriter) {
+  Scenario scenario = witness_scripts::make_scenario(4);
+  scenario.network.bytes_per_second = 4'000'000;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts_with_standby(cluster, 7, "s1");
+    // While s3 is down, all witnesses are placed on s2.
+    cluster.get_machine("s3").kill(std::nullopt);
+    cluster.get_machine("s1").kill(std::nullopt);
+    for (const std::string& name : names) {
+      cluster.insert_key(name, "first").value();
+      ASSERT_EQ(cluster.get_record(name).witness.value().location.server, "s2");
+    }
+    // The first account's witness log stays almost empty.
+    for (int index = 0; index < 6 * 40; ++index) {
+      cluster.insert_key(names[1 + index % 6], std::to_string(index), 100'000).value();
+    }
+    cluster.get_machine("s3").start();
+    cluster.root.sleep_for(5s);
+    std::deque<Writer> writers;
+    for (const std::string& name : names) {
+      writers.emplace_back(cluster, name, 200ms);
+    }
+    cluster.get_machine("s2").pause(60s);
+    cluster.root.sleep_for(12s);
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      EXPECT_EQ(cluster.get_record(names[index]).witness.value().location.server, "s3");
+      EXPECT_EQ(writers[index].get_error_count(), 0);
+    }
+    const double stall_seconds = to_seconds(writers.front().get_longest_stall());
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_seconds, 2), "stall_seconds");
+  });
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator
