@@ -52,6 +52,18 @@ bool can_merge(const ast::Select& select, bool is_nullable, bool is_target_view)
   });
 }
 
+// MariaDB replaces a scalar subquery without a table by its item.
+bool is_stored_function_result(const ast::Expression* syntax) {
+  if (syntax == nullptr) return false;
+  if (const auto* subquery = syntax->try_as<ast::Subquery>()) {
+    const auto* select = subquery->query->try_as<ast::Select>();
+    return select != nullptr && select->from == nullptr && select->where == nullptr &&
+           is_stored_function_result(select->items.front().expression);
+  }
+  const auto* call = syntax->try_as<ast::Call>();
+  return call != nullptr && is_stored_call(*call);
+}
+
 // Whether MariaDB merges a view with this query, and so applies an outer locking clause to it.
 bool inherits_locking_clause(const ast::Query& query) {
   const auto* select = query.try_as<ast::Select>();
@@ -329,13 +341,22 @@ NamedTable& DerivedTableBinder::bind_derived_table(const ast::Query& query, std:
   join.is_whole_inner_side &= !is_mergeable;
   // An expression that MariaDB merges is no column there, and so has no declaration.
   std::vector<std::size_t> expression_indexes;
+  std::vector<std::size_t> function_indexes;
   const auto list_expressions = [&](Scope& scope) {
-    for (std::size_t index = 0; is_mergeable && index < scope.items.size(); ++index) {
-      if (scope.items[index].column == nullptr) expression_indexes.push_back(index);
+    for (std::size_t index = 0; index < scope.items.size(); ++index) {
+      const SelectItem& item = scope.items[index];
+      if (is_mergeable && item.column == nullptr) expression_indexes.push_back(index);
+      if (!is_mergeable && is_stored_function_result(item.syntax))
+        function_indexes.push_back(index);
     }
   };
   const QueryPtr bound = binders_.queries.bind_query(query, outer, "DERIVED", list_expressions);
   if (is_mergeable) SelectBinder::use_exact_outputs(*bound);
+  // As in MariaDB, a stored function's materialized result has the coercibility of a column.
+  for (const std::size_t index : function_indexes) {
+    Coercibility& coercibility = bound->columns[index].type.coercibility;
+    if (coercibility == Coercibility::kLiteral) coercibility = Coercibility::kImplicit;
+  }
   NamedTable& table = add_derived_source(bound, alias, join);
   join.scope.block->join.sources.back().is_merged_by_mariadb = is_mergeable;
   for (const std::size_t index : expression_indexes)

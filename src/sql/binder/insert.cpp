@@ -189,7 +189,7 @@ void InsertBinder::bind_insert_query(const ast::InsertStatement& statement,
   // ON DUPLICATE KEY UPDATE may read the columns of a plain SELECT, which then yields them too.
   const auto bind_update = [&](Scope& scope) {
     QueryBlock& block = *scope.block;
-    if (block.is_grouped) return;
+    if (block.is_grouped || statement.query->kind == ast::QueryKind::kNested) return;
     Relation visible = relation;
     visible.append(*scope.relation);
     bind_on_duplicate_key(statement, relation, visible, insert);

@@ -116,7 +116,7 @@ QueryPtr QueryBinder::bind_query(const ast::Query& query, Scope* outer, std::str
   } else if (const auto* values = query.try_as<ast::Values>()) {
     body = bind_values(*values, outer);
   } else {
-    body = bind_query(*query.as<ast::NestedQuery>().query, outer, role);
+    body = bind_query(*query.as<ast::NestedQuery>().query, outer, role, before_analysis);
   }
   if (query.order_by.empty() && query.limit.row_count == nullptr) return body;
   return wrap_query(std::move(body), &query, outer);

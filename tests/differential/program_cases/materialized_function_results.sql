@@ -1,0 +1,38 @@
+CREATE TABLE people (id INT PRIMARY KEY, name VARCHAR(20))
+INSERT INTO people VALUES (1, 'Ann'), (2, 'ann'), (3, 'Bob')
+CREATE FUNCTION to_bin(s TEXT) RETURNS VARCHAR(20) COLLATE utf8mb4_bin DETERMINISTIC RETURN s
+CREATE FUNCTION to_unicode(s TEXT) RETURNS TEXT COLLATE utf8mb4_unicode_ci RETURN s
+CREATE FUNCTION to_enum(s TEXT) RETURNS ENUM('ann', 'bob') COLLATE utf8mb4_unicode_ci RETURN s
+CREATE VIEW tokens AS SELECT DISTINCT to_bin(name) AS token FROM people
+CREATE VIEW merged_tokens AS SELECT to_bin(name) AS token FROM people
+CREATE ALGORITHM = TEMPTABLE VIEW temporary_tokens AS SELECT to_bin(name) AS token FROM people
+SELECT COUNT(*) FROM tokens JOIN people ON token = name
+SELECT COUNT(*) FROM merged_tokens JOIN people ON token = name
+SELECT COUNT(*) FROM temporary_tokens JOIN people ON token = name
+SELECT COUNT(*) FROM (SELECT DISTINCT to_unicode(name) v FROM people) d WHERE v = 'ann'
+SELECT COERCIBILITY(v) FROM (SELECT to_unicode(name) v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT to_unicode(name) v FROM people ORDER BY id) d
+SELECT COERCIBILITY(v) FROM (SELECT to_unicode(name) v FROM people LIMIT 5) d
+SELECT COERCIBILITY(v) FROM (SELECT to_unicode(name) v FROM people GROUP BY v) d
+SELECT COERCIBILITY(v) FROM (SELECT to_bin(name) v, COUNT(*) FROM people GROUP BY to_bin(name)) d
+SELECT COERCIBILITY(v) FROM (SELECT to_bin(name) v FROM people GROUP BY v WITH ROLLUP) d
+SELECT COERCIBILITY(v) FROM (SELECT to_bin(name) v, ROW_NUMBER() OVER () FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT to_bin(MAX(name)) v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT MAX(to_bin(name)) v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT to_bin('a') v) d
+SELECT COERCIBILITY(v) FROM ((SELECT to_bin(name) v FROM people LIMIT 2) ORDER BY v LIMIT 1) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT to_enum(name) v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT (to_bin(name)) v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT CONCAT(to_bin(name)) v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT COALESCE(to_bin(name)) v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT (SELECT to_bin(name)) v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT 'a' v FROM people) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT token v FROM merged_tokens) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT token v FROM tokens) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT * FROM (SELECT to_bin(name) v FROM people) m) d
+SELECT COERCIBILITY(v) FROM (SELECT to_bin(name) v FROM people UNION SELECT to_bin('b')) d
+SELECT COERCIBILITY(v) FROM (SELECT to_bin(name) v FROM people UNION ALL SELECT to_bin('b')) d
+SELECT COERCIBILITY(v) FROM (WITH c AS (SELECT DISTINCT to_bin(name) v FROM people) SELECT v FROM c) d
+SELECT COERCIBILITY(v) FROM (WITH c AS (SELECT 1) SELECT DISTINCT to_bin(name) v FROM people) d
+SELECT COERCIBILITY(v) FROM (WITH RECURSIVE c AS (SELECT 1 n, to_bin('a') v UNION SELECT n + 1, v FROM c WHERE n < 2) SELECT v FROM c) d
+SELECT COERCIBILITY(v) FROM (SELECT DISTINCT (SELECT to_bin(name) FROM people WHERE id = 1) v) d
