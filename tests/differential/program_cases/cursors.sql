@@ -30,3 +30,12 @@ CREATE PROCEDURE count_cursor_rows() BEGIN DECLARE n INT;
   DECLARE no_rows CURSOR FOR SELECT id FROM t WHERE id < 0 FOR UPDATE;
   SELECT 'first'; OPEN all_rows; SET n = FOUND_ROWS(); OPEN no_rows; SELECT n, FOUND_ROWS(); END
 CALL count_cursor_rows()
+CREATE FUNCTION get_count_after_open() RETURNS INT BEGIN DECLARE c CURSOR FOR SELECT id FROM t;
+  UPDATE t SET name = 'function' WHERE id < 3; OPEN c; RETURN ROW_COUNT() * 100 + FOUND_ROWS(); END
+SELECT get_count_after_open()
+CREATE PROCEDURE select_counts_after_open() BEGIN DECLARE n INT;
+  DECLARE c CURSOR FOR SELECT id FROM t; DECLARE locked CURSOR FOR SELECT id FROM t FOR UPDATE;
+  UPDATE t SET name = 'procedure' WHERE id < 4; OPEN c; SELECT ROW_COUNT(), FOUND_ROWS();
+  OPEN locked; SELECT ROW_COUNT(), FOUND_ROWS();
+  UPDATE t SET name = NULL WHERE id < 3; FETCH c INTO n; CLOSE c; SELECT ROW_COUNT(); END
+CALL select_counts_after_open()
