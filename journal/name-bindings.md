@@ -11,7 +11,7 @@ The statement's inputs hold a pair of hashes for each name, also for the tables 
 |---|---|
 | Table | Its row space, and the name and field of each column |
 | View | Its query |
-| Function | The bodies of all programs that it can reach |
+| Function | For each program that it can reach: the name, parameters, return type, body, `sql_mode`, collations, definer, `SQL SECURITY` and `DETERMINISTIC` |
 
 Releases compare each other's hashes, so a change of them needs a new field. Release 0.4.0 ignores the field, and a statement that it ran is repeated without the check.
 

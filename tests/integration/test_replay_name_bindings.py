@@ -23,8 +23,11 @@ SCHEMA = [
     "CREATE FUNCTION call_get_n(item_id INT) RETURNS INT RETURN get_n(item_id)",
     f"CREATE FUNCTION get_last_n(item_id INT) RETURNS INT BEGIN IF item_id < {ROW_COUNT} THEN"
     " RETURN 1; END IF; RETURN get_n(item_id); END",
+    "CREATE FUNCTION get_sign(n INT) RETURNS INT RETURN SIGN(n)",
 ]
 TABLE_SWAP = "RENAME TABLE items TO old_items, new_items TO items"
+# The CAST hides the function's return type from the result's metadata.
+SIGN_CALL = f"CAST(get_sign(IF(id < {ROW_COUNT}, 1, 0.25)) AS SIGNED)"
 # The value that a reader selects, its source, and the statement that replaces an object.
 REPLACEMENTS = {
     "table": ("n", "items", TABLE_SWAP),
@@ -34,6 +37,13 @@ REPLACEMENTS = {
     "function": ("call_get_n(id)", "new_items",
                  "CREATE OR REPLACE FUNCTION get_n(item_id INT) RETURNS INT"
                  " RETURN (SELECT n FROM new_items WHERE id = item_id)"),
+    "parameter": (SIGN_CALL, "items",
+                  "CREATE OR REPLACE FUNCTION get_sign(n DOUBLE) RETURNS INT RETURN SIGN(n)"),
+    "return_type": (SIGN_CALL, "items",
+                    "CREATE OR REPLACE FUNCTION get_sign(n INT) RETURNS INT UNSIGNED"
+                    " RETURN SIGN(n)"),
+    "sql_mode": (SIGN_CALL, "items", "SET STATEMENT sql_mode = '' FOR"
+                 " CREATE OR REPLACE FUNCTION get_sign(n INT) RETURNS INT RETURN SIGN(n)"),
     "unread_table": ("get_last_n(id)", "ids", TABLE_SWAP),
     "index": ("n", "items", "CREATE INDEX by_new_n ON items (new_n)"),
 }

@@ -11,6 +11,7 @@
 #include "sql/ddl/definers.h"
 #include "sql/parser/parser.h"
 #include "sql/programs/cached_programs.h"
+#include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -27,6 +28,25 @@ bool changes_named_locks(const ast::Call& call) {
 bool is_definition_error(const SqlError& error) {
   return error.number() == ErrorNumber::kNoSuchTable ||
          error.number() == ErrorNumber::kUnknownColumn;
+}
+
+// Covers all that determines a program's results; see journal/name-bindings.md.
+std::uint64_t hash_program(const ProgramSource& source) {
+  const ProgramDefinition& definition = *source.definition;
+  std::string attributes =
+      fmt::format("{} {} {} {} {} {:d} {:d} ", static_cast<int>(definition.kind),
+                  definition.sql_mode.flags, get_default_collation(definition.client_charset).id,
+                  definition.connection_collation->id, definition.database_collation->id,
+                  definition.has_invoker_rights, definition.is_deterministic);
+  if (definition.kind == ProgramKind::kFunction) {
+    append_type(attributes, definition.return_type);
+  }
+  std::uint64_t hash = compute_hash64(attributes);
+  for (const std::string* text : {&source.database, &definition.name, &definition.definer,
+                                  &definition.parameters, &definition.body}) {
+    hash = compute_hash64(*text, hash);
+  }
+  return hash;
 }
 
 }  // namespace
@@ -128,7 +148,7 @@ class ProgramCache::DependencySearch {
     if (definition.kind != ProgramKind::kTrigger && database != nullptr) {
       dependencies_.routine_lock_spaces.push_back(get_lock_space(database->id, definition));
     }
-    dependencies_.body_hash += compute_hash64(definition.body);
+    dependencies_.body_hash += hash_program(program.get_source());
     add_syntax(program.get_syntax(), program.get_source().database, false);
   }
 
