@@ -23,6 +23,13 @@ CASES = {
     "select_into_reads_variables_before_assignment": [
         "CREATE PROCEDURE assign_both(OUT a INT, OUT b INT) SELECT 4, a + 1 INTO a, b",
         "CALL assign_both(@a, @b)", "SELECT @a, @b"],
+    "update_replaces_null_despite_insert_trigger": [
+        "CREATE TABLE t (a INT NOT NULL, c INT)", "INSERT INTO t VALUES (1, 1)",
+        "CREATE TRIGGER prepare_row BEFORE INSERT ON t FOR EACH ROW DO 0", "SET sql_mode = ''",
+        "UPDATE t SET a = NULL, c = a + 1", "SELECT * FROM t"],
+    "default_keyword_reads_previous_row_in_mariadb": [
+        "CREATE TABLE t (a INT DEFAULT (b * 2), b INT DEFAULT 3)",
+        "INSERT INTO t VALUES (DEFAULT, 5), (DEFAULT, 7)", "SELECT * FROM t ORDER BY b"],
     "view_function_reads_previous_user_variable": [
         "CREATE TABLE t (id INT PRIMARY KEY, owner INT, KEY (owner))",
         "INSERT INTO t VALUES (1, 1), (2, 2), (3, 2), (4, 3)",

@@ -135,10 +135,6 @@ class InsertRunner {
       for (std::size_t position = 0; position < width; ++position) {
         assign_cell(plan_.columns[position], cells[position]);
       }
-      // A default expression may read the columns after it.
-      for (std::size_t position = 0; position < width; ++position) {
-        if (cells[position].is_default) editor_.assign_default(plan_.columns[position]);
-      }
       store_row();
     }
   }
@@ -146,7 +142,9 @@ class InsertRunner {
   void assign_cell(std::uint32_t column, const InsertPlan::Cell& cell) {
     if (cell.expression) {
       editor_.assign_value(column, cell.expression->evaluate(execution_), cell.expression->type());
-    } else if (!cell.is_default) {
+    } else if (cell.is_default) {
+      editor_.assign_default(column, /*may_defer_null=*/true);
+    } else {
       const bool is_string = cell.constant.kind() == ValueKind::kString;
       editor_.assign_value(column, cell.constant,
                            is_string ? plan_.string_constant_type : plan_.integer_constant_type);

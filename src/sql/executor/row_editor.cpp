@@ -91,7 +91,9 @@ void RowEditor::run_with_implicit_defaults(absl::FunctionRef<void()> function) {
     const ColumnDefinition& column = columns_[index];
     if (!row_[index].is_null() || column.type.is_nullable || column.is_generated()) continue;
     null_columns.push_back(index);
-    row_[index] = get_implicit_default(column.type);
+    row_[index] = std::ranges::count(null_enum_columns_, index) != 0
+                      ? Value::from_unsigned(0)  // The empty string, not the first member.
+                      : get_implicit_default(column.type);
   }
   function();
   for (const std::size_t index : null_columns) row_[index] = {};
@@ -131,6 +133,7 @@ void RowEditor::update_timestamps(std::span<const ColumnAssignment> assignments)
 void RowEditor::reset_row(bool marks_missing_values) {
   defers_nulls_ = has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert);
   marks_missing_values_ = marks_missing_values && defers_nulls_;
+  null_enum_columns_.clear();
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const ColumnDefinition& column = columns_[index];
     const bool has_constant = column.default_kind == DefaultKind::kValue || column.type.is_nullable;
@@ -142,6 +145,7 @@ void RowEditor::reset_row(bool marks_missing_values) {
 void RowEditor::load_row(std::span<const Value> stored_values) {
   defers_nulls_ = has_triggers(TriggerTiming::kBefore, TriggerEvent::kUpdate);
   marks_missing_values_ = false;
+  null_enum_columns_.clear();
   std::ranges::copy(stored_values, row_.begin());
 }
 
@@ -170,6 +174,8 @@ void RowEditor::assign_value(std::uint32_t index, Value value, const ExpressionT
   if (!value.is_null()) {
     value =
         convert_for_assignment(value, type, column.type, {column.name, row_number_}, execution_);
+  } else if (defers_nulls_ && column.type.id == TypeId::kEnum) {
+    null_enum_columns_.push_back(index);
   }
   row_[index] = is_invalid_null(value, column) ? replace_null(column) : value;
 }
@@ -183,7 +189,7 @@ Value RowEditor::replace_null(const ColumnDefinition& column) {
   return get_implicit_default(column.type);
 }
 
-void RowEditor::assign_default(std::uint32_t index) {
+void RowEditor::assign_default(std::uint32_t index, bool may_defer_null) {
   const ColumnDefinition& column = columns_[index];
   if (column.default_kind == DefaultKind::kExpression) {
     const Expression& expression = *target_.column_expressions[index];
@@ -194,6 +200,7 @@ void RowEditor::assign_default(std::uint32_t index) {
     } else {
       evaluate();
     }
+    const ScopedValue checks_nulls(defers_nulls_, defers_nulls_ && may_defer_null);
     assign_value(index, value, expression.type());
   } else if (column.default_kind == DefaultKind::kCurrentTimestamp) {
     row_[index] = get_current_timestamp(column.type, execution_);
@@ -215,7 +222,7 @@ void RowEditor::assign(const ColumnAssignment& assignment) {
       return;
     assign_value(column, assignment.value->evaluate(execution_), assignment.value->type());
   } else {
-    assign_default(column);
+    assign_default(column, !std::holds_alternative<ModifyPlan>(execution_.plan().body));
   }
 }
 

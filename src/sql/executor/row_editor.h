@@ -75,7 +75,9 @@ class RowEditor {
 
   // NULL is kept in an auto-increment column.
   void assign_value(std::uint32_t column, Value value, const ExpressionType& type);
-  void assign_default(std::uint32_t column);
+  // As in MariaDB, a BEFORE trigger may repair a default expression's invalid NULL only with
+  // `may_defer_null`, which is for the keyword DEFAULT in an insert.
+  void assign_default(std::uint32_t column, bool may_defer_null = false);
   void assign(const ColumnAssignment& assignment);
   // For an existing row, whose generated columns keep their values meanwhile.
   void apply_assignments(std::span<const ColumnAssignment> assignments);
@@ -163,6 +165,7 @@ class RowEditor {
   std::unique_ptr<TableTriggers> triggers_;  // Null unless there are some to run.
   std::uint64_t row_number_ = 0;
   bool is_only_row_use_ = false;
+  std::vector<std::uint32_t> null_enum_columns_;  // Of this row, those that were assigned NULL.
   bool defers_nulls_ = false;
   bool marks_missing_values_ = false;
   bool rejects_nulls_ = false;
