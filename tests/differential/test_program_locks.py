@@ -8,7 +8,7 @@ import pytest
 
 from differential.client import Endpoint
 from differential.outcome import run_statement
-from harness.sql import Connection
+from harness.sql import Connection, query_rows
 
 LOCK_TIMEOUT = 1205
 ROW_QUERY = "SELECT v FROM t WHERE id = 1"
@@ -173,11 +173,48 @@ def test_reachable_routines_cannot_change_until_the_transaction_ends(
     assert list_blocked_changes(subject, invoker) == list_blocked_changes(oracle, invoker)
 
 
-def test_procedure_keeps_no_lock_on_a_myisam_row(oracle: Endpoint, subject: Endpoint) -> None:
+@pytest.mark.parametrize("invoker", INVOKERS)
+def test_procedure_keeps_no_lock_on_a_myisam_row(
+    oracle: Endpoint, subject: Endpoint, invoker: str
+) -> None:
     for endpoint in (oracle, subject):
         with open_sessions(endpoint, *SCHEMA, "ALTER TABLE t ENGINE=MyISAM") as (caller, writer):
             define_routines(caller, EXPRESSION_READS[0])
             caller.query("BEGIN")
-            caller.query("CALL p()")
+            assert not is_blocked(caller, invoker)
             writer.query("SET innodb_lock_wait_timeout = 0")
             assert not is_blocked(writer, "UPDATE t SET v = 2 WHERE id = 1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/procedure_reads_stale_myisam_counter.md")
+@pytest.mark.parametrize("read", [f"SET x = ({ROW_QUERY})", f"{ROW_QUERY} INTO x"],
+                         ids=["subquery", "query"])
+def test_transaction_reads_the_newest_myisam_row(
+    oracle: Endpoint, subject: Endpoint, read: str
+) -> None:
+    results = []
+    for endpoint in (oracle, subject):
+        with open_sessions(endpoint, *SCHEMA, "ALTER TABLE t ENGINE=MyISAM") as (caller, writer):
+            define_routines(caller, f"{read}; SET @value = x")
+            caller.query("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+            writer.query("UPDATE t SET v = 2 WHERE id = 1")
+            caller.query("CALL p()")
+            results.append(query_rows(caller, "SELECT @value"))
+    assert results[1] == results[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/serializable_read_keeps_myisam_lock.md")
+def test_serializable_read_keeps_no_lock_on_a_myisam_row(
+    oracle: Endpoint, subject: Endpoint
+) -> None:
+    results = []
+    for endpoint in (oracle, subject):
+        with open_sessions(endpoint, *SCHEMA, "ALTER TABLE t ENGINE=MyISAM") as (reader, writer):
+            reader.query("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
+            reader.query("BEGIN")
+            reader.query(ROW_QUERY)
+            writer.query("SET innodb_lock_wait_timeout = 0")
+            results.append(is_blocked(writer, "UPDATE t SET v = 2 WHERE id = 1"))
+    assert results[1] == results[0]

@@ -13,6 +13,9 @@ txn::LockMode get_lock_mode(const TableReference& reference, const Table& table,
                             const StatementContext& statement, const ProgramAccess& programs) {
   using enum txn::LockMode;
   if (reference.lock == ReadLock::kExclusive) return kExclusive;
+  // For other engines, MariaDB releases a table lock after the expression, so two callers that then
+  // write never deadlock.
+  const bool is_innodb = table.definition->engine == TableEngine::kInnoDb;
   const bool is_nested = statement.invoker != nullptr;
   // In a function or a trigger, such a read has the lock with which MariaDB has opened the table.
   const bool inherits_lock =
@@ -20,22 +23,16 @@ txn::LockMode get_lock_mode(const TableReference& reference, const Table& table,
                     (reference.lock == ReadLock::kNone && statement.is_serializable));
   if (inherits_lock || emulates_table_lock(table, programs)) [[unlikely]] {
     if (std::ranges::count(programs.written_spaces, table.get_row_space()) != 0) return kExclusive;
-    return !programs.is_in_query || statement.locks_plain_reads ||
+    return (is_innodb && !programs.is_in_query) || statement.locks_plain_reads ||
                    emulates_table_lock(table, programs)
                ? kShared
                : kNone;
   }
   if (reference.lock == ReadLock::kWriteInput) {
-    return statement.isolation == txn::Isolation::kReadCommitted &&
-                   table.definition->engine == TableEngine::kInnoDb
-               ? kNone
-               : kShared;
+    return statement.isolation == txn::Isolation::kReadCommitted && is_innodb ? kNone : kShared;
   }
-  // MariaDB releases a table lock after the expression, so two callers that then write never
-  // deadlock.
-  const bool takes_row_locks = reference.lock == ReadLock::kExpressionInput
-                                   ? table.definition->engine == TableEngine::kInnoDb
-                                   : reference.lock != ReadLock::kNone;
+  const bool takes_row_locks =
+      reference.lock == ReadLock::kExpressionInput ? is_innodb : reference.lock != ReadLock::kNone;
   return takes_row_locks || statement.locks_plain_reads ? kShared : kNone;
 }
 
