@@ -54,6 +54,23 @@ def test_kill_at_each_step(proxies, source, victim):
             customer.execute_as_administrator("DELETE FROM balances")
 
 
+def test_repetition_seals_a_source_that_restarted_after_the_end(customer, cluster, proxy, source):
+    customer.execute("CREATE TABLE t SELECT 1 AS n")
+    is_source_killed = threading.Event()
+    proxy.intercept_statement("CREATE TRIGGER", is_source_killed.wait)
+    try:
+        assert customer.run_import(cluster, port=proxy.port)["state"] == "completed"
+    finally:
+        source.kill()
+        is_source_killed.set()
+        source.start()
+    with pytest.raises(pymysql.Error, match="4151"):
+        customer.connect()
+    assert customer.run_import(cluster)["state"] == "completed"
+    with pytest.raises(pymysql.Error, match="1290.*moved to tenantdb"):
+        customer.execute_as_administrator("DELETE FROM t")
+
+
 def test_source_resumes_while_the_command_hangs_with_the_lock(customer, cluster, proxy):
     customer.execute("CREATE TABLE t (n INT)")
     is_paused = threading.Event()
