@@ -5,6 +5,13 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [The replacement of many witnesses stalls all writes on a link](witness_replacement_stalls_all_writes.md)
+- [A later assignment reads an invalid NULL as the implicit default](update_replaces_null_despite_insert_trigger.md)
+- [Under `SERIALIZABLE`, a read keeps its lock on a MyISAM row](serializable_read_keeps_myisam_lock.md)
+- [A transaction reads a MyISAM table at its snapshot](procedure_reads_stale_myisam_counter.md)
+- [Programs that read and then update a MyISAM row deadlock within a transaction](procedure_on_myisam_table_deadlocks.md)
+- [Moves on a full link fail, or healthy standbys are removed](moves_on_full_link_fail_or_remove_standbys.md)
+- [In MariaDB, `DEFAULT` can read the previous row's value](default_keyword_reads_previous_row_in_mariadb.md)
 - [Witnesses' logs fill the disk of other accounts](witness_logs_fill_disk_of_other_tenants.md)
 - [A `DETERMINISTIC` function reads a user variable before a derived table assigns it](view_function_reads_previous_user_variable.md)
 - [`INSERT … SELECT … ON DUPLICATE KEY UPDATE` misses error 1364](upsert_from_select_misses_omitted_column.md)
@@ -179,6 +186,10 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [`OPEN` reset `ROW_COUNT()`](open_cursor_resets_row_count.md)
+- [A function's result in a materialized view lost its collation](materialized_function_column_loses_its_collation.md)
+- [Default expressions stored other values than in MariaDB](default_expression_siblings_differ.md)
+- [A continued result mixed two signatures of a function](continued_result_mixes_two_function_signatures.md)
 - [Variables and function results lost their `ZEROFILL` padding](zerofill_is_dropped_in_programs.md)
 - [`verify` reported a mismatch when archived objects expired under it](verify_reports_mismatch_during_archive_expiry.md)
 - [`verify` reported that intact change logs end early](verify_overtakes_applied_mark.md)
@@ -597,6 +608,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [Procedures that read a MyISAM row through a function deadlocked](function_on_myisam_table_deadlocks.md)
 - [Writes that outrun the replication link make the owner commit alone](write_burst_makes_owner_commit_alone.md)
 - [Witnesses' logs exceed the server's memory limit](witness_logs_exceed_server_memory.md)
 - [`verify` failed when a trim removed the fragments of a large commit](verify_fails_when_trim_removes_fragments.md)
@@ -614,7 +626,6 @@ independent checks. Each open bug has a test that is expected to fail.
 - [One failed S3 request in 200 kept `restore --all` from restoring anything](restore_all_never_completes_with_rare_s3_errors.md)
 - [A repeated `restore --all` never superseded the lost account](repeated_restore_all_never_supersedes_lost_account.md)
 - [A purge during a change of `archive.url` missed one of the archives](purge_during_url_change_misses_new_archive.md)
-- [Procedures that read and then update a MyISAM row deadlocked](procedure_on_myisam_table_deadlocks.md)
 - [An owner commits alone beside a server that could hold the commit](owner_commits_alone_beside_reachable_server.md)
 - [An expired event left an imported account without service](overdue_event_leaves_import_without_service.md)
 - [A neighbour's table that was named like a database stopped an import](neighbour_view_on_table_named_like_database_stops_import.md)
