@@ -1,0 +1,46 @@
+"""A drain of an account's witness leaves a second disk for every commit."""
+
+from contextlib import suppress
+
+import pytest
+
+from faults.admin import wait_until_healthy
+from faults.test_second_failure import (SLOW_REPAIR, create_shop, destroy_server, find_missing_ids,
+                                        get_placement)
+from harness import wait_until
+from harness.cluster import NO_ARCHIVE
+
+# Only a closed connection, and no delay of a loaded machine, changes a role.
+SETTINGS = SLOW_REPAIR | NO_ARCHIVE | {
+    "replication.standby_timeout": "20s", "replication.lease_duration": "30s"}
+
+
+def start_witness_drain(cluster):
+    """Returns the account, its killed standby and its draining witness."""
+    account = create_shop(cluster)
+    wait_until_healthy(cluster.directory)
+    standby = cluster.get_server(get_placement(cluster)["standby"])
+    standby.kill()
+    account.execute("INSERT INTO shop.orders VALUES (1)")
+    witness = cluster.get_server(wait_until(lambda: get_placement(cluster)["witness"]))
+    cluster.spawn("drain", witness.name)
+    wait_until(lambda: any(server["draining"] for server in cluster.run_json("status")["servers"]),
+               "the witness is draining")
+    return account, standby, witness
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/drain_of_witness_makes_account_commit_alone.md")
+def test_draining_witness_without_a_successor_logs_commits(make_cluster):
+    cluster = make_cluster(server_count=3, settings=SETTINGS)
+    account, standby, witness = start_witness_drain(cluster)
+    # An owner that keeps its witness shows no reaction to the heartbeat that reports the drain.
+    with suppress(TimeoutError):
+        wait_until(lambda: get_placement(cluster)["witness"] != witness.name, timeout=5)
+    account.execute("INSERT INTO shop.orders VALUES (2)")
+    destroy_server(cluster.get_server("s0"))
+    standby.start()
+    # The command fails if the standby has already taken over.
+    cluster.run("account", "recover", account.name, "--server", standby.name,
+                "--accept-data-loss", check=False)
+    assert not find_missing_ids(account, [1, 2])
