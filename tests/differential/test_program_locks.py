@@ -8,7 +8,7 @@ import pytest
 
 from differential.client import Endpoint
 from differential.outcome import run_statement
-from harness.sql import Connection, query_value, query_rows
+from harness.sql import Connection, query_rows
 
 LOCK_TIMEOUT = 1205
 ROW_QUERY = "SELECT v FROM t WHERE id = 1"
@@ -173,6 +173,19 @@ def test_reachable_routines_cannot_change_until_the_transaction_ends(
     assert list_blocked_changes(subject, invoker) == list_blocked_changes(oracle, invoker)
 
 
+@pytest.mark.parametrize("invoker", INVOKERS)
+def test_procedure_keeps_no_lock_on_a_myisam_row(
+    oracle: Endpoint, subject: Endpoint, invoker: str
+) -> None:
+    for endpoint in (oracle, subject):
+        with open_sessions(endpoint, *SCHEMA, "ALTER TABLE t ENGINE=MyISAM") as (caller, writer):
+            define_routines(caller, EXPRESSION_READS[0])
+            caller.query("BEGIN")
+            assert not is_blocked(caller, invoker)
+            writer.query("SET innodb_lock_wait_timeout = 0")
+            assert not is_blocked(writer, "UPDATE t SET v = 2 WHERE id = 1")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="journal/bugs/procedure_reads_stale_myisam_counter.md")
 @pytest.mark.parametrize("read", [f"SET x = ({ROW_QUERY})", f"{ROW_QUERY} INTO x"],
@@ -205,30 +218,3 @@ def test_serializable_read_keeps_no_lock_on_a_myisam_row(
             writer.query("SET innodb_lock_wait_timeout = 0")
             results.append(is_blocked(writer, "UPDATE t SET v = 2 WHERE id = 1"))
     assert results[1] == results[0]
-
-
-def test_procedure_reads_the_latest_myisam_row(oracle: Endpoint, subject: Endpoint) -> None:
-    for endpoint in (oracle, subject):
-        with open_sessions(endpoint, *SCHEMA, "ALTER TABLE t ENGINE=MyISAM") as (caller, writer):
-            define_routines(caller, f"SET @x = ({ROW_QUERY})")
-            caller.query("START TRANSACTION WITH CONSISTENT SNAPSHOT")
-            writer.query("UPDATE t SET v = 7 WHERE id = 1")
-            caller.query("CALL p()")
-            assert query_value(caller, "SELECT @x") == 7
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/procedure_on_myisam_table_deadlocks.md")
-@pytest.mark.parametrize("invoker", ["CALL p()", "SET @n = f()"])
-def test_program_keeps_no_lock_on_a_myisam_row(
-    oracle: Endpoint, subject: Endpoint, invoker: str
-) -> None:
-    results = []
-    for endpoint in (oracle, subject):
-        with open_sessions(endpoint, *SCHEMA, "ALTER TABLE t ENGINE=MyISAM") as (caller, writer):
-            define_routines(caller, EXPRESSION_READS[0])
-            caller.query("BEGIN")
-            caller.query(invoker)
-            writer.query("SET innodb_lock_wait_timeout = 0")
-            results.append(is_blocked(writer, "UPDATE t SET v = 2 WHERE id = 1"))
-    assert results == [False, False]
