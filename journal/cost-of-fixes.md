@@ -249,3 +249,76 @@ show a gain since `a97c2b0`.
 | Worst failover after a kill | 70.5; 97.9; 77.4 | 71.8; 72.4; 73.2 |
 
 The median stall of 24 moves rose from 16 to 31 ms there. That was not traced either.
+
+## The fixes of release 0.4.1: `6838890a` against `6ef244d5`
+
+**No cost can be told from the noise.** Over all runs, the two ranges of every figure overlap, and no median
+throughput fell by more than 6%. One commit's throughput varies by up to 37% of its median between runs, and
+mostly by 10% to 20%, so a cost of 5% to 10% is not ruled out.
+
+Here *old* is `6ef244d5` and *new* is `6838890a`. They ran alternately, old first, without a warm-up run, on an otherwise idle
+AMD EPYC virtual machine with 32 CPUs and 128 GiB. Series A has three runs of each. Series B, on a fresh machine, has five
+more of the five loads that differed most consistently in A. Both servers
+were driven by new's scripts, with two copies on one disk and 8 CPUs for each server. Each run was:
+
+```sh
+export TENANTDB_BUILD=/path/to/checkout/build
+bench/run standard --loads autocommit one-write --repeats 1 --copies 2 --seconds 10 --systems tenantdb
+PYTHONPATH=tests /usr/bin/python3 bench/statement_rates.py --seconds 10
+# Series B adds to the last command: --loads point_reads bulk_mb parallel_wide_mb
+```
+
+| Load | Fixes that could slow it |
+|---|---|
+| Autocommit writes of 1,024 clients, and of one | The replication window (`61d44ecb`) and the bound on record queues (`f34c071a`) |
+| Inserts of 8,000 rows of 100 bytes; of 100 rows of 10 kB, by 8 clients in 8 accounts; of one row of 8 MB | The same |
+| Point reads of 128 clients; scans of 100,000 rows with arithmetic or with string functions | Checks of the stack and of memory limits (`a7ff14ff`) |
+| A procedure's loop with arithmetic, or with a point read and a function call; inserts of 1,000 rows with a `BEFORE` and an `AFTER` trigger | Locks, triggers and the cache of stored programs (`5b4d5456`, `da31fac4`) |
+
+| Median (range) of all runs | Old | New | New divided by old | In A | In B |
+|---|---|---|---|---|---|
+| Autocommit writes/s | 95,750 (84,888–101,092) | 91,096 (88,021–103,967) | 0.95 | 0.92 | 1.02 |
+| Their p99, ms | 27.1 (25.0–29.3) | 27.9 (24.6–34.6) | 1.03 | 1.02 | 1.00 |
+| Server CPU µs for a write | 82.2 (77.8–92.2) | 86.5 (75.3–89.7) | 1.05 | 1.09 | 0.98 |
+| One client's commit, median µs | 750 (690–787) | 770 (681–851) | 1.03 | 1.08 | 0.91 |
+| Its p99, ms | 1.28 (1.14–1.59) | 1.33 (1.09–1.50) | 1.04 | 1.05 | 1.00 |
+| Point reads, 1,000/s | 267 (242–281) | 256 (219–270) | 0.96 | 0.92 | 0.99 |
+| Bulk inserts, MB/s | 18.0 (15.6–18.6) | 17.5 (16.2–18.9) | 0.97 | 0.93 | 1.02 |
+| Wide rows of 8 clients, MB/s | 157 (149–180) | 161 (133–192) | 1.02 | 1.13 | 0.91 |
+| Rows of 8 MB, MB/s | 53.4 (51.1–53.7) | 54.1 (52.7–54.3) | 1.01 | 1.01 |  |
+| Numeric scan, 1,000 rows/s | 2,598 (2,465–2,610) | 2,451 (2,245–2,597) | 0.94 | 0.94 |  |
+| String scan, 1,000 rows/s | 198 (192–198) | 189 (189–198) | 0.95 | 0.95 |  |
+| Arithmetic loop, 1,000 iterations/s | 4,674 (4,235–4,783) | 4,568 (4,396–4,607) | 0.98 | 0.98 |  |
+| Query loop, 1,000 iterations/s | 242 (208–259) | 230 (229–245) | 0.95 | 0.95 |  |
+| Inserts with triggers, 1,000 rows/s | 75.5 (70.8–77.9) | 81.1 (72.3–86.8) | 1.07 | 1.07 |  |
+
+| Every run, in order | A, old | A, new | B, old | B, new |
+|---|---|---|---|---|
+| Autocommit writes/s | 99,533; 96,129; 89,393 | 91,484; 88,021; 88,166 | 99,264; 84,888; 101,092; 95,370; 94,515 | 103,967; 90,709; 97,584; 103,777; 90,039 |
+| Their p99, ms | 29.3; 25.0; 28.3 | 31.1; 28.9; 27.0 | 25.5; 27.7; 25.0; 26.6; 28.2 | 24.6; 34.6; 26.6; 26.5; 32.4 |
+| Server CPU µs for a write | 79.3; 81.9; 88.0 | 86.4; 89.7; 89.2 | 79.4; 92.2; 77.8; 82.5; 83.2 | 75.3; 86.6; 80.8; 76.0; 87.7 |
+| One client's commit, median µs | 711; 733; 785 | 851; 789; 795 | 766; 787; 690; 769; 722 | 681; 754; 683; 694; 785 |
+| Its p99, ms | 1.59; 1.22; 1.28 | 1.35; 1.49; 1.31 | 1.56; 1.28; 1.14; 1.28; 1.24 | 1.09; 1.45; 1.24; 1.28; 1.50 |
+| Point reads, 1,000/s | 271; 264; 271 | 249; 240; 256 | 275; 242; 257; 281; 263 | 260; 256; 266; 270; 219 |
+| Bulk inserts, MB/s | 18.1; 17.8; 18.1 | 16.2; 16.9; 16.8 | 18.6; 15.6; 17.8; 18.2; 17.7 | 17.0; 18.2; 18.3; 18.9; 18.0 |
+| Wide rows of 8 clients, MB/s | 163; 149; 152 | 171†; 166; 177 | 163; 180†; 174†; 152†; 149 | 149; 133; 156; 139; 192 |
+| Rows of 8 MB, MB/s | 51.1; 53.4; 53.7 | 52.7; 54.1; 54.3 |  |  |
+| Numeric scan, 1,000 rows/s | 2,598; 2,610; 2,465 | 2,597; 2,451; 2,245 |  |  |
+| String scan, 1,000 rows/s | 198; 192; 198 | 198; 189; 189 |  |  |
+| Arithmetic loop, 1,000 iterations/s | 4,235; 4,674; 4,783 | 4,396; 4,568; 4,607 |  |  |
+| Query loop, 1,000 iterations/s | 208; 259; 242 | 229; 230; 245 |  |  |
+| Inserts with triggers, 1,000 rows/s | 70.8; 77.9; 75.5 | 81.1; 72.3; 86.8 |  |  |
+
+† `status` listed all 8 accounts as degraded when the load ended, so the run is not a rate with two copies.
+
+- **Series A alone suggested costs that B did not repeat.** In A, new had 7% to 8% fewer autocommit writes, point reads and
+  bulk inserts, and one client's commit took 8% longer. In B, the point reads were 1% lower and the other three favoured new.
+- The 8 MB rows, scans, loops and triggers have only three runs each. Their differences of −6% to +7% are within the noise.
+- **Eight clients with wide rows still cost new its standbys in one run of eight**, and old in three of eight. In those three,
+  the account that was inspected had no standby and committed alone. For new only the count was recorded, and the cause was
+  not traced; [a lagging checkpoint](bugs/lagging_checkpoint_removes_standby.md) is a candidate. The status was read only
+  at the end of a load, so a standby that had already returned was not counted. New was 13% faster in A and 9% slower in B, both within the noise.
+- Steal was at most 0.03 CPUs, except for 0.36 in new's last run of point reads, which is its slowest.
+
+Not measured: each single fix, commits after `6838890a`, a slow or distant link (on which the window matters most), witnesses,
+memory pressure, and concurrent calls of stored programs.
