@@ -5,11 +5,11 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [A drain of a witness without a successor makes the account commit on one disk](drain_of_witness_makes_account_commit_alone.md)
 - [The replacement of many witnesses stalls all writes on a link](witness_replacement_stalls_all_writes.md)
 - [A later assignment reads an invalid NULL as the implicit default](update_replaces_null_despite_insert_trigger.md)
 - [Under `SERIALIZABLE`, a read keeps its lock on a MyISAM row](serializable_read_keeps_myisam_lock.md)
 - [A transaction reads a MyISAM table at its snapshot](procedure_reads_stale_myisam_counter.md)
-- [Programs that read and then update a MyISAM row deadlock within a transaction](procedure_on_myisam_table_deadlocks.md)
 - [Moves on a full link fail, or healthy standbys are removed](moves_on_full_link_fail_or_remove_standbys.md)
 - [In MariaDB, `DEFAULT` can read the previous row's value](default_keyword_reads_previous_row_in_mariadb.md)
 - [Witnesses' logs fill the disk of other accounts](witness_logs_fill_disk_of_other_tenants.md)
@@ -608,6 +608,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [Procedures that read and then update a MyISAM row deadlocked](procedure_on_myisam_table_deadlocks.md)
 - [Procedures that read a MyISAM row through a function deadlocked](function_on_myisam_table_deadlocks.md)
 - [Writes that outrun the replication link make the owner commit alone](write_burst_makes_owner_commit_alone.md)
 - [Witnesses' logs exceed the server's memory limit](witness_logs_exceed_server_memory.md)
