@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "cli/account_scan.h"
 #include "cli/commands/commands.h"
 #include "cluster/directory/placement.h"
 
@@ -122,15 +123,40 @@ bool log_removal(const ClusterClient& cluster, const ServerOptions& options) {
   });
 }
 
-Result<void> run_remove(Context& context, const ServerOptions& options) {
-  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  const Result<json::object> status = cluster->call_server(options.name, {"server/status"});
+Result<void> check_server_stopped(const ClusterClient& cluster, const std::string& name) {
+  const Result<json::object> status = cluster.call_server(name, {"server/status"});
   if (status.has_error(ErrorCode::kNotFound)) {
     return status.error();
   }
   if (status) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "server={} is running: drain it and stop it first", options.name);
+                      "server={} is running: drain it and stop it first", name);
+  }
+  return {};
+}
+
+// A log that a record names can be the only second copy of acknowledged commits.
+Result<void> check_no_witness_logs(const ClusterClient& cluster, const std::string& name) {
+  const auto has_witness_log = [&](const cluster::AccountRecord& record) {
+    return std::ranges::count(list_log_servers(record), name) != 0;
+  };
+  TDB_ASSIGN(const auto records, list_matching_accounts(cluster, has_witness_log));
+  if (!records.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the server still holds a witness log; start and drain it, or wait until "
+                      "the account has a standby: server={} account={} account_count={}",
+                      name, records.front().name, records.size());
+  }
+  return {};
+}
+
+Result<void> run_remove(Context& context, const ServerOptions& options) {
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_TRY(check_server_stopped(*cluster, options.name));
+  if (!options.is_forced) {
+    TDB_TRY(check_no_witness_logs(*cluster, options.name));
+    // The server may have started during the scan of all records.
+    TDB_TRY(check_server_stopped(*cluster, options.name));
   }
   TDB_TRY(cluster->get_registry().remove_server(options.name, cluster->make_deadline(),
                                                 options.is_forced));

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "base/task_group.h"
+#include "cli/account_scan.h"
 #include "cli/commands/commands.h"
 #include "cluster/ownership.h"
 
@@ -9,7 +10,6 @@ namespace tenantdb::cli {
 namespace {
 
 constexpr std::size_t kMaxParallelRecoveries = 16;
-constexpr std::size_t kAccountPageSize = 1000;
 
 struct RecoverOptions {
   std::string name;
@@ -51,18 +51,6 @@ std::set<std::string> list_candidate_servers(const cluster::AccountRecord& recor
   std::set<std::string> servers(named_servers.begin(), named_servers.end());
   if (record.predecessor) {
     servers.insert(record.predecessor->location.server);
-  }
-  return servers;
-}
-
-// The servers of the witness and of the former ones.
-std::vector<std::string> list_log_servers(const cluster::AccountRecord& record) {
-  std::vector<std::string> servers;
-  if (record.witness) {
-    servers.push_back(record.witness->location.server);
-  }
-  for (const cluster::Witness& former : record.former_witnesses) {
-    servers.push_back(former.location.server);
   }
   return servers;
 }
@@ -141,8 +129,7 @@ Result<std::string> choose_survivor(const cluster::AccountRecord& record,
   return servers_by_rank.rbegin()->second;
 }
 
-// The accounts whose owner, standby or only witness is on `server`. The directory has no index of
-// witnesses, so this reads all records.
+// The accounts whose owner, standby or only witness is on `server`.
 Result<std::vector<cluster::AccountRecord>> list_dependent_accounts(const ClusterClient& cluster,
                                                                     const std::string& server) {
   const auto is_dependent = [&](const cluster::AccountRecord& record) {
@@ -150,14 +137,7 @@ Result<std::vector<cluster::AccountRecord>> list_dependent_accounts(const Cluste
     return role == cluster::CopyRole::kOwner || role == cluster::CopyRole::kStandby ||
            (record.witness && record.witness->location.server == server && record.standbys.empty());
   };
-  std::vector<cluster::AccountRecord> records;
-  for (std::optional<std::string> start = ""; start;) {
-    TDB_ASSIGN(const auto page, cluster.get_registry().list_accounts(*start, kAccountPageSize,
-                                                                     cluster.make_deadline()));
-    std::ranges::copy_if(page.accounts, std::back_inserter(records), is_dependent);
-    start = page.next_start_after;
-  }
-  return records;
+  return list_matching_accounts(cluster, is_dependent);
 }
 
 Result<void> recover_lost_server(Context& context, const ClusterClient& cluster,
