@@ -58,7 +58,7 @@ Three bugs had one cause: the record named a witness's log only while commits wa
 | A witness that returns | Name it again under its identifier | Rejected. Its process may still count as current, although commits were made without it. Every witness has a new identifier, also on the same server. |
 | A long log | Let the successor inherit any length | Rejected, since commits wait for that. The takeover reads the logs in turn. Transferring the older range in the background would also survive the former witness's loss, and is not built. |
 | The inherited length | The witness's own report | Replaced. That was 0 after the owner's restart, and knew nothing of commits made alone. The owner now reads up to 16 MiB of its own log, which also shows that it is retained and intact. |
-| A full log | Keep it as a former one | Rejected. `max_witness_bytes` would then bound nothing. Trimming to the archived position is the right answer, and is not built. |
+| A full log | Keep it as a former one | [Tried and rejected](bugs/full_witness_log_is_deleted.md). It takes up to 17 times `max_witness_bytes`, and then loses commits too. Trimming to the archived position is the right answer, and is not built. |
 | A predecessor that is copied again | Keep it as the candidate | Rejected. The repair could not use its server, which may be the only one. The retired copy takes over, by one write that names it as the owner. |
 | A recovery while a witness is down | Refuse it | Only with `--lost-server`. The form for one account is the way out when the owner and the witness are both gone. |
 

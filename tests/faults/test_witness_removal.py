@@ -1,4 +1,4 @@
-"""`remove-server` refuses a server whose witness log may be the only second copy of commits."""
+"""A witness is replaced or removed while its log may be the only second copy of commits."""
 
 from faults.admin import wait_until_healthy
 from faults.test_second_failure import (SLOW_REPAIR, create_shop, destroy_server, find_missing_ids,
@@ -74,3 +74,16 @@ def test_current_witness_is_removed_only_with_force(make_cluster):
     unused_server.kill()
     cluster.run("remove-server", unused_server.name)
     cluster.run("remove-server", witness.name, "--force")
+
+
+def test_recovery_from_logs_that_together_exceed_max_witness_bytes(make_cluster):
+    """Each log has 820 KiB. The new owner's witness receives both before that owner serves."""
+    account, standby = start_with_witness(make_cluster, {"replication.max_witness_bytes": "1MiB"})
+    insert_rows(account, row_bytes=42_000)
+    witness = account.cluster.get_server(get_placement(account.cluster)["witness"])
+    witness.kill()
+    account.execute("INSERT INTO shop.orders (id) VALUES (-2)")  # Waits for the next witness.
+    witness.start()
+    account.execute("INSERT INTO shop.orders SELECT id + 100, body FROM shop.orders WHERE id >= 0")
+    recover_without_owner(account, standby)
+    assert not find_missing_ids(account, [*ROW_IDS, *(row_id + 100 for row_id in ROW_IDS)])

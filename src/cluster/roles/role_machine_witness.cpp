@@ -65,8 +65,10 @@ WitnessState RoleMachine::get_witness_state() {
     if (!witness || !is_witness(record_, witness->location)) {
       return WitnessState::kJoining;
     }
+    // Until the owner serves, each replacement would receive the same uncommitted records.
+    const bool is_full = is_serving() && witness->witness_bytes > options_.max_witness_bytes;
     if (witness->state == ReplicaState::kLost || witness->state == ReplicaState::kUnusable ||
-        witness->feed.is_peer_draining || witness->witness_bytes > options_.max_witness_bytes) {
+        witness->feed.is_peer_draining || is_full) {
       return WitnessState::kFailed;
     }
     return witness->state == ReplicaState::kReady ? WitnessState::kReady : WitnessState::kJoining;
