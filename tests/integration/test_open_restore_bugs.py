@@ -8,10 +8,12 @@ from datetime import datetime, timezone
 
 import pymysql
 import pytest
+from pymysql.constants import ER
 
 from harness import Account, query_rows, wait_until
 from harness.archive import (create_packed_shop, create_shop, damage_object, insert_row, read_ids,
                              wait_until_archived)
+from test_archived_accounts import restore_lost_account
 from test_restored_events import wait_for_due_events
 
 SETTINGS = {"archive.upload_interval": "100ms"}
@@ -156,3 +158,35 @@ def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, 
     run_restore(target, archive_copy).check_returncode()  # The archive lacks nothing.
     assert first_result.returncode == 0, first_result.stderr
     assert read_ids(target, "acme") == [1]
+
+
+@pytest.mark.parametrize("is_lost", [False, pytest.param(
+    True, marks=mark_open_bug("purge_of_successor_leaves_lost_account_restorable"))])
+@pytest.mark.parametrize("erasure_command", [
+    pytest.param(("account", "drop", "acme", "--purge"), id="purge"),
+    pytest.param(("log", "discard", "acme", "--archive", "--accept-history-loss"), id="discard")])
+def test_erased_row_is_not_restored(make_cluster, erasure_command, is_lost):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    target_time = datetime.now(timezone.utc).isoformat()
+    if is_lost:
+        restore_lost_account(cluster, account)
+    account.execute("DELETE FROM shop.t")
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    cluster.run(*erasure_command)
+    wait_until_archived(cluster)
+    cluster.stop()
+
+    target = make_cluster(server_count=1)
+    run_restore(target, cluster.directory / "archive", "--to-time", target_time)
+    for password in (account.password, "replacement"):
+        try:
+            connection = pymysql.connect(host="127.0.0.1", port=target.servers[0].sql_port,
+                                         user="acme", password=password)
+        except pymysql.OperationalError as error:
+            if error.args[0] != ER.ACCESS_DENIED_ERROR:
+                raise
+            continue
+        with connection:
+            rows = query_rows(connection, "SELECT id FROM shop.t")
+        assert not rows, f"the erased row is readable: password={password}"
