@@ -2,8 +2,6 @@
 
 from contextlib import suppress
 
-import pytest
-
 from faults.admin import wait_until_healthy
 from faults.test_second_failure import (SLOW_REPAIR, create_shop, destroy_server, find_missing_ids,
                                         get_placement)
@@ -29,8 +27,6 @@ def start_witness_drain(cluster):
     return account, standby, witness
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/drain_of_witness_makes_account_commit_alone.md")
 def test_draining_witness_without_a_successor_logs_commits(make_cluster):
     cluster = make_cluster(server_count=3, settings=SETTINGS)
     account, standby, witness = start_witness_drain(cluster)

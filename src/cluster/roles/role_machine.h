@@ -152,7 +152,7 @@ class RoleMachine {
     CopyId reviewed_standby{};                              // The latest.
     TimePoint review_time = kNoDeadline;          // When to review those again that are not final.
     TimePoint choice_time = TimePoint::min();     // No server is chosen before it.
-    TimePoint witness_time = TimePoint::min();    // Likewise, for an account without a witness.
+    TimePoint witness_time = TimePoint::min();    // Likewise, for a missing or draining witness.
     TimePoint exclusion_time = TimePoint::min();  // An excluded standby stays until then.
     bool has_found_no_witness = false;
     bool is_paused = false;  // See pause_commits().
@@ -241,7 +241,7 @@ class RoleMachine {
   bool pause_commits();
   void resume_commits();
   void choose_witness(const AccountRecord& next, const std::string& failed_server);
-  void replace_witness();
+  void replace_witness(WitnessState state);
   // Writes the record if the witness has caught up, or this owner has become complete.
   void record_witness_progress(WitnessState state);
   // These return whether the copy may go on to take over, to own the account, or to be recovered.

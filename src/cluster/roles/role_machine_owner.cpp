@@ -227,7 +227,7 @@ void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView&
     case OwnerAction::kRemoveStandby:
       return remove_failed_standby(*find_replica(server));
     case OwnerAction::kReplaceWitness:
-      return replace_witness();
+      return replace_witness(view.witness);
     case OwnerAction::kRetireWitness:
       return write_record(retire_witnesses(record_));
     case OwnerAction::kRetireStandby:
@@ -344,9 +344,10 @@ void RoleMachine::handle_server_choice(const Result<std::string>& server) {
     }
     ownership_->choice_time =
         input_.now + (is_last_server ? options_.max_poll_interval : options_.placement_interval);
+    const bool has_other_copies = !record_.candidates.empty() || has_former_members(record_) ||
+                                  (input_.witness && is_draining(*input_.witness));
     if (is_last_server && !is_leaving && !record_.move &&
-        (record_.standbys.empty() ? !record_.candidates.empty() || has_former_members(record_)
-                                  : find_standby(is_draining) != nullptr)) {
+        (record_.standbys.empty() ? has_other_copies : find_standby(is_draining) != nullptr)) {
       write_record(retire_replicas(record_));
     }
   }

@@ -68,10 +68,16 @@ WitnessState RoleMachine::get_witness_state() {
     // Until the owner serves, each replacement would receive the same uncommitted records.
     const bool is_full = is_serving() && witness->witness_bytes > options_.max_witness_bytes;
     if (witness->state == ReplicaState::kLost || witness->state == ReplicaState::kUnusable ||
-        witness->feed.is_peer_draining || is_full) {
+        is_full) {
       return WitnessState::kFailed;
     }
-    return witness->state == ReplicaState::kReady ? WitnessState::kReady : WitnessState::kJoining;
+    if (witness->state != ReplicaState::kReady) {
+      return WitnessState::kJoining;
+    }
+    const bool needs_successor =
+        witness->feed.is_peer_draining && is_serving() && record_.standbys.empty();
+    return needs_successor && check_timer(ownership_->witness_time) ? WitnessState::kSought
+                                                                    : WitnessState::kReady;
   }
   if (get_copy_count() == 1 || !record_.standbys.empty()) {
     return WitnessState::kNotNeeded;
@@ -182,7 +188,15 @@ void RoleMachine::handle_witness_choice(const Result<WitnessChoice>& choice) {
   }
 }
 
-void RoleMachine::replace_witness() {
+void RoleMachine::replace_witness(WitnessState state) {
+  // A draining witness that answers stays until a search has found its successor.
+  if (record_.witness && state == WitnessState::kSought &&
+      input_.now < witness_results_.choice_expiry_time && !witness_results_.choice.server) {
+    witness_results_.choice_expiry_time = TimePoint::min();
+    ownership_->witness_time = input_.now + options_.placement_interval;
+    wake_time_ = input_.now;  // This advance() has set no timer for the next search.
+    return;
+  }
   const ReplicaView* previous = record_.witness && input_.witness ? &*input_.witness : nullptr;
   const bool has_failed = previous != nullptr && (previous->state == ReplicaState::kLost ||
                                                   previous->feed.is_peer_draining);
