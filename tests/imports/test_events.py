@@ -12,6 +12,9 @@ from integration.test_server_process import call_admin_api
 STATUS_QUERY = ("SELECT event_name, status, on_completion FROM information_schema.events "
                 "WHERE event_schema = DATABASE() ORDER BY 1")
 TICK_EVENT = "CREATE EVENT tick ON SCHEDULE EVERY 1 SECOND DO INSERT ticks VALUES (UUID())"
+# When MariaDB starts a run, it stores the event's status, which can undo a concurrent DISABLE.
+# The import then retries. A test that kills it before that check needs an event that is not due.
+FUTURE_SCHEDULE = "EVERY 1 SECOND STARTS NOW() + INTERVAL 1 DAY"
 
 
 def kill_import_at(proxy, step, customer, cluster, source_port):
@@ -88,7 +91,8 @@ def test_events_are_disabled_before_the_switch_commits(customer, proxies):
 
 @pytest.mark.parametrize("option", ["--cancel", "--no-switch"])
 def test_events_of_an_interrupted_fence_are_enabled_again(customer, cluster, proxy, option):
-    customer.execute("CREATE TABLE ticks (token CHAR(36))", TICK_EVENT)
+    customer.execute("CREATE TABLE ticks (token CHAR(36))",
+                     f"CREATE EVENT tick ON SCHEDULE {FUTURE_SCHEDULE} DO INSERT ticks VALUES (1)")
     kill_import_at(proxy, "HANDLER FOR 1094", customer, cluster, proxy.port)
     assert customer.execute_as_administrator(STATUS_QUERY)[0][1] == "DISABLED"
     customer.run_import(cluster, option)
@@ -105,7 +109,7 @@ def test_interrupted_fence_keeps_the_character_set_of_an_event(customer, cluster
     with customer.connect(charset="latin1") as connection:
         for statement in [
             f"USE {database}", "SET collation_connection = utf8mb4_bin, sql_mode = 'ANSI_QUOTES'",
-            "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND "
+            f"CREATE EVENT e ON SCHEDULE {FUTURE_SCHEDULE} "
             f"DO INSERT {customer.databases[0]}.notes VALUES ('fällig')",
         ]:
             query_rows(connection, statement)
@@ -114,6 +118,9 @@ def test_interrupted_fence_keeps_the_character_set_of_an_event(customer, cluster
     assert customer.execute_as_administrator(query) == [("DISABLED", *expected[1:])]
     customer.run_import(cluster, "--no-switch")
     assert customer.execute(query) == [expected]
+    # Unlike ALTER EVENT, this keeps the event's character set.
+    customer.execute_as_administrator(
+        f"UPDATE mysql.event SET starts = '2020-01-01' WHERE db = '{database}'")
     customer.run_import(cluster)
     customer.execute("DELETE FROM notes", port=port)
     wait_until(lambda: customer.execute("SELECT s FROM notes", port=port), "a run in tenantdb")
