@@ -156,15 +156,17 @@ Result<std::optional<Head>> AccountWriter::fill_gap(const Origin& origin,
                                                     const AccountListing& listing,
                                                     SequenceRange gap) const {
   std::optional<Head> end;
-  for (bool has_read_packs = false; !gap.is_empty();) {
+  while (!gap.is_empty()) {
     TDB_ASSIGN(std::optional<Head> written, copy_local_commits(origin, gap));
-    if (!written && !std::exchange(has_read_packs, true)) {
-      const Sequence retained = find_oldest_retained(gap);
+    // A discard can raise this at any time, so only what the packs were asked for is skipped.
+    Sequence retained = gap.after;
+    if (!written) {
+      retained = find_oldest_retained(gap);
       TDB_ASSIGN(written,
                  copy_packed_commits(origin, listing,
                                      {gap.after, retained > gap.after ? retained : gap.through}));
     }
-    const Sequence next = written ? written->sequence : find_oldest_retained(gap);
+    const Sequence next = written ? written->sequence : retained;
     if (std::exchange(gap.after, next) == next) {
       break;  // The commit is damaged or too large. The gap stays, and a snapshot follows.
     }
