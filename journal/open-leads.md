@@ -18,13 +18,16 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | SQL | An unfinished differential run on `417a8ea9` showed two results that `fa871b1` has too, and that were not analyzed. Seed 9101017: `YEARWEEK('0000-01-01', 7)` is −48, and 4294967248 in MariaDB. Seed 9104073: a quotient that prints as 0 equals the text `00 01` only in MariaDB. |
 | Archive | A real gap hides the earlier history from a running cluster. The lag is too low if two successive owners lose the archive at different times. A witness's takeover and `restore --from-account` try only the newest snapshot. |
 | | Two live accounts of one name are resolved silently, by time. A standby's `log discard` for damage keeps no unarchived commits. A password returns if 0.4.0 has restored the account's successor. |
+| | After all servers restart, the lag falsely shows 5 to 62 s for about 2 s. |
 | Witnesses | Backlog files are read only at a takeover, so their damage is found late. If the owner is lost while a new witness catches up, or restarts while its witness is dead, the account appears to need `account recover`. |
 | | With `allow_commits_alone = false`, a session that resumes before a new witness has caught up may get its OK early. |
+| | `remove-server` accepts a server that holds only a predecessor, and its scan can miss an account that is renamed meanwhile. |
 | Failover | The check for old files of etcd adds about 1 s when the owner, etcd's leader and a third server are silent: stalls of 1.86 to 2.14 s. 25% packet loss stalled clients for 5.6 s. |
 | | A new owner does not know a transaction until its gateway replays it, so a trim may remove its history first. [Error 1213 just after a link returns](fault-testing.md#open-error-1213-in-a-move-just-after-a-link-returns) was seen once. |
 | Overload | One of 14 runs of 50 moves on a busy link lost a standby, on an overloaded machine and without logs. Simulator seeds 10096 and 11534 removed a standby without a fault at `f9e8a499`, and seed 8014 stalled for 2.06 s; none was traced. |
 | Backups | `verify --snapshot` failed twice during moves at `6ef244d5`. |
 | SQL | Seen once each, and not analyzed: a grouped `MAX` drops `ZEROFILL`; a multi-table `DELETE` lacks error 1093; a writing `IN (subquery)` or a recursive `UNION` gets error 1037 instead of continuing on disk; `ALTER EVENT` with `STARTS` after the old `ENDS` gets error 1589; an executed `SET STATEMENT last_insert_id` persists. |
+| | MariaDB gave error 1048 for an explicit NULL in a `NOT NULL` `ENUM` whose trigger read a generated column of it, and tenantdb did not. After an import, views work whose definer matches no login at the source. |
 | | `TYPE OF` has no privilege check. `get_range_size` keeps a reference to a `thread_local` across a read that can change threads. |
 | Tests | MariaDB itself once answered `DROP DATABASE` with "Directory not empty" in the differential test with audit triggers. |
 | | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |

@@ -1,4 +1,4 @@
-"""False reports of `archive status`. Each test names its journal record."""
+"""A `log discard` that overtakes the writing of segments."""
 
 import fcntl
 import signal
@@ -11,9 +11,7 @@ from harness.archive import create_packed_shop, insert_row, read_problems
 SEGMENT_SIZE = 64 << 10
 
 
-@pytest.mark.parametrize("is_discard_repeated", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="journal/bugs/repeated_discard_reports_false_archive_gap.md"))])
+@pytest.mark.parametrize("is_discard_repeated", [False, True])
 def test_discard_during_a_segment_upload_causes_no_gap(make_cluster, is_discard_repeated):
     cluster = make_cluster(server_count=1, settings={
         "archive.upload_interval": "100ms", "archive.segment_size": SEGMENT_SIZE})
