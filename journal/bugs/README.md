@@ -5,7 +5,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
-- [A drain of a witness without a successor makes the account commit on one disk](drain_of_witness_makes_account_commit_alone.md)
+- [An erasure misses the history from before an account's loss](purge_of_successor_leaves_lost_account_restorable.md)
+- [An import misreads the event names and comments of a `latin1` client](import_misreads_latin1_event_names_and_comments.md)
 - [The replacement of many witnesses stalls all writes on a link](witness_replacement_stalls_all_writes.md)
 - [A later assignment reads an invalid NULL as the implicit default](update_replaces_null_despite_insert_trigger.md)
 - [Under `SERIALIZABLE`, a read keeps its lock on a MyISAM row](serializable_read_keeps_myisam_lock.md)
@@ -24,7 +25,6 @@ independent checks. Each open bug has a test that is expected to fail.
 - [`SELECT ... INTO` reads an earlier target's old value](select_into_reads_variables_before_assignment.md)
 - [A `FLOAT(M,D)` default that rounds beyond its range blocks an import](rounded_float_default_blocks_import.md)
 - [`restore --all` reports lost sequences if a running cluster replaces a pack](restore_all_reports_replaced_pack_as_lost.md)
-- [`remove-server` accepts a stopped server whose witness log is still needed](remove_server_forgets_needed_witness.md)
 - [A program's variable is not typed as a constant](program_variable_is_not_typed_as_constant.md)
 - [Open snapshots fill the disk beyond their account's storage limit](open_snapshots_fill_disk_beyond_storage_limit.md)
 - [MySQL's built-in functions hide stored functions](mysql_builtin_hides_stored_function.md)
@@ -60,6 +60,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [`remove-server` accepted a stopped server whose witness log was still needed](remove_server_forgets_needed_witness.md)
+- [A drain of a witness without a successor makes the account commit on one disk](drain_of_witness_makes_account_commit_alone.md)
 - [A witness with a damaged log goes on acknowledging commits](witness_with_damaged_log_keeps_acknowledging.md)
 - [A start deleted a WAL below `shared/`](wal_directory_inside_shared_deletes_wal.md)
 - [An `UPDATE` with a derived table ran no trigger](update_with_derived_table_skips_triggers.md)
@@ -186,6 +188,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [`archive status` reported a false gap after `log discard`](repeated_discard_reports_false_archive_gap.md)
 - [`OPEN` reset `ROW_COUNT()`](open_cursor_resets_row_count.md)
 - [A function's result in a materialized view lost its collation](materialized_function_column_loses_its_collation.md)
 - [Default expressions stored other values than in MariaDB](default_expression_siblings_differ.md)
@@ -536,6 +539,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: hangs
 
+- [A recovered owner replaced its witness forever, and never served](recovered_owner_replaces_full_witness_forever.md)
 - [Locking statements get no reply from an owner that refuses commits](statements_hang_when_commits_alone_are_refused.md)
 - [One account's failed flush blocked all commits](one_accounts_failed_flush_blocks_all_commits.md)
 - [A missing `shared/` directory blocked all commits](missing_shared_directory_blocks_all_commits.md)
@@ -608,6 +612,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [The source's scheduler undid the disabling of an event in a test](source_scheduler_undoes_disabling_of_event.md)
 - [Procedures that read and then update a MyISAM row deadlocked](procedure_on_myisam_table_deadlocks.md)
 - [Procedures that read a MyISAM row through a function deadlocked](function_on_myisam_table_deadlocks.md)
 - [Writes that outrun the replication link make the owner commit alone](write_burst_makes_owner_commit_alone.md)
