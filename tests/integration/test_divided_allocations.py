@@ -75,8 +75,8 @@ def test_listings_hold_one_program_at_a_time(small_cluster):
     assert read_peak_session_bytes(small_cluster.servers[0]) < 25 * MIB
 
 
-@pytest.mark.parametrize("member_name", ["g0", "s0"])
-def test_variables_of_suspended_calls_are_admitted(make_cluster, member_name):
+@pytest.mark.parametrize("member_name, max_bytes", [("g0", 384 * MIB), ("s0", SERVER_MEMORY_BYTES)])
+def test_variables_of_suspended_calls_are_admitted(make_cluster, member_name, max_bytes):
     """Together, the calls hold more than the member's limit. It may close their sessions."""
     cluster = make_cluster(server_count=1, gateway_count=1, settings={"threads": 2})
     member = cluster.get_member(member_name)
@@ -93,7 +93,7 @@ def test_variables_of_suspended_calls_are_admitted(make_cluster, member_name):
 
     with ThreadPoolExecutor(14) as pool:
         list(pool.map(run_call, range(14)))
-    assert read_peak_session_bytes(member) < SERVER_MEMORY_BYTES
+    assert read_peak_session_bytes(member) < max_bytes
 
 
 def make_enum_declaration(variable_count, member_count):

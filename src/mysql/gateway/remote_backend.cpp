@@ -266,9 +266,9 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
       ticket_ = context_.confirmer.import_ticket(*reply_.ticket);
       account_.set_ticket(ticket_);
     }
-    // The packets are copied here, and the settings in update_state().
-    if (!try_admit_bytes(reply_.packets.size() + (reply_.settings ? reply_.settings->size() : 0)))
-        [[unlikely]] {
+    // The packets are copied here, and the settings and a call's progress in update_state().
+    if (!try_admit_bytes(reply_.packets.size() + reply_.progress.size() +
+                         (reply_.settings ? reply_.settings->size() : 0))) [[unlikely]] {
       return {.completion = Completion::kClosed};
     }
     channel.get_writer().append_packets(reply_.packets, reply_.next_sequence_id);
