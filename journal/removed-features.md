@@ -52,6 +52,7 @@ Export, rollback and `import --all` share a commit, and so do the support tools,
 | `a8179880` | Remove a login's MAX_USER_CONNECTIONS and MAX_STATEMENT_TIME |
 | `e63b0640` | Remove host names in logins |
 | `066ba887` | Refuse the types INET4 and INET6 |
+| `5125e934` | Remove the rest of large LOAD DATA files, login limits, host names and INET types |
 
 Four changes went because an independent check showed that they did more harm than the bugs that they addressed: [the early release of a silent gateway's locks](silent-gateways.md),
 [the reuse of a returned server's copy](bugs/returned_copy_displaces_intact_standby.md), [the migration of a table at its first use](bugs/table_migration_overwrites_correct_stored_values.md),
