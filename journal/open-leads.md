@@ -19,6 +19,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Archive | A real gap hides the earlier history from a running cluster. The lag is too low if two successive owners lose the archive at different times. A witness's takeover and `restore --from-account` try only the newest snapshot. |
 | | Two live accounts of one name are resolved silently, by time. A standby's `log discard` for damage keeps no unarchived commits. A password returns if 0.4.0 has restored the account's successor. |
 | | After all servers restart, the lag falsely shows 5 to 62 s for about 2 s. |
+| | Packs once remained 60 s after an account's loss, with `archive.pack_age` at 1 s. |
 | Witnesses | Backlog files are read only at a takeover, so their damage is found late. If the owner is lost while a new witness catches up, or restarts while its witness is dead, the account appears to need `account recover`. |
 | | With `allow_commits_alone = false`, a session that resumes before a new witness has caught up may get its OK early. |
 | | `remove-server` accepts a server that holds only a predecessor, and its scan can miss an account that is renamed meanwhile. |

@@ -5,6 +5,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [After a draining witness pauses or restarts, the account commits on one disk](returned_draining_witness_is_not_named_again.md)
 - [An erasure misses the history from before an account's loss](purge_of_successor_leaves_lost_account_restorable.md)
 - [An import misreads the event names and comments of a `latin1` client](import_misreads_latin1_event_names_and_comments.md)
 - [The replacement of many witnesses stalls all writes on a link](witness_replacement_stalls_all_writes.md)

@@ -2,6 +2,8 @@
 
 from contextlib import suppress
 
+import pytest
+
 from faults.admin import wait_until_healthy
 from faults.test_second_failure import (SLOW_REPAIR, create_shop, destroy_server, find_missing_ids,
                                         get_placement)
@@ -40,3 +42,16 @@ def test_draining_witness_without_a_successor_logs_commits(make_cluster):
     cluster.run("account", "recover", account.name, "--server", standby.name,
                 "--accept-data-loss", check=False)
     assert not find_missing_ids(account, [1, 2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/returned_draining_witness_is_not_named_again.md")
+def test_draining_witness_logs_commits_again_after_its_restart(make_cluster):
+    cluster = make_cluster(server_count=3, settings=SETTINGS)
+    account, _, witness = start_witness_drain(cluster)
+    witness.kill()
+    account.execute("INSERT INTO shop.orders VALUES (2)")
+    witness.start()
+    with suppress(TimeoutError):
+        wait_until(lambda: not get_placement(cluster)["commits_alone"], timeout=10)
+    assert not get_placement(cluster)["commits_alone"]
