@@ -5,6 +5,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [A draining witness does not take over from the archive](draining_witness_refuses_takeover_from_archive.md)
+- [`DEFAULT` reads NULL from a column whose default is a constant expression](default_reads_null_for_constant_expression.md)
 - [After a draining witness pauses or restarts, the account commits on one disk](returned_draining_witness_is_not_named_again.md)
 - [An erasure misses the history from before an account's loss](purge_of_successor_leaves_lost_account_restorable.md)
 - [An import misreads the event names and comments of a `latin1` client](import_misreads_latin1_event_names_and_comments.md)

@@ -20,6 +20,9 @@ CASES = {
         "CREATE TABLE t (id INT, change_time TIMESTAMP NOT NULL ON UPDATE CURRENT_TIMESTAMP)",
         "CREATE TRIGGER keep_id BEFORE INSERT ON t FOR EACH ROW SET NEW.id = NEW.id",
         "INSERT INTO t (id) VALUES (1)"],
+    "default_reads_null_for_constant_expression": [
+        "CREATE TABLE t (base INT DEFAULT (2 * 3), total INT DEFAULT (base + 1))",
+        "INSERT INTO t (total) VALUES (DEFAULT)"],
 }
 
 

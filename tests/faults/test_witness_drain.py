@@ -55,3 +55,16 @@ def test_draining_witness_logs_commits_again_after_its_restart(make_cluster):
     with suppress(TimeoutError):
         wait_until(lambda: not get_placement(cluster)["commits_alone"], timeout=10)
     assert not get_placement(cluster)["commits_alone"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/draining_witness_refuses_takeover_from_archive.md")
+def test_draining_witness_takes_over_from_the_archive(make_cluster, tmp_path):
+    cluster = make_cluster(server_count=3, settings=SETTINGS | {
+        "archive.url": f"file://{tmp_path}", "replication.restore_delay": "1s"})
+    _, _, witness = start_witness_drain(cluster)
+    wait_until(lambda: cluster.run_json("status")["degraded_accounts"][0]["archive_gap"] == 0)
+    destroy_server(cluster.get_server("s0"))
+    with suppress(TimeoutError):
+        wait_until(lambda: get_placement(cluster)["server"] == witness.name, timeout=10)
+    assert get_placement(cluster)["server"] == witness.name
