@@ -645,7 +645,6 @@ independent checks. Each open bug has a test that is expected to fail.
 - [An import scanned a keyless table for each inserted row](import_scans_keyless_table_for_each_insert.md)
 - [An import read a large MyISAM table under one lock](import_reads_whole_myisam_table_under_one_lock.md)
 - [An import never switched over a slow link](import_never_switches_over_slow_link.md)
-- [An import ended before the test's kill of the source](import_ends_before_source_is_killed.md)
 - [An import's check misreported a reserved account name](import_check_misreports_reserved_name.md)
 - [An import accepted programs that call unsupported functions](import_accepts_trigger_with_unsupported_function.md)
 - [An import accepted programs that use other databases](import_accepts_trigger_that_leaves_the_account.md)
@@ -829,6 +828,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## No bug
 
+- [An import ended before the test's kill of the source](import_ends_before_source_is_killed.md)
+- [The test of the soak's leak check missed its planted leak](leak_test_measures_reused_heap.md)
 - [Some alterations recompute `STORED` columns that MariaDB leaves stale](alteration_evaluates_other_expressions.md)
 - [A `BIGINT` column between text bounds is compared exactly](bigint_between_fractional_text_is_exact.md)
 - [`FIND_IN_SET` respects a `SET` column's binary collation](find_in_set_misses_member_in_other_case.md)

@@ -1,8 +1,10 @@
 """A short run of the soak, and planted leaks that its check must detect."""
 
+import multiprocessing
 import os
 import subprocess
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -29,8 +31,7 @@ def test_three_rounds_complete(tmp_path):
     assert len((tmp_path / "run" / "samples.csv").read_text().splitlines()) == 1 + 3 * 3
 
 
-@pytest.mark.parametrize("leaked_resource", [None, "memory_mib", "descriptors", "disk_mib"])
-def test_leak_in_this_process_is_detected(tmp_path, leaked_resource):
+def sample_leaking_process(tmp_path, leaked_resource):
     samples, buffers = [], []
     with ExitStack() as open_files:
         for index in range(3):
@@ -44,6 +45,14 @@ def test_leak_in_this_process_is_detected(tmp_path, leaked_resource):
             with sample_peaks(os.getpid, tmp_path) as peaks:
                 sample = sample_resources(os.getpid(), tmp_path)
             samples.append(sample | peaks)
+    return samples
+
+
+@pytest.mark.parametrize("leaked_resource", [None, "memory_mib", "descriptors", "disk_mib"])
+def test_leak_in_a_process_is_detected(tmp_path, leaked_resource):
+    # A worker's heap can reuse or release resident memory of earlier tests, which hides a leak.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        samples = pool.submit(sample_leaking_process, tmp_path, leaked_resource).result()
     detected = [text.split()[0] for text in check_growth(samples, DEFAULT_GROWTH_LIMITS)]
     assert detected == ([leaked_resource] if leaked_resource else [])
 
