@@ -103,6 +103,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--witness", action="store_true", help="in `standard`, kill the standby before the load")
     add("--gateway", action="store_true", help="connect to tenantdb through a separate gateway")
     add("--cpus", type=int, default=max(1, min(8, len(ALL_CPUS) // 2)), help="CPUs per server")
+    add("--busy-processes", type=int, default=0, metavar="N",
+        help="CPU-bound processes that compete for each server's CPUs during a load")
     add("--repeats", type=int, default=3, help="runs per system")
     add("--seconds", type=float, default=30, help="duration of each run")
     add("--scale", type=float, default=1, help="factor for account counts, sizes and rates")
@@ -207,7 +209,7 @@ def run_benchmarks(arguments: argparse.Namespace, network: EmulatedNetwork | Non
                 heavy_loads=arguments.heavy_loads, heavy_scale=arguments.heavy_scale,
                 sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,
                 wave_count=arguments.waves, wave_seconds=arguments.wave_seconds,
-                idle_seconds=arguments.idle_seconds,
+                idle_seconds=arguments.idle_seconds, busy_process_count=arguments.busy_processes,
             ), arguments.cluster)
         if arguments.json:
             print(json.dumps({"benchmark": benchmark, "results": results}))

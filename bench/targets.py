@@ -70,6 +70,7 @@ MOVE_FIGURES = (
 LOAD_FIGURES = "*operations_per_second *p50_ms *p99_ms *server_cpu_us *standby_cpu_us"
 BENCHMARKS = {
     "move": Benchmark("T1 T2 T7 T13", "move --moves 67", MOVE_FIGURES),
+    "move-contended": Benchmark("T1", "move --moves 67 --busy-processes 2", MOVE_FIGURES),
     "move-network": Benchmark("T1 T2 T7 T13", "move --real-network --moves 10", MOVE_FIGURES),
     "move-closed-loop": Benchmark(
         "T1", "move --real-network --moves 2 --mover-rate 0",

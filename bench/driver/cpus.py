@@ -2,10 +2,14 @@
 
 import os
 import re
-from contextlib import contextmanager, suppress
+import subprocess
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Iterator
+
+BUSY_SERVER_COUNT = 3
+BUSY_COMMAND = ["setpriv", "--pdeathsig", "KILL", "sha256sum", "/dev/zero"]
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,16 @@ def use_cpus(cpus: list[int]) -> Iterator[None]:
         yield
     finally:
         os.sched_setaffinity(0, ALL_CPUS)
+
+
+@contextmanager
+def run_busy_processes(plan: CpuPlan, count_per_server: int) -> Iterator[None]:
+    """Runs CPU-bound processes of normal priority on the CPUs of each of the first servers."""
+    with ExitStack() as stack:
+        for server_index in list(range(BUSY_SERVER_COUNT)) * count_per_server:
+            with use_cpus(plan.get_server_cpus(server_index)):
+                stack.callback(stack.enter_context(subprocess.Popen(BUSY_COMMAND)).kill)
+        yield
 
 
 def get_cpu_seconds(pid: int) -> float:

@@ -4,7 +4,7 @@ import time
 from dataclasses import dataclass
 from typing import Any, Optional
 
-from driver.cpus import get_steal_seconds, use_cpus
+from driver.cpus import get_steal_seconds, run_busy_processes, use_cpus
 from driver.systems import Environment, System
 from harness.load import Group, LoadError, create_dataset, make_group, run_load
 
@@ -49,6 +49,7 @@ class Options:
     wave_count: int
     wave_seconds: float
     idle_seconds: float
+    busy_process_count: int
 
     def scale_count(self, count: int) -> int:
         return max(1, round(count * self.scale))
@@ -72,8 +73,10 @@ class Options:
         **scenario: Any,
     ) -> Any:
         start_time, start_steal = time.monotonic(), get_steal_seconds()
-        with use_cpus(cpus or self.environment.cpu_plan.get_client_cpus()):
-            report = run_load(*groups, **({"duration": self.seconds} | scenario))
+        plan = self.environment.cpu_plan
+        with run_busy_processes(plan, self.busy_process_count):
+            with use_cpus(cpus or plan.get_client_cpus()):
+                report = run_load(*groups, **({"duration": self.seconds} | scenario))
         report["steal_cpus"] = (get_steal_seconds() - start_steal) / (time.monotonic() - start_time)
         errors = {name: group["errors"] for name, group in report["groups"].items()}
         if any(errors.values()) and not expect_errors:
