@@ -129,6 +129,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, default=Path("/var/tmp"), help="where to keep the data")
     add("--cluster", type=Path, help="run `move` or `drain` once on this running, empty cluster")
     add("--report", default="", metavar="PATH", help="save the full report of the last move run")
+    add("--breakdown", default="", metavar="PATH",
+        help="append each `move` run's phases and CPU shares, for bench/time_table.py")
     add("--json", action="store_true", help="print every run's figures as JSON")
     arguments = parser.parse_args()
     if arguments.mysqld and arguments.copies != 1:
@@ -205,7 +207,8 @@ def run_benchmarks(arguments: argparse.Namespace, network: EmulatedNetwork | Non
                 working_set_megabytes=arguments.working_set_megabytes,
                 settle_seconds=arguments.settle_seconds,
                 active_database_count=arguments.active_databases,
-                report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
+                report_path=arguments.report, breakdown_path=arguments.breakdown,
+                loads=arguments.loads, rates=arguments.rates,
                 heavy_loads=arguments.heavy_loads, heavy_scale=arguments.heavy_scale,
                 sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,
                 wave_count=arguments.waves, wave_seconds=arguments.wave_seconds,

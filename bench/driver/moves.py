@@ -7,10 +7,13 @@ import re
 import shlex
 import statistics
 import sys
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from typing import Any, Callable
 
+from driver.activity import record_activity
+from driver.hardware import measure_hardware
+from driver.move_breakdown import TIMELINE_STEP_SECONDS, describe_moves, describe_requests
 from driver.move_conditions import (
     evict_accounts, grow_history, list_account_ids, make_reader_groups, wait_for_archive,
 )
@@ -71,10 +74,12 @@ def run_moves(options: Options, cluster_directory: Path, neighbours: Group, move
     # The operator's command would delay the clients on its CPU by whole scheduler ticks.
     command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
     move_command = make_move_command(cluster_directory, command_cpu, list_account_names(mover))
+    timeline_step = (
+        TIMELINE_STEP_SECONDS if options.breakdown_path else 0.005 if options.report_path else 0)
     report = options.run_load(
         neighbours, mover, *make_reader_groups(options, mover),
         event_commands=[move_command], event_count=options.move_count,
-        duration=0, timeline_step=0.005 if options.report_path else 0, cpus=client_cpus,
+        duration=0, timeline_step=timeline_step, cpus=client_cpus,
         has_idle_windows=True, event_interval=options.settle_seconds,
     )
     if options.report_path:
@@ -97,7 +102,9 @@ def measure_moves(options: Options) -> Figures:
         statuses = [account.get_status()]
         initial_commit_count = count_logged_commits(account)
         pids = {server.name: server.pid for server in system.cluster.servers}
-        with sample_peak_memory(pids) as peaks:
+        recording = nullcontext() if not options.breakdown_path else record_activity(
+            pids, options.environment.cpu_plan, system.directory)
+        with recording as activity, sample_peak_memory(pids) as peaks:
             figures = {f"{name}_initial_memory_mib": size for name, size in peaks.items()}
             with sample_cpu_seconds(system.list_pids()) as get_cpu_seconds_at:
                 with evict_accounts(system.cluster, cold_ids):
@@ -122,7 +129,19 @@ def measure_moves(options: Options) -> Figures:
     figures["cpu_seconds_per_gb"] = compute_copy_cost(report, get_cpu_seconds_at)
     if network := options.environment.network:
         figures["link_percent"] = 800 * figures["copy_p50_mb_per_second"] / network.link_megabits
+    if activity:
+        save_breakdown(options, figures, report, describe_moves(report, log, activity, list(pids)))
     return figures
+
+
+def save_breakdown(options: Options, figures: Figures, report: Any, moves: list[Any]) -> None:
+    hardware = measure_hardware(options.environment.directory.parent) | {
+        "disk_mb_per_second": figures["disk_write_mb_per_second"],
+        "server_cpus": options.environment.cpu_plan.cpus_per_server,
+    }
+    with open(options.breakdown_path, "a") as file:
+        print(json.dumps({"hardware": hardware, "table_mb": figures["table_mb"], "moves": moves,
+                          "requests": describe_requests(report)}), file=file)
 
 
 def summarize_sizes(statuses: list[Any]) -> Figures:

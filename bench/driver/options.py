@@ -40,6 +40,7 @@ class Options:
     settle_seconds: float
     active_database_count: int
     report_path: str
+    breakdown_path: str
     loads: list[str]
     heavy_loads: list[str]
     heavy_scale: float
