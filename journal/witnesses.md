@@ -48,7 +48,7 @@ For a full server, the new copies take from 20 minutes to hours.
 Three bugs had one cause: the record named a witness's log only while commits waited for it, and the predecessor only as a candidate. Any write that ended those roles deleted or forgot them.
 
 9. While an account has no standby, the record names its predecessor and each log that no successor has received, in fields of their own. Only these release them:
-   a ready standby, a successor that has caught up, `max_witness_bytes`, and an operator's recovery or decision for one copy.
+   a ready standby, a successor that has caught up, [the archive](#full-logs), and an operator's recovery or decision for one copy.
 10. A former witness authorizes nothing. Its log only extends a copy, which then needs the current witness's proof as in invariant 4, by the hash at that log's start.
 11. A recovery reports no loss only if the witness is current, or has reached `min_owner_sequence` in a record without `commits_alone`. The copy's log then ends exactly like the witness's.
     Otherwise the copy keeps its log if that contains the witness's head, or ends in a later epoch.
@@ -58,7 +58,7 @@ Three bugs had one cause: the record named a witness's log only while commits wa
 | A witness that returns | Name it again under its identifier | Rejected. Its process may still count as current, although commits were made without it. Every witness has a new identifier, also on the same server. |
 | A long log | Let the successor inherit any length | Rejected, since commits wait for that. The takeover reads the logs in turn. Transferring the older range in the background would also survive the former witness's loss, and is not built. |
 | The inherited length | The witness's own report | Replaced. That was 0 after the owner's restart, and knew nothing of commits made alone. The owner now reads up to 16 MiB of its own log, which also shows that it is retained and intact. |
-| A full log | Keep it as a former one | [Tried and rejected](bugs/full_witness_log_is_deleted.md). It takes up to 17 times `max_witness_bytes`, and then loses commits too. Trimming to the archived position is the right answer, and is not built. |
+| A full log | Keep it as a former one | Only until the archive has it; see [below](#full-logs). |
 | A predecessor that is copied again | Keep it as the candidate | Rejected. The repair could not use its server, which may be the only one. The retired copy takes over, by one write that names it as the owner. |
 | A recovery while a witness is down | Refuse it | Only with `--lost-server`. The form for one account is the way out when the owner and the witness are both gone. |
 
@@ -71,6 +71,22 @@ Release 0.4.0 drops the new fields when it writes the record, and deletes a form
 
 The model has inherited starts and a former log, in 3.4 million states, and loses a commit if that log authorizes a takeover. The simulator checks invariant 9 at every write of a record (`CommitHolders`), from the copies' own progress. It checks P6 against the simulated hardware (`Reachability`):
 no commit is on one disk while a server has been able to hold it for 4 s.
+
+## Full logs
+
+`max_witness_bytes` [deleted the only second copy](bugs/full_witness_log_is_deleted.md) of up to 1 GiB of commits.
+
+12. A former witness's log is released for its size only after the owner has found that the archive restores a commit of its own log at or after the current witness's start,
+    and that witness holds every later one. The owner reads the archive as a takeover would, and compares the hash.
+13. An account's logs on one server exceed `max_witness_bytes` only in disk space that a new copy could take. The server checks that once a second, and at each attach.
+
+| Option | Verdict |
+|---|---|
+| Replace a full witness at once, and keep every log | Tried and reverted. A record named at most 16, so with a limit of 1 MiB a recovery lost 70 of 160 rows. Without that bound it is the chosen option with a larger record. |
+| Commit alone at the limit, or refuse writes | Rejected. The first puts commits on one disk beside a server with free space, and the second stops an account because its standby is slow to return. |
+| Let the witness trim its log to the archived position | Not built. It needs a start that moves, in the record and in every comparison. It would also bound [the sum of many logs](bugs/witness_logs_fill_disk_of_other_tenants.md). |
+| Take the archiver's own position | Rejected. That shows an upload, and not that a restore has a snapshot and no gap. |
+| Replace it only while the archive advances, and release it afterwards | Chosen. An outage leaves at most one former log, and the predecessor can take over through it. The new state is only in the owner's memory, so no format changes. |
 
 ## Rebuilding the directory without a member
 
@@ -164,7 +180,7 @@ No full server was measured. If each of 16 senders fills a link of 1 Gbit/s, 1 T
   | The second standby of three copies | Either standby takes over alone. Requiring both is the quorum of two, [which gives up the loss of any two machines](slow-standbys.md#a-quorum-of-two). |
 
   Such accounts wait, and serve again as soon as etcd or the standby returns.
-- **Trimming the witness's log** to the archived position. The owner replaces a full witness instead.
+- **Trimming the witness's log** to the archived position. The owner [replaces a full witness](#full-logs) instead.
 
 ## Wrong guesses
 

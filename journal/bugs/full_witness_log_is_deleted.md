@@ -1,16 +1,15 @@
 # A full witness log is deleted although no other member has its commits
 
-- Status: open
+- Status: fixed
 - Kind: loss
 - Reproducer: the test
 - Found by: a follow-up of suspected bugs
 - Symptom: The standby is down, there is no archive, and the witness's log reaches `replication.max_witness_bytes`. If the owner's disk is then lost, so is every commit since the standby failed. `account recover` reports the loss.
 - Cause: `RoleMachine::replace_witness` does not keep a log over the limit as a former witness's.
-- Fix: None. Keeping the full log as a former witness's was tried, by removing the size condition from `keeps_log`. The test then passes, but that is not enough:
-  - The loss only starts later, since a record names at most 16 former witnesses. With a limit of 1 MiB and rows of 200 kB, a recovery lost 0 of 20 rows, but 70 of 160. Raising `max_witness_bytes` has the same effect.
-  - One server can hold 17 full logs of an account, or 17 GiB by default, also if the archive has their commits. `WitnessTest.LogIsBounded` fails with 16 logs where it expects one, and [such logs already fill other accounts' disks](witness_logs_fill_disk_of_other_tenants.md).
-
-  No rule for retention can bound the disk space and keep every commit while the owner accepts writes without a standby or an archive. A fix must release the logs that the archive covers, and at the limit
-  either refuse writes, or set `commits_alone` if that is allowed. That changes the protocol and the availability, and is not built.
-- Test: `tests/faults/test_open_witness_bugs.py::test_full_witness_log_outlives_the_owner`, expected to fail
-- Cost: None.
+- Fix: Only the archive can take the place of a log; see [the invariant and the options](../witnesses.md#full-logs). A full witness is replaced once the archive has the commits that filled it,
+  and stays a former witness until the archive reaches its successor's start. Without an archive the log grows, but beyond the limit only into disk space that a new copy could take.
+  The same mistake was in `supersede_witness`, whose 17th former witness displaced the 16th. It now drops only one that never ended `commits_alone`.
+- Test: `tests/faults/test_witness_removal.py::test_full_witness_log_outlives_the_owner`, `FullWitnessTest` and `FormerMemberTest.RecordKeepsAnyNumberOfLogsWithAcknowledgedCommits`.
+  `WitnessTest.LogIsBounded` required the deletion without an archive, which is the bug. `FullWitnessTest.LogIsBoundedWithAnArchive` has its load and assertions with an archive, waits 10 s instead of 3 for the release, and then loses the owner.
+- Cost: With an archive, a server stores up to about two upload intervals of commits beyond the limit, and the owner lists the account's archived objects every 2 s meanwhile.
+  Without one, the log takes all that the account writes until it has a standby. An owner of release 0.4.0 still deletes a full log.

@@ -8,4 +8,4 @@
 - Cause: The fetched records are uncommitted until the new owner's witness has them. That witness was then full, and was replaced before the owner served. Each successor received the same records.
 - Fix: `RoleMachine::get_witness_state` treats a witness as full only while the owner serves.
 - Test: `tests/faults/test_witness_removal.py::test_recovery_from_logs_that_together_exceed_max_witness_bytes`
-- Cost: Until the owner serves, that witness's log exceeds the limit, as each of its successors did before. It is then [replaced and deleted](full_witness_log_is_deleted.md).
+- Cost: Until the owner serves, that witness's log exceeds the limit, as each of its successors did before. It [stays until the archive has it](full_witness_log_is_deleted.md).

@@ -116,6 +116,29 @@ Result<HistoryOffloader::FoundRange> HistoryOffloader::find_range(txn::Account& 
                     listing.confirmations};
 }
 
+Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
+                                                            const std::vector<std::string>& servers,
+                                                            Sequence min_sequence) {
+  constexpr Duration kTimeout = 30s;
+  const auto find_end = [this, account = copy.get_key().account, servers,
+                         min_sequence]() -> Result<Head> {
+    TDB_TRY(repository_.check_marker());
+    TDB_ASSIGN(
+        const ArchivedAccount source,
+        find_latest_state(repository_, account, {servers.begin(), servers.end()}, min_sequence));
+    return source.chain.end;
+  };
+  TDB_ASSIGN(const Head end, run_lookup<Head>(find_end, runtime_.now() + kTimeout,
+                                              [this] { return stopped_.is_set(); }));
+  TDB_ASSIGN(const Head head, find_head(copy, end.sequence));
+  if (head != end) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the archive ends in a commit that the copy lacks: sequence={}",
+                      to_number(end.sequence));
+  }
+  return end.sequence;
+}
+
 Result<Head> HistoryOffloader::find_head(txn::Account& copy, Sequence sequence) {
   Result<Head> head = AccountHistory(&repository_, copy, /*pack_servers=*/{}).find_head(sequence);
   // An archive that is not mounted lacks every commit.

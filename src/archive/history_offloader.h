@@ -30,6 +30,9 @@ class HistoryOffloader final : public cluster::HistoryArchive {
   Result<std::shared_ptr<txn::Account>> restore_copy(
       txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
       Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) override;
+  Result<Sequence> find_restorable_sequence(txn::Account& copy,
+                                            const std::vector<std::string>& servers,
+                                            Sequence min_sequence) override;
   Result<Head> find_head(txn::Account& copy, Sequence sequence) override;
 
  private:

@@ -19,7 +19,7 @@ struct ClusterOptions {
   int copy_count = 2;
   // Whether an owner that should have a standby commits although it finds not even a witness.
   bool allows_commits_alone = true;
-  // A witness whose log has grown to this size is replaced by one with an empty log.
+  // A witness whose log exceeds this size is replaced once the archive has its commits.
   std::uint64_t max_witness_bytes = std::uint64_t{1} << 30;
   // The number of servers over which a server spreads its accounts' standbys.
   std::size_t peer_count = 8;

@@ -6,7 +6,8 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Bounds a record's size. Beyond it, each further log replaces the latest one.
+// Beyond this, the record does not keep a witness that has failed to end the commits on one disk.
+// Those attempts repeat without any new commit, which would grow the record without a bound.
 constexpr std::size_t kMaxFormerWitnesses = 16;
 
 const CopyLocation* find_on_server(const std::vector<CopyLocation>& copies,
@@ -39,6 +40,14 @@ void release_witnesses(AccountRecord& record) {
   record.predecessor.reset();
   record.former_witnesses.clear();
   record.is_owner_incomplete = false;
+}
+
+// Releases the former witnesses whose logs begin at `start` or later.
+void release_logs_from(AccountRecord& record, Sequence start) {
+  const auto is_released = [&](const Witness& former) { return former.start >= start; };
+  if (std::erase_if(record.former_witnesses, is_released) > 0 && record.predecessor) {
+    record.predecessor->sequence = std::min(record.predecessor->sequence, start);
+  }
 }
 
 // Retires every candidate but a move's destination.
@@ -130,12 +139,8 @@ AccountRecord assign_witness(AccountRecord record, std::optional<Witness> witnes
 
 AccountRecord supersede_witness(AccountRecord record, Sequence committed) {
   Witness witness = std::exchange(record.witness, std::nullopt).value();
-  if (record.former_witnesses.size() >= kMaxFormerWitnesses) {
-    if (record.predecessor) {
-      record.predecessor->sequence =
-          std::min(record.predecessor->sequence, record.former_witnesses.back().start);
-    }
-    record.former_witnesses.pop_back();
+  if (record.former_witnesses.size() >= kMaxFormerWitnesses && record.commits_alone) {
+    return record;
   }
   if (record.predecessor && record.predecessor->sequence >= witness.start &&
       !record.commits_alone) {
@@ -146,12 +151,13 @@ AccountRecord supersede_witness(AccountRecord record, Sequence committed) {
 }
 
 AccountRecord confirm_witness(AccountRecord record) {
-  const Sequence start = record.witness.value().start;
-  const auto is_inherited = [&](const Witness& former) { return former.start >= start; };
-  if (std::erase_if(record.former_witnesses, is_inherited) > 0 && record.predecessor) {
-    record.predecessor->sequence = std::min(record.predecessor->sequence, start);
-  }
+  release_logs_from(record, record.witness.value().start);
   record.commits_alone = false;
+  return record;
+}
+
+AccountRecord release_former_witnesses(AccountRecord record) {
+  release_logs_from(record, std::ranges::min(record.former_witnesses, {}, &Witness::start).start);
   return record;
 }
 

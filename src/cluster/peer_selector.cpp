@@ -77,12 +77,14 @@ std::vector<ServerRecord> PeerSelector::list_witness_peers(
   return select_peers(identity_.zone, servers, options_.peer_count, runtime_.get_wall_time());
 }
 
-Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(bool is_urgent) {
+Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(
+    bool is_urgent, const std::vector<std::string>& log_servers) {
   const std::lock_guard guard(mutex_);
   TDB_TRY(refresh_successors(is_urgent ? options_.retry_interval : kCacheDuration));
   std::vector<ServerRecord> servers;
-  std::ranges::copy_if(successors_, std::back_inserter(servers), [](const ServerRecord& server) {
-    return server.supports_member_lists && has_capacity(server);
+  std::ranges::copy_if(successors_, std::back_inserter(servers), [&](const ServerRecord& server) {
+    return server.supports_member_lists && has_disk_space(server) &&
+           (!server.draining || std::ranges::count(log_servers, server.identity.name) != 0);
   });
   return servers;
 }

@@ -25,9 +25,10 @@ Result<std::optional<std::string>> WitnessSelector::choose_server(
           choose_reachable_server(peers_.list_witness_peers(avoided_servers), is_urgent)) {
     return server;
   }
-  // Any second disk is better than none: a slow one, one in this zone, one that failed earlier, or
-  // one whose registration is out of date.
-  TDB_ASSIGN(std::vector<ServerRecord> servers, peers_.list_all_witness_servers(is_urgent));
+  // Any second disk is better than none: a slow one, one in this zone, one that failed earlier, one
+  // whose registration is out of date, or one whose drain waits for this account anyway.
+  TDB_ASSIGN(std::vector<ServerRecord> servers,
+             peers_.list_all_witness_servers(is_urgent, request.log_servers));
   std::erase_if(servers, [&](const ServerRecord& server) {
     return std::ranges::count(excluded_servers, server.identity.name) != 0;
   });
@@ -58,6 +59,7 @@ std::vector<std::string> WitnessSelector::list_excluded_servers(
                                TDB_REQUIRES(mutex_) { return !backoffs_.contains(server); });
   }
   servers.push_back(request.failed_server);
+  servers.push_back(request.leaving_server);
   return servers;
 }
 

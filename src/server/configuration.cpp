@@ -231,7 +231,7 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
                     "server can be its witness.");
   settings.add_byte_count(
       "replication.max_witness_bytes", options.max_witness_bytes, 1 << 10,
-      "A witness whose log reaches this size is replaced by one with an empty log.");
+      "A witness whose log exceeds this size is replaced once the archive has its commits.");
   settings.add_integer("replication.peer_count", options.peer_count, 1, 1000,
                        "The number of servers that hold the standbys of this server's accounts.");
   settings.add_duration("replication.heartbeat_interval", options.heartbeat_interval, 1ms,

@@ -2,11 +2,10 @@
 
 from contextlib import suppress
 
-import pytest
-
 from faults.admin import wait_until_healthy
 from faults.test_second_failure import (SLOW_REPAIR, create_shop, destroy_server, find_missing_ids,
                                         get_placement)
+from faults.test_witness_removal import recover_without_owner
 from harness import wait_until
 from harness.cluster import NO_ARCHIVE
 
@@ -36,35 +35,30 @@ def test_draining_witness_without_a_successor_logs_commits(make_cluster):
     with suppress(TimeoutError):
         wait_until(lambda: get_placement(cluster)["witness"] != witness.name, timeout=5)
     account.execute("INSERT INTO shop.orders VALUES (2)")
-    destroy_server(cluster.get_server("s0"))
-    standby.start()
-    # The command fails if the standby has already taken over.
-    cluster.run("account", "recover", account.name, "--server", standby.name,
-                "--accept-data-loss", check=False)
+    recover_without_owner(account, standby)
     assert not find_missing_ids(account, [1, 2])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/returned_draining_witness_is_not_named_again.md")
 def test_draining_witness_logs_commits_again_after_its_restart(make_cluster):
     cluster = make_cluster(server_count=3, settings=SETTINGS)
-    account, _, witness = start_witness_drain(cluster)
+    account, standby, witness = start_witness_drain(cluster)
     witness.kill()
     account.execute("INSERT INTO shop.orders VALUES (2)")
     witness.start()
-    with suppress(TimeoutError):
-        wait_until(lambda: not get_placement(cluster)["commits_alone"], timeout=10)
-    assert not get_placement(cluster)["commits_alone"]
+    wait_until(lambda: not get_placement(cluster)["commits_alone"], "the witness has caught up")
+    account.execute("INSERT INTO shop.orders VALUES (3)")
+    recover_without_owner(account, standby)
+    assert not find_missing_ids(account, [1, 2, 3])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/draining_witness_refuses_takeover_from_archive.md")
 def test_draining_witness_takes_over_from_the_archive(make_cluster, tmp_path):
     cluster = make_cluster(server_count=3, settings=SETTINGS | {
         "archive.url": f"file://{tmp_path}", "replication.restore_delay": "1s"})
-    _, _, witness = start_witness_drain(cluster)
+    account, standby, witness = start_witness_drain(cluster)
     wait_until(lambda: cluster.run_json("status")["degraded_accounts"][0]["archive_gap"] == 0)
     destroy_server(cluster.get_server("s0"))
-    with suppress(TimeoutError):
-        wait_until(lambda: get_placement(cluster)["server"] == witness.name, timeout=10)
-    assert get_placement(cluster)["server"] == witness.name
+    wait_until(lambda: get_placement(cluster)["server"] == witness.name, "the witness takes over")
+    assert not find_missing_ids(account, [1])
+    standby.start()
+    wait_until(lambda: get_placement(cluster)["server"] == standby.name, "the drain goes on")
+    assert not find_missing_ids(account, [1])

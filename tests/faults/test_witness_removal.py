@@ -87,3 +87,11 @@ def test_recovery_from_logs_that_together_exceed_max_witness_bytes(make_cluster)
     account.execute("INSERT INTO shop.orders SELECT id + 100, body FROM shop.orders WHERE id >= 0")
     recover_without_owner(account, standby)
     assert not find_missing_ids(account, [*ROW_IDS, *(row_id + 100 for row_id in ROW_IDS)])
+
+
+def test_full_witness_log_outlives_the_owner(make_cluster):
+    """The rows fill `max_witness_bytes` 19 times, and a record once named at most 16 logs."""
+    account, standby = start_with_witness(make_cluster, {"replication.max_witness_bytes": "1MiB"})
+    insert_rows(account, row_bytes=1_000_000)
+    recover_without_owner(account, standby)
+    assert not find_missing_ids(account, ROW_IDS)

@@ -20,10 +20,14 @@ double get_weight(const ServerLoad& load) {
 
 }  // namespace
 
-bool has_capacity(const ServerRecord& server) {
+bool has_disk_space(const ServerRecord& server) {
   const std::uint64_t required_bytes =
       std::min(kMinAvailableBytes, server.load.total_disk_bytes / 20);
-  return !server.draining && server.load.available_disk_bytes > required_bytes;
+  return server.load.available_disk_bytes > required_bytes;
+}
+
+bool has_capacity(const ServerRecord& server) {
+  return !server.draining && has_disk_space(server);
 }
 
 bool accepts_copies(const ServerRecord& server, WallTime now) {

@@ -25,7 +25,9 @@ enum class StandbyPlacement : std::uint8_t {
   kNeedsPeer,  // Its owner replicates to too many servers.
 };
 
-// Whether `server` is not draining and has disk space for further copies.
+// Whether `server` has disk space for further copies.
+bool has_disk_space(const ServerRecord& server);
+// Whether it has, and is not draining.
 bool has_capacity(const ServerRecord& server);
 // Whether it has capacity, and is running by the age of its registration.
 bool accepts_copies(const ServerRecord& server, WallTime now);

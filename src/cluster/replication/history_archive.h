@@ -24,6 +24,11 @@ class HistoryArchive {
   virtual Result<std::shared_ptr<txn::Account>> restore_copy(
       txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
       Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) = 0;
+  // The last commit that restore_copy() would restore now. Fails if `copy` lacks that commit, or if
+  // the archive does not answer in time.
+  virtual Result<Sequence> find_restorable_sequence(txn::Account& copy,
+                                                    const std::vector<std::string>& servers,
+                                                    Sequence min_sequence) = 0;
   // As Account::find_head(), but also for commits that only the archive has. kNotFound means that
   // both have removed the commit.
   virtual Result<changelog::Head> find_head(txn::Account& copy, Sequence sequence) = 0;

@@ -75,14 +75,21 @@ bool StoredWitness::check_current() {
   return is_current_ && !copy_->get_quarantine_reason();
 }
 
-void StoredWitness::close_feed() {
+void StoredWitness::close_feed(const Error& reason) {
   if (feed_) {
     if (!feed_->is_closed()) {
-      feed_->reject({ErrorCode::kStaleEpoch, "the witness has been fenced"});
+      feed_->reject(reason);
       feed_->close();
     }
     check_current();
     handle_feed_end();
+  }
+}
+
+void StoredWitness::reject_feed(const Error& reason) {
+  const std::lock_guard guard(mutex_);
+  if (feed_ && !feed_->is_closed()) {
+    close_feed(reason);
   }
 }
 
@@ -167,9 +174,7 @@ std::optional<Revision> StoredWitness::review_record() {
   // The owner of an idle account would otherwise learn of the damage only at its next commit.
   if (const auto reason =
           feed_ && !feed_->is_closed() ? copy_->get_quarantine_reason() : std::nullopt) {
-    feed_->reject(*reason);
-    feed_->close();
-    handle_feed_end();
+    close_feed(*reason);
   }
   // The end of a feed that is open now sets the time again.
   review_time_ = kNoDeadline;

@@ -26,6 +26,8 @@ class StoredWitness final : public IncomingFeed::Host,
   // Answers `request`, and then a WitnessRead if one follows.
   Result<void> serve_request(const wire::WitnessRequest& request, const AccountRecord& record,
                              net::RpcStream& stream);
+  // Ends an open feed with `reason`. The log stays.
+  void reject_feed(const Error& reason);
   // Whether to call review_record(). Never suspends.
   bool is_review_due(TimePoint now) const;
   // Ends the witness if the account's record no longer names its log, and then returns a revision
@@ -59,7 +61,8 @@ class StoredWitness final : public IncomingFeed::Host,
   Result<void> read_record() TDB_REQUIRES(mutex_);
   // Whether the log holds every commit after its start.
   bool check_current() TDB_REQUIRES(mutex_);
-  void close_feed() TDB_REQUIRES(mutex_);
+  void close_feed(const Error& reason = {ErrorCode::kStaleEpoch, "the witness has been fenced"})
+      TDB_REQUIRES(mutex_);
   // Returns whether the owner is known to have all of this log's acknowledged commits.
   bool compare_with_owner() TDB_REQUIRES(mutex_);
 

@@ -53,11 +53,16 @@ void WitnessService::handle_attach(const std::shared_ptr<IncomingLink>& link, Fe
   if (!link->get_link().add_endpoint(feed).ok()) {
     return;
   }
-  attach_tasks_.submit([witness, feed, record = std::move(record), attach = std::move(attach)] {
-    if (const Result<void> result = witness->attach_feed(feed, record, attach); !result.ok()) {
-      feed->reject(result.error());
-    }
-  });
+  attach_tasks_.submit(
+      [this, witness, feed, record = std::move(record), attach = std::move(attach)] {
+        Result<void> result = has_spare_disk_space() ? Result<void>() : check_log_size(record.id);
+        if (result.ok()) {
+          result = witness->attach_feed(feed, record, attach);
+        }
+        if (!result.ok()) {
+          feed->reject(result.error());
+        }
+      });
 }
 
 Result<void> WitnessService::serve_request(net::RpcStream& stream) {
@@ -85,8 +90,49 @@ Result<void> WitnessService::serve_request(net::RpcStream& stream) {
   return witness->serve_request(request, record, stream);
 }
 
+bool WitnessService::has_spare_disk_space() const {
+  return context_.store.get_disk_statistics().disk_spare_bytes > 0;
+}
+
+Result<void> WitnessService::check_log_size(AccountId account) const {
+  std::vector<txn::CopyKey> keys;
+  std::unique_lock lock(mutex_);
+  for (auto entry = witnesses_.lower_bound({account, CopyId{}});
+       entry != witnesses_.end() && entry->first.account == account; ++entry) {
+    keys.push_back(entry->first);
+  }
+  lock.unlock();
+  std::uint64_t byte_count = 0;
+  for (const txn::CopyKey key : keys) {
+    const std::shared_ptr<txn::Account> copy = context_.store.find_copy(key);
+    byte_count += copy ? copy->get_statistics().unapplied_bytes : 0;
+  }
+  if (byte_count <= context_.options.max_witness_bytes) {
+    return {};
+  }
+  TDB_PROBE("cluster.witness_log_refused_for_space");
+  return make_error(ErrorCode::kNoSpace,
+                    "the witness's disk is nearly full, and the account's logs exceed "
+                    "replication.max_witness_bytes: server={} log_bytes={}",
+                    context_.identity.name, byte_count);
+}
+
+void WitnessService::reject_oversized_logs() {
+  std::unique_lock lock(mutex_);
+  const auto witnesses = witnesses_;
+  lock.unlock();
+  for (const auto& [key, witness] : witnesses) {
+    if (const Result<void> result = check_log_size(key.account); !result.ok()) {
+      witness->reject_feed(result.error());
+    }
+  }
+}
+
 void WitnessService::review_witnesses(
     absl::FunctionRef<void(const std::shared_ptr<StoredWitness>&)> handle_detached) {
+  if (!has_spare_disk_space()) {
+    reject_oversized_logs();
+  }
   const TimePoint now = context_.runtime.now();
   std::vector<std::pair<txn::CopyKey, std::shared_ptr<StoredWitness>>> due_witnesses;
   {

@@ -37,6 +37,11 @@ class WitnessService {
  private:
   std::shared_ptr<StoredWitness> open_witness(const AccountRecord& record) TDB_REQUIRES(mutex_);
   Result<void> serve_request(net::RpcStream& stream);
+  // Beyond ClusterOptions::max_witness_bytes, an account's logs grow only into the disk space that
+  // a new copy could take.
+  bool has_spare_disk_space() const;
+  Result<void> check_log_size(AccountId account) const;
+  void reject_oversized_logs();
 
   ReplicationContext& context_;
   LocalRecords& local_records_;

@@ -58,7 +58,13 @@ Result<AccountRecord> ArchiveTakeover::check_abandoned(StoredWitness& witness) {
 Result<void> ArchiveTakeover::take_over(StoredWitness& witness) {
   ReplicationContext& replication = context_.replication;
   TDB_ASSIGN(const AccountRecord record, check_abandoned(witness));
-  TDB_TRY(replication.check_admission());
+  // No other server can take over, so a draining one does, and then moves the account away.
+  if (replication.is_handing_over) {
+    return Error{ErrorCode::kCancelled, "the server is stopping"};
+  }
+  if (replication.options.copy_count == 1) {
+    TDB_TRY(replication.registration.check_disk_confirmation());
+  }
   const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
   const auto restore_copy = [&]() -> Result<std::shared_ptr<txn::Account>> {
     TDB_ASSIGN(auto copy, replication.options.history_archive->restore_copy(

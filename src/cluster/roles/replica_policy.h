@@ -35,10 +35,10 @@ enum class WitnessState : std::uint8_t {
   kNotNeeded,
   kMissing,   // Commits wait until a witness is named, or the record allows them without one.
   kDeferred,  // The owner serves without one, and is not due to look for one.
-  kSought,    // It serves without one or with a draining one, and is due to look again.
+  kSought,    // It serves without one or with a draining or full one, and is due to look again.
   kJoining,
   kReady,
-  kFailed,  // It is lost or unusable, or its log is too long.
+  kFailed,  // It is lost or unusable.
 };
 
 struct OwnerView {

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/directory/name_claims.h"
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/history_archive.h"
 #include "cluster/replication/log_inspection.h"
 
 namespace tenantdb::cluster {
@@ -380,6 +381,15 @@ void RoleExecutor::perform(const action::ReviewStandby& action) {
         action.server, action.is_inherited ? context.links.get_link_count() : 0);
     return [placement = result.ok() ? *result : StandbyPlacement::kProvisional](
                RoleMachine& machine) { machine.handle_standby_review(placement); };
+  });
+}
+
+void RoleExecutor::perform(const action::CheckArchive& action) {
+  start_request([&archive = *context_.get_options().history_archive,
+                 copy = copies_.get_named_copy(), servers = get_copy_servers(machine_.get_record()),
+                 action]() -> Event {
+    return [archived = archive.find_restorable_sequence(*copy, servers, action.min_sequence)](
+               RoleMachine& machine) { machine.handle_archive_check(archived); };
   });
 }
 

@@ -106,8 +106,11 @@ struct ChooseServer {  // handle_server_choice()
   bool requires_other_zone = false;
   bool requires_member_lists = false;  // See ServerRecord.
 };
-struct ChooseWitness {        // handle_witness_choice()
-  std::string failed_server;  // It has just failed as a member. May be empty.
+struct ChooseWitness {         // handle_witness_choice()
+  std::string failed_server;   // It has just failed as a member. May be empty.
+  std::string leaving_server;  // Its witness answers, but it is draining. May be empty.
+  // Those with a former witness's log. They may be chosen although they are draining.
+  std::vector<std::string> log_servers;
   // Those that have failed as members since the account's last commit.
   std::vector<std::string> tried_servers;
   bool commits_alone = false;  // No commit waits for the result.
@@ -123,6 +126,11 @@ struct FetchWitnessLog {  // handle_witness_fetch()
 struct ReviewStandby {  // handle_standby_review()
   std::string server;
   bool is_inherited = false;  // Another owner has chosen it.
+};
+
+// This one runs beside them, since the archive may hang. handle_archive_check()
+struct CheckArchive {
+  Sequence min_sequence{};  // As for HistoryArchive::restore_copy().
 };
 
 // These complete before the next action begins.
@@ -182,11 +190,12 @@ struct FinishCommand {
 
 }  // namespace action
 
-using Action = std::variant<
-    action::ReadRecord, action::WriteRecord, action::ChooseServer, action::ChooseWitness,
-    action::FetchWitnessLog, action::ReviewStandby, action::SendRecord, action::AvoidServer,
-    action::CloseFeed, action::BeginOwnership, action::SetQuorum, action::StartServing,
-    action::EndOwnership, action::PublishOwner, action::SendProbe, action::Fence, action::Unfence,
-    action::SendHandover, action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
+using Action = std::variant<action::ReadRecord, action::WriteRecord, action::ChooseServer,
+                            action::ChooseWitness, action::FetchWitnessLog, action::ReviewStandby,
+                            action::CheckArchive, action::SendRecord, action::AvoidServer,
+                            action::CloseFeed, action::BeginOwnership, action::SetQuorum,
+                            action::StartServing, action::EndOwnership, action::PublishOwner,
+                            action::SendProbe, action::Fence, action::Unfence, action::SendHandover,
+                            action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
 
 }  // namespace tenantdb::cluster

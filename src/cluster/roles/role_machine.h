@@ -104,6 +104,7 @@ class RoleMachine {
   void handle_server_choice(const Result<std::string>& server);
   void handle_witness_choice(const Result<WitnessChoice>& choice);
   void handle_witness_fetch(const Result<bool>& result);
+  void handle_archive_check(const Result<Sequence>& archived);
   void handle_standby_review(StandbyPlacement placement);
   void handle_serving_result(const Result<void>& result);
   // The value is whether open transactions remain to be sent ahead.
@@ -141,6 +142,11 @@ class RoleMachine {
     TimePoint handover_time = kNoDeadline;
     bool has_ended = false;  // The destination has begun to serve.
   };
+  // A witness whose log has exceeded ClusterOptions::max_witness_bytes.
+  struct FullLog {
+    CopyLocation location;
+    Sequence sequence{};  // The committed one at that time.
+  };
   // The state of one uninterrupted time as the owner.
   struct Ownership {
     action::SetQuorum quorum;
@@ -154,6 +160,9 @@ class RoleMachine {
     TimePoint choice_time = TimePoint::min();     // No server is chosen before it.
     TimePoint witness_time = TimePoint::min();    // Likewise, for a missing or draining witness.
     TimePoint exclusion_time = TimePoint::min();  // An excluded standby stays until then.
+    std::optional<FullLog> full_log;              // The latest.
+    Sequence archived{};                          // By the checks that `full_log` has needed.
+    TimePoint archive_check_time = TimePoint::min();  // kNoDeadline while one is running.
     bool has_found_no_witness = false;
     bool is_paused = false;  // See pause_commits().
     bool is_awaiting_pause = false;
@@ -244,6 +253,7 @@ class RoleMachine {
   void replace_witness(WitnessState state);
   // Writes the record if the witness has caught up, or this owner has become complete.
   void record_witness_progress(WitnessState state);
+  void release_full_log(bool is_witness_ready);
   // These return whether the copy may go on to take over, to own the account, or to be recovered.
   bool check_witness_log();
   bool complete_log();

@@ -65,17 +65,17 @@ WitnessState RoleMachine::get_witness_state() {
     if (!witness || !is_witness(record_, witness->location)) {
       return WitnessState::kJoining;
     }
-    // Until the owner serves, each replacement would receive the same uncommitted records.
-    const bool is_full = is_serving() && witness->witness_bytes > options_.max_witness_bytes;
-    if (witness->state == ReplicaState::kLost || witness->state == ReplicaState::kUnusable ||
-        is_full) {
+    if (witness->state == ReplicaState::kLost || witness->state == ReplicaState::kUnusable) {
       return WitnessState::kFailed;
     }
     if (witness->state != ReplicaState::kReady) {
       return WitnessState::kJoining;
     }
-    const bool needs_successor =
-        witness->feed.is_peer_draining && is_serving() && record_.standbys.empty();
+    const std::optional<FullLog>& full_log = ownership_->full_log;
+    const bool is_full_and_archived = full_log && full_log->location == witness->location &&
+                                      ownership_->archived >= full_log->sequence;
+    const bool needs_successor = (witness->feed.is_peer_draining || is_full_and_archived) &&
+                                 is_serving() && record_.standbys.empty();
     return needs_successor && check_timer(ownership_->witness_time) ? WitnessState::kSought
                                                                     : WitnessState::kReady;
   }
@@ -165,15 +165,24 @@ void RoleMachine::choose_witness(const AccountRecord& next, const std::string& f
   if (std::exchange(witness_results_.tried_sequence, input_.committed) != input_.committed) {
     tried_servers.clear();
   }
-  if (!failed_server.empty() && std::ranges::count(tried_servers, failed_server) == 0) {
+  action::ChooseWitness request{.commits_alone = is_committing_alone(),
+                                .has_failed_attempt = record_.witness && record_.commits_alone,
+                                .earlier_starts = list_earlier_starts(next, input_.committed)};
+  if (ownership_ && record_.witness && get_witness_state() == WitnessState::kSought) {
+    // That witness stays available, and another draining server would be no better.
+    request.leaving_server = failed_server;
+  } else {
+    request.failed_server = failed_server;
+    for (const Witness& former : next.former_witnesses) {
+      request.log_servers.push_back(former.location.server);
+    }
+  }
+  if (!request.failed_server.empty() && std::ranges::count(tried_servers, failed_server) == 0) {
     tried_servers.push_back(failed_server);
   }
+  request.tried_servers = tried_servers;
   request_ = Request{};
-  emit(action::ChooseWitness{.failed_server = failed_server,
-                             .tried_servers = tried_servers,
-                             .commits_alone = is_committing_alone(),
-                             .has_failed_attempt = record_.witness && record_.commits_alone,
-                             .earlier_starts = list_earlier_starts(next, input_.committed)});
+  emit(std::move(request));
 }
 
 void RoleMachine::handle_witness_choice(const Result<WitnessChoice>& choice) {
@@ -189,7 +198,7 @@ void RoleMachine::handle_witness_choice(const Result<WitnessChoice>& choice) {
 }
 
 void RoleMachine::replace_witness(WitnessState state) {
-  // A draining witness that answers stays until a search has found its successor.
+  // A draining or full witness that answers stays until a search has found its successor.
   if (record_.witness && state == WitnessState::kSought &&
       input_.now < witness_results_.choice_expiry_time && !witness_results_.choice.server) {
     witness_results_.choice_expiry_time = TimePoint::min();
@@ -200,10 +209,7 @@ void RoleMachine::replace_witness(WitnessState state) {
   const ReplicaView* previous = record_.witness && input_.witness ? &*input_.witness : nullptr;
   const bool has_failed = previous != nullptr && (previous->state == ReplicaState::kLost ||
                                                   previous->feed.is_peer_draining);
-  // `max_witness_bytes` is the operator's limit for what a server stores of one account's log.
-  const bool keeps_log =
-      record_.witness && input_.sequenced > record_.witness->start &&
-      !(previous != nullptr && previous->witness_bytes > options_.max_witness_bytes);
+  const bool keeps_log = record_.witness && input_.sequenced > record_.witness->start;
   AccountRecord next = keeps_log ? supersede_witness(record_, input_.committed) : record_;
   next.witness.reset();
   // As for a standby's removal, the owner must be able to learn the result.
@@ -237,9 +243,52 @@ void RoleMachine::record_witness_progress(WitnessState state) {
     }
     check_timer(input_.now + options_.retry_interval);
   }
+  if (state_ == RoleState::kServing && options_.history_archive != nullptr) {
+    release_full_log(is_ready);
+  }
   // While the owner is marked as incomplete, a restart makes it depend on the witness again.
   if (is_current_ && record_.is_owner_incomplete) {
     write_record(record_);
+  }
+}
+
+// Only the archive can take the place of a log. A full witness is replaced once the archive has the
+// commits that filled it, and its log is released once the archive reaches its successor's start.
+void RoleMachine::release_full_log(bool is_witness_ready) {
+  if (!record_.witness || !input_.witness || !is_witness(record_, input_.witness->location)) {
+    return;
+  }
+  const Witness& witness = *record_.witness;
+  std::optional<FullLog>& full_log = ownership_->full_log;
+  const bool is_replaced = full_log && full_log->location != witness.location &&
+                           names_witness_log(record_, full_log->location);
+  if (!is_replaced) {
+    if (input_.witness->witness_bytes <= options_.max_witness_bytes) {
+      return;
+    }
+    if (!full_log || full_log->location != witness.location) {
+      full_log = {witness.location, input_.committed};
+      wake_time_ = input_.now;
+    }
+  }
+  if (const Sequence required = is_replaced ? witness.start : full_log->sequence;
+      ownership_->archived < required) {
+    if (check_timer(ownership_->archive_check_time)) {
+      ownership_->archive_check_time = kNoDeadline;
+      emit(action::CheckArchive{required});
+    }
+  } else if (is_replaced && is_witness_ready && input_.witness->has_earlier_commits) {
+    TDB_PROBE("cluster.archived_witness_log_released");
+    write_record(release_former_witnesses(record_));
+  } else if (is_replaced) {
+    check_timer(input_.now + options_.retry_interval);
+  }
+}
+
+void RoleMachine::handle_archive_check(const Result<Sequence>& archived) {
+  if (ownership_) {
+    ownership_->archive_check_time = input_.now + options_.placement_interval;
+    ownership_->archived = std::max(ownership_->archived, archived.ok() ? *archived : Sequence{});
   }
 }
 

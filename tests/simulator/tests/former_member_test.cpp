@@ -20,28 +20,6 @@ Scenario make_short_log_scenario(std::size_t server_count) {
   return scenario;
 }
 
-// Returns the machine of the next witness, once the record has no `commits_alone`.
-Machine& replace_witness(ScriptedCluster& cluster, const std::function<void()>& fault) {
-  const cluster::CopyLocation previous = cluster.get_record("shop").witness.value().location;
-  fault();
-  EXPECT_TRUE(cluster.wait_until([&] {
-    const cluster::AccountRecord record = cluster.get_record("shop");
-    return record.witness && record.witness->location != previous && !record.commits_alone;
-  }));
-  return wait_for_witness(cluster);
-}
-
-// Loses the owner, and expects `predecessor` to take over with all that `writer` has committed.
-void expect_takeover(ScriptedCluster& cluster, Machine& predecessor, Writer& writer) {
-  cluster.get_machine("s0").cut_power(std::nullopt);
-  predecessor.start();
-  const bool is_writable = wait_until_writable(cluster);
-  writer.stop();
-  ASSERT_TRUE(is_writable);
-  EXPECT_EQ(cluster.get_record("shop").owner.server, predecessor.get_name());
-  EXPECT_EQ(writer.count_missing_keys(), 0);
-}
-
 bool has_witness_log(Machine& machine) {
   bool result = false;
   machine.call("inspect", [&](Server& server) {
@@ -102,6 +80,26 @@ TEST(FormerMemberTest, TakeoverWaitsForAFormerWitnessWhoseLogNoSuccessorHas) {
     former_witness.start();
     ASSERT_TRUE(wait_until_writable(cluster));
     EXPECT_EQ(cluster.count_missing_keys("shop", {"first", "second"}), 0);
+  });
+}
+
+TEST(FormerMemberTest, RecordKeepsAnyNumberOfLogsWithAcknowledgedCommits) {
+  Scenario scenario = make_scenario(4);
+  scenario.cluster.max_witness_bytes = 64 << 10;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    Machine* witness = &wait_for_witness(cluster);
+    std::vector<std::string> keys;
+    for (int index = 0; index < 20; ++index) {
+      cluster.insert_key("shop", keys.emplace_back(std::to_string(index)), 40 << 10).value();
+      witness = &replace_witness(cluster, [&] { witness->kill(100ms); });
+      cluster.root.sleep_for(1s);
+    }
+    EXPECT_EQ(cluster.get_record("shop").former_witnesses.size(), keys.size());
+    Writer writer(cluster, "shop", 50ms);
+    expect_takeover(cluster, standby, writer);
+    EXPECT_EQ(cluster.count_missing_keys("shop", keys), 0);
   });
 }
 

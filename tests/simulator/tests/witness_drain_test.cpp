@@ -64,6 +64,35 @@ TEST(WitnessDrainTest, StoppedWitnessIsRemovedWithoutASuccessor) {
   });
 }
 
+TEST(WitnessDrainTest, WitnessIsNamedAgainAfterAPause) {
+  ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
+    const DrainSetup setup = start_witness_drain(cluster);
+    Writer writer(cluster, "shop", 50ms);
+    cluster.root.sleep_for(3s);
+    setup.witness.pause(1s);
+    cluster.root.sleep_for(5s);
+    EXPECT_FALSE(watch_commits_alone(cluster, 10s));
+    expect_takeover(cluster, setup.standby, writer);
+  });
+}
+
+TEST(WitnessDrainTest, WitnessIsNamedAgainIfItsSuccessorStoresNothing) {
+  ScriptedCluster::run(make_scenario(4), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    EXPECT_TRUE(wait_until_writable(cluster));
+    Machine& witness = wait_for_witness(cluster);
+    EXPECT_TRUE(cluster.insert_key("shop", "on the witness").ok());
+    for (Machine& machine : cluster.machines) {
+      if (machine.get_name() != "s0" && &machine != &witness) {
+        machine.get_disk().set_sync_time_factor(20'000);
+      }
+    }
+    start_drain(cluster, witness);
+    EXPECT_FALSE(watch_commits_alone(cluster, 10s));
+  });
+}
+
 TEST(WitnessDrainTest, DrainOfAllOtherServersReleasesTheWitness) {
   ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
     Machine& standby = create_shop(cluster);

@@ -43,6 +43,28 @@ inline bool watch_commits_alone(ScriptedCluster& cluster, Duration duration) {
   return false;
 }
 
+// Returns the machine of the next witness, once the record has no `commits_alone`.
+inline Machine& replace_witness(ScriptedCluster& cluster, const std::function<void()>& fault) {
+  const cluster::CopyLocation previous = cluster.get_record("shop").witness.value().location;
+  fault();
+  EXPECT_TRUE(cluster.wait_until([&] {
+    const cluster::AccountRecord record = cluster.get_record("shop");
+    return record.witness && record.witness->location != previous && !record.commits_alone;
+  }));
+  return wait_for_witness(cluster);
+}
+
+// Loses the owner, and expects `predecessor` to take over with all that `writer` has committed.
+inline void expect_takeover(ScriptedCluster& cluster, Machine& predecessor, Writer& writer) {
+  cluster.get_machine("s0").cut_power(std::nullopt);
+  predecessor.start();
+  const bool is_writable = wait_until_writable(cluster);
+  writer.stop();
+  ASSERT_TRUE(is_writable);
+  EXPECT_EQ(cluster.get_record("shop").owner.server, predecessor.get_name());
+  EXPECT_EQ(writer.count_missing_keys(), 0);
+}
+
 inline void recover_shop(ScriptedCluster& cluster, const Machine& machine) {
   cluster
       .call_node(machine.get_name(),

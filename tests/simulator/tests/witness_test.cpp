@@ -335,26 +335,6 @@ TEST(WitnessTest, TakeoverFromTheArchiveLeavesNoGapBeforeItsSnapshot) {
   }
 }
 
-TEST(WitnessTest, LogIsBounded) {
-  Scenario scenario = make_scenario(3);
-  scenario.cluster.max_witness_bytes = 256 << 10;
-  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
-    create_shop(cluster).cut_power(std::nullopt);
-    Machine& witness = wait_for_witness(cluster);
-    Writer writer(cluster, "shop", 20ms, 4 << 10);
-    cluster.root.sleep_for(20s);
-    writer.stop();
-    EXPECT_EQ(writer.get_error_count(), 0);
-    EXPECT_LT(writer.get_longest_stall(), 100ms);
-    cluster.root.sleep_for(3s);
-    witness.call("inspect", [](Server& server) {
-      const auto copies = server.store->list_copies();
-      ASSERT_EQ(copies.size(), 1);
-      EXPECT_LE(copies.front()->get_statistics().unapplied_bytes, 256 << 10);
-    });
-  });
-}
-
 TEST(WitnessTest, OwnerWithoutAnotherServerRecordsThatOrRefusesCommits) {
   for (const bool allows_commits_alone : {true, false}) {
     Scenario scenario = make_scenario(3);

@@ -13,10 +13,27 @@ namespace {
 using enum RoleState;
 
 constexpr std::array<std::string_view, std::variant_size_v<Action>> kActionNames = {
-    "read",           "write",       "choose_server", "choose_witness", "fetch_witness_log",
-    "review_standby", "send_record", "avoid_server",  "close_feed",     "own",
-    "set_quorum",     "serve",       "disown",        "publish_owner",  "probe",
-    "fence",          "unfence",     "hand_over",     "report",         "end_move",
+    "read",
+    "write",
+    "choose_server",
+    "choose_witness",
+    "fetch_witness_log",
+    "review_standby",
+    "check_archive",
+    "send_record",
+    "avoid_server",
+    "close_feed",
+    "own",
+    "set_quorum",
+    "serve",
+    "disown",
+    "publish_owner",
+    "probe",
+    "fence",
+    "unfence",
+    "hand_over",
+    "report",
+    "end_move",
     "end_command"};
 const Error kNoReply{ErrorCode::kOutcomeUnknown, "the request timed out"};
 

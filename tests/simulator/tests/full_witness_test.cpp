@@ -1,0 +1,109 @@
+// A witness's log is limited to `max_witness_bytes` only as far as the archive has its commits.
+
+#include <gtest/gtest.h>
+
+#include "simulator/tests/witness_scripts.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+using namespace witness_scripts;
+
+constexpr std::uint64_t kMaxLogBytes = 256 << 10;
+
+Scenario make_full_log_scenario(bool has_archive) {
+  Scenario scenario = make_scenario(3);
+  scenario.cluster.max_witness_bytes = kMaxLogBytes;
+  scenario.has_object_store = has_archive;
+  scenario.archive.store.url = "simulated";
+  scenario.archive.upload_interval = 500ms;
+  return scenario;
+}
+
+// Requires: the server holds no full copy.
+std::uint64_t get_log_bytes(Machine& witness) {
+  std::uint64_t byte_count = 0;
+  witness.call("inspect", [&](Server& server) {
+    for (const auto& copy : server.store->list_copies()) {
+      byte_count += copy->get_statistics().unapplied_bytes;
+    }
+  });
+  return byte_count;
+}
+
+TEST(FullWitnessTest, LogIsBoundedWithAnArchive) {
+  ScriptedCluster::run(make_full_log_scenario(/*has_archive=*/true), [](ScriptedCluster& cluster) {
+    create_shop(cluster).cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    Writer writer(cluster, "shop", 20ms, 4 << 10);
+    cluster.root.sleep_for(20s);
+    writer.stop();
+    EXPECT_EQ(writer.get_error_count(), 0);
+    EXPECT_LT(writer.get_longest_stall(), 100ms);
+    cluster.root.sleep_for(10s);
+    EXPECT_EQ(cluster.count_stored_copies(witness.get_name()), 1);
+    EXPECT_LE(get_log_bytes(witness), kMaxLogBytes);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    ASSERT_TRUE(wait_until_writable(cluster));
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(FullWitnessTest, LogStaysWithoutAnArchive) {
+  ScriptedCluster::run(make_full_log_scenario(/*has_archive=*/false), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    wait_for_witness(cluster);
+    Writer writer(cluster, "shop", 20ms, 4 << 10);
+    EXPECT_FALSE(watch_commits_alone(cluster, 30s));
+    EXPECT_LT(writer.get_longest_stall(), 100ms);
+    expect_takeover(cluster, standby, writer);
+  });
+}
+
+// The outage begins at each stage of a replacement, which takes about 4 s.
+TEST(FullWitnessTest, OutageOfTheArchiveLosesNoCommit) {
+  for (Duration delay = 0s; delay < 8s; delay += 250ms) {
+    SCOPED_TRACE(fmt::format("delay_ms={}", to_milliseconds(delay)));
+    const Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      standby.cut_power(std::nullopt);
+      wait_for_witness(cluster);
+      Writer writer(cluster, "shop", 100ms, 16 << 10);
+      cluster.root.sleep_for(delay);
+      cluster.objects.set_fault("s0", ObjectService::HostFault::kOutage);
+      cluster.root.sleep_for(8s);
+      EXPECT_LE(cluster.get_record("shop").former_witnesses.size(), 1);
+      cluster.get_machine("s0").cut_power(std::nullopt);
+      standby.start();
+      const bool is_writable = wait_until_writable(cluster);
+      writer.stop();
+      ASSERT_TRUE(is_writable);
+      EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
+TEST(FullWitnessTest, LogBeyondTheLimitLeavesTheHeadroomToOtherAccounts) {
+  Scenario scenario = make_full_log_scenario(/*has_archive=*/false);
+  scenario.disk.capacity_bytes = 256 << 20;
+  scenario.store.checkpoint_wal_bytes = 1 << 20;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    create_shop(cluster).cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    cluster.create_account("blog", witness.get_name());
+    witness.get_disk().limit_free_bytes(48 << 20);
+    Writer neighbour(cluster, "blog", 100ms);
+    Writer writer(cluster, "shop", 50ms, 32 << 10);
+    cluster.root.sleep_for(80s);
+    writer.stop();
+    neighbour.stop();
+    EXPECT_EQ(neighbour.get_error_count(), 0);
+    EXPECT_EQ(writer.get_error_count(), 0);
+    EXPECT_FALSE(cluster.get_record("shop").former_witnesses.empty());
+  });
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator
