@@ -121,8 +121,10 @@ def main() -> None:
             steal_cpus = (get_steal_seconds() - start_steal) / (time.monotonic() - start_time)
             # An account without its standby commits faster, which invalidates the rate.
             degraded_count = len(system.cluster.run_json("status")["degraded_accounts"])
+            metrics = system.cluster.servers[0].read_metrics()
             print(f"{name}: per_second={rate:.1f} steal_cpus={steal_cpus:.2f}"
-                  f" degraded_accounts={degraded_count}", flush=True)
+                  f" degraded_accounts={degraded_count}"
+                  f" standby_removals={metrics['tenantdb_standby_removals_total']:.0f}", flush=True)
 
 
 if __name__ == "__main__":

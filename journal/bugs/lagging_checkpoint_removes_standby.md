@@ -1,6 +1,6 @@
 # A standby whose checkpoint lags is removed
 
-- Status: open
+- Status: fixed
 - Kind: promise
 - Reproducer: `tenantdb-simulator --seed 3183` and `--seed 7258`, shortly after `61d44ecb`. Both draw a `checkpoint_size` below 200 kB.
   On real processes with default storage settings, intermittently: `bench/statement_rates.py --loads parallel_wide_mb`; see [below](#on-real-processes).
@@ -10,10 +10,11 @@
 - Cause: `AccountCopy::append_records` waits in `StoreContext::wait_for_wal_capacity` at the same WAL size as the server's own commits. That stops the whole link until the
   checkpoint ends, and the owner's feeds time out after 1 s, or 1.75 s with a large commit in flight.
   The replication window does not help, since it cannot delay commits that are already sequenced.
-- Fix: None yet. Letting replicas exceed the limit by 8 MiB made both seeds pass, but their records can then keep the WAL above the limit of the server's own commits.
-  Replicas need a share of the WAL of their own, at a steady rate.
-- Test: `OverloadTest.StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint`, which is expected to fail
-- Cost: None.
+- Fix: Links' records pass a lagging checkpoint, and heartbeats make their owners delay further commits; see [the design](../replica-backpressure.md).
+  The same holds for a record queue whose spill lags.
+- Test: `OverloadTest.StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint`, `LargeCommitsWaitAtTheOwnerForTheCheckpointOfItsStandby` and
+  `StandbyWhoseCheckpointsFailDelaysNoCommitForLong`
+- Cost: Large commits wait for their standby's checkpoint, for at most 10 s, as they do for their own server's. A heartbeat reply has one more field.
 
 ## On real processes
 

@@ -274,6 +274,9 @@ class Account : public RecordExpander {
   // last commit; otherwise kFailedPrecondition. Damage is kCorruption, a full disk kNoSpace. Never
   // waits for replay: what is not applied overflows to disk.
   virtual Result<void> append_records(std::string_view records) = 0;
+  // The same for records whose owner obeys Store::update_backpressure(), and waits for their
+  // acknowledgement. They do not wait for a checkpoint that only lags.
+  virtual Result<void> append_link_records(std::string_view records) = 0;
   // Passes on the owner's Progress::committed; it is capped at this copy's sequenced commit. Replay
   // follows in the background. Never suspends.
   virtual void commit_through(Sequence sequence) = 0;

@@ -14,6 +14,7 @@
 #include "base/runtime.h"
 #include "engine/environment.h"
 #include "txn/account.h"
+#include "txn/backpressure.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::txn {
@@ -168,6 +169,8 @@ class Store {
   virtual Lsn get_durable_lsn() const = 0;
   // How long the slowest running operation has been waiting for a disk. Never blocks.
   virtual Duration get_disk_delay() const = 0;
+  // Returns what the owners of this store's replicas must delay now. Never blocks.
+  virtual Backpressure update_backpressure() = 0;
   // Visits every copy.
   virtual StoreStatistics get_statistics() const = 0;
   // The same in constant time, without the fields that are sums over the copies.

@@ -169,7 +169,8 @@ void IncomingFeed::apply_message(wire::FeedMessage& message) {
     result = start_following(Sequence{message.follow()});
   }
   if (result.ok() && (!message.records().empty() || message.committed() > 0)) {
-    result = append_records(message.records(), Sequence{message.committed()});
+    result =
+        append_records(message.records(), Sequence{message.committed()}, /*is_from_link=*/true);
   }
   if (result.ok() && !message.records().empty()) {
     record_write();
@@ -261,10 +262,12 @@ Result<std::shared_ptr<txn::Account>> IncomingFeed::get_account() {
   return account;
 }
 
-Result<void> IncomingFeed::append_records(std::string_view records, Sequence committed) {
+Result<void> IncomingFeed::append_records(std::string_view records, Sequence committed,
+                                          bool is_from_link) {
   return modify_account([&](txn::Account& account) -> Result<void> {
     if (!records.empty()) {
-      TDB_TRY(account.append_records(records));
+      TDB_TRY(is_from_link ? account.append_link_records(records)
+                           : account.append_records(records));
     }
     account.commit_through(committed);
     return {};
@@ -387,7 +390,8 @@ Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request
       TDB_TRY(account->wait_until_durable(account->get_progress().sequenced.sequence,
                                           context_.runtime.now() + kSyncTimeout));
       TDB_ASSIGN(const auto reservation, context_.store.reserve_disk(request.records().size(), 0));
-      return append_records(request.records(), Sequence{request.committed()});
+      return append_records(request.records(), Sequence{request.committed()},
+                            /*is_from_link=*/false);
     }
     case wire::CatchUpRequest::kInstallSnapshot: {
       TDB_ASSIGN(const auto account, get_account());

@@ -80,7 +80,7 @@ class IncomingFeed final : public Link::Endpoint,
   Result<std::shared_ptr<txn::Account>> get_account();
   // Runs `function` on the account, which close() waits for.
   Result<void> modify_account(absl::FunctionRef<Result<void>(txn::Account&)> function);
-  Result<void> append_records(std::string_view records, Sequence committed);
+  Result<void> append_records(std::string_view records, Sequence committed, bool is_from_link);
   void release_reservation();
   void connect_to_future_replicas();
   Result<void> run_catch_up_step(const wire::CatchUpRequest& request);

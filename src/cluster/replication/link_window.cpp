@@ -26,14 +26,25 @@ struct LinkWindow::Waiter {
 
 // An empty window admits a commit of any size.
 bool LinkWindow::has_room() const {
-  return reserved_bytes_ + unsent_bytes_ + in_flight_bytes_ < meter_.get_window_bytes();
+  return reserved_bytes_ + unsent_bytes_ + in_flight_bytes_ < meter_.get_window_bytes() &&
+         backpressure_ != txn::Backpressure::kAllCommits;
+}
+
+// One flight at a time keeps the other feeds from starving.
+bool LinkWindow::admits_optional_records() const {
+  return backpressure_ == txn::Backpressure::kNone && (!is_full_ || optional_flight_count_ == 0);
 }
 
 LinkWindow::Shares LinkWindow::distribute_room() {
   while (!waiters_.empty() && has_room()) {
-    const auto entry = waiters_.extract(waiters_.begin());
+    auto entry = waiters_.extract(waiters_.begin());
     Waiter& waiter = *entry.mapped();
-    virtual_time_ = entry.key();
+    if (backpressure_ != txn::Backpressure::kNone && waiter.byte_count >= txn::kLargeWriteBytes) {
+      TDB_PROBE("cluster.commit_waited_for_replica");
+      held_waiters_.insert(std::move(entry));
+      continue;
+    }
+    virtual_time_ = std::max(virtual_time_, entry.key());
     reserved_bytes_ += waiter.byte_count;
     if (const TimePoint now = runtime_.now(); now - waiter.start_time >= kMinCongestionDelay) {
       meter_.record_delayed_commit(now);
@@ -46,13 +57,15 @@ LinkWindow::Shares LinkWindow::distribute_room() {
   if (const bool is_full = !has_room(); std::exchange(is_full_, is_full) != is_full) {
     pressure_->count_full_window(is_full);
   }
+  return admits_optional_records() ? take_deferred_shares() : Shares();
+}
+
+LinkWindow::Shares LinkWindow::take_deferred_shares() {
   Shares shares;
-  if (!is_full_ || optional_flight_count_ == 0) {
-    for (const std::weak_ptr<Share>& reference : std::exchange(deferred_shares_, {})) {
-      if (std::shared_ptr<Share> share = reference.lock()) {
-        share->is_deferred_ = false;
-        shares.push_back(std::move(share));
-      }
+  for (const std::weak_ptr<Share>& reference : std::exchange(deferred_shares_, {})) {
+    if (std::shared_ptr<Share> share = reference.lock()) {
+      share->is_deferred_ = false;
+      shares.push_back(std::move(share));
     }
   }
   return shares;
@@ -70,10 +83,18 @@ void LinkWindow::update(Change change) {
   }
 }
 
-bool LinkWindow::handle_heartbeat() {
+bool LinkWindow::handle_heartbeat(txn::Backpressure backpressure) {
   const TimePoint now = runtime_.now();
   bool is_busy = false;
+  Shares deferred_shares;
   update([&]() TDB_REQUIRES(lock_) {
+    backpressure_ = backpressure;
+    if (backpressure == txn::Backpressure::kNone) {
+      waiters_.merge(held_waiters_);
+    } else {
+      backpressure_time_ = now;
+      deferred_shares = take_deferred_shares();  // Commits may have come to need one.
+    }
     // Commits that wait for something else, such as a fence, must not keep the link idle.
     if (is_full_ && unsent_bytes_ + in_flight_bytes_ == 0) {
       ++generation_;
@@ -82,6 +103,9 @@ bool LinkWindow::handle_heartbeat() {
     meter_.update_rate(now);
     is_busy = meter_.is_busy(now);
   });
+  for (const std::shared_ptr<Share>& share : deferred_shares) {
+    share->wake_feed_();
+  }
   return is_busy;
 }
 
@@ -98,8 +122,14 @@ void LinkWindow::Share::cancel_waits() {
 }
 
 void LinkWindow::Share::release_waiters() TDB_NO_LOCK_ANALYSIS {
-  auto& waiters = window_->waiters_;
-  for (auto entry = waiters.begin(); waiter_count_ > 0 && !delays_commits();) {
+  if (!delays_commits()) {
+    release_waiters(window_->waiters_);
+    release_waiters(window_->held_waiters_);
+  }
+}
+
+void LinkWindow::Share::release_waiters(Waiters& waiters) {
+  for (auto entry = waiters.begin(); waiter_count_ > 0 && entry != waiters.end();) {
     if (Waiter& waiter = *entry->second; &waiter.share == this) {
       entry = waiters.erase(entry);
       --waiter_count_;
@@ -162,15 +192,14 @@ void LinkWindow::Share::close() {
   });
 }
 
-// One flight at a time keeps the other feeds from starving. A feed completes a commit that it has
-// begun, since only that leads to an acknowledgement.
+// A feed completes a commit that it has begun, since only that leads to an acknowledgement.
 bool LinkWindow::Share::admit_records() {
   if (is_required_.load(std::memory_order_relaxed)) {
     return true;
   }
   LinkWindow& window = *window_;
   const std::lock_guard guard(window.lock_);
-  if (!window.is_full_ || window.optional_flight_count_ == 0 || unsent_bytes_ > 0 ||
+  if (window.admits_optional_records() || unsent_bytes_ > 0 ||
       (!flights_.empty() && flights_.back().sequence > sent_sequence_)) {
     return true;
   }
@@ -240,8 +269,11 @@ bool LinkWindow::Share::is_overtaken() const TDB_NO_LOCK_ANALYSIS {
 LinkWindow::Share::Progress LinkWindow::Share::get_progress() const {
   LinkWindow& window = *window_;
   const std::lock_guard guard(window.lock_);
+  const TimePoint progress_time =
+      std::max(window.meter_.get_progress_time(),
+               flights_.empty() ? window.backpressure_time_ : TimePoint::min());
   return {.is_link_stalled = is_link_stalled_,
-          .time = is_overtaken() ? TimePoint::min() : window.meter_.get_progress_time(),
+          .time = is_overtaken() ? TimePoint::min() : progress_time,
           .has_large_commit = window.large_flight_count_ > 0};
 }
 
@@ -252,6 +284,7 @@ void LinkWindow::Share::report_stall() {
     return;
   }
   // Their commits are sequenced, which makes their feeds handle the next heartbeat.
+  window.waiters_.merge(window.held_waiters_);
   for (const auto& [finish_time, waiter] : std::exchange(window.waiters_, {})) {
     waiter->share.is_link_stalled_ = true;
     --waiter->share.waiter_count_;

@@ -14,6 +14,7 @@
 #include "cluster/replication/commit_pressure.h"
 #include "cluster/replication/feed_ids.h"
 #include "cluster/replication/link_meter.h"
+#include "txn/backpressure.h"
 
 namespace tenantdb::cluster {
 
@@ -30,14 +31,18 @@ class LinkWindow : public std::enable_shared_from_this<LinkWindow> {
   LinkWindow(Runtime& runtime, LinkId link_id, std::shared_ptr<CommitPressure> pressure)
       : runtime_(runtime), link_id_(link_id), pressure_(std::move(pressure)) {}
 
-  // Call it at each heartbeat. Returns LinkMeter::is_busy().
-  bool handle_heartbeat();
+  // Call it at each heartbeat, with the peer's `backpressure`. Returns LinkMeter::is_busy().
+  bool handle_heartbeat(txn::Backpressure backpressure);
 
  private:
   struct Waiter;
   using Shares = std::vector<std::shared_ptr<Share>>;
+  using Waiters = std::multimap<std::uint64_t, Waiter*>;
 
   bool has_room() const TDB_REQUIRES(lock_);
+  // Whether a feed that commits do not need may begin to send another commit.
+  bool admits_optional_records() const TDB_REQUIRES(lock_);
+  Shares take_deferred_shares() TDB_REQUIRES(lock_);
   // Call it after each change. Admits waiting commits, and returns the feeds that may send again.
   Shares distribute_room() TDB_REQUIRES(lock_);
   // Runs `change` and distribute_room() under the lock, and then wakes those feeds.
@@ -62,7 +67,11 @@ class LinkWindow : public std::enable_shared_from_this<LinkWindow> {
   std::uint64_t message_count_ TDB_GUARDED_BY(lock_) = 0;
   std::uint64_t acknowledged_message_ TDB_GUARDED_BY(lock_) = 0;  // The highest number.
   // Self-clocked fair queueing: the key is the waiter's virtual finish time, in bytes.
-  std::multimap<std::uint64_t, Waiter*> waiters_ TDB_GUARDED_BY(lock_);
+  Waiters waiters_ TDB_GUARDED_BY(lock_);
+  // Large commits whose turn has come during `backpressure_`.
+  Waiters held_waiters_ TDB_GUARDED_BY(lock_);
+  txn::Backpressure backpressure_ TDB_GUARDED_BY(lock_) = txn::Backpressure::kNone;
+  TimePoint backpressure_time_ TDB_GUARDED_BY(lock_) = TimePoint::min();  // Of its last report.
   std::uint64_t virtual_time_ TDB_GUARDED_BY(lock_) = 0;
   std::vector<std::weak_ptr<Share>> deferred_shares_ TDB_GUARDED_BY(lock_);
   bool is_full_ TDB_GUARDED_BY(lock_) = false;
@@ -76,6 +85,7 @@ class LinkWindow::Share : public std::enable_shared_from_this<Share> {
     bool is_link_stalled =
         false;  // Another feed has called report_stall() while a commit of this one waited.
     // LinkMeter::get_progress_time(), unless later messages have overtaken the feed's oldest one.
+    // Backpressure counts as progress for a feed that has nothing in flight.
     TimePoint time = TimePoint::min();
     bool has_large_commit = false;  // The link has one in flight.
   };
@@ -129,6 +139,7 @@ class LinkWindow::Share : public std::enable_shared_from_this<Share> {
   bool delays_commits() const { return is_open_ && is_required_ && !has_cancelled_waits_; }
   bool is_overtaken() const;
   void release_waiters();
+  void release_waiters(Waiters& waiters);
   void remove_oldest_flight();
 
   const std::shared_ptr<LinkWindow> window_;

@@ -182,12 +182,18 @@ void OutgoingFeed::on_progress(const txn::Progress& progress) {
   }
 }
 
+bool OutgoingFeed::has_unsent_handover() const {
+  const std::lock_guard guard(lock_);
+  return unsent_handover_.has_value();
+}
+
 bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
   if (!is_following_) {
     return false;
   }
   const Sequence committed = account_.get_progress().committed;
-  const bool is_admitted = share_->admit_records();
+  // All of the account's clients wait for a hand-over.
+  const bool is_admitted = share_->admit_records() || has_unsent_handover();
   const Result<std::size_t> byte_count =
       is_admitted ? records_->read_records(*message.mutable_records(), kMaxMessageBytes)
                   : std::size_t{0};

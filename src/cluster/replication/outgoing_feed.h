@@ -86,6 +86,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
 
   // An idle feed gets no heartbeats.
   void request_heartbeat();
+  bool has_unsent_handover() const;
   void handle_passed_probe();
   // Does nothing if another probe has followed the one of `probe_number`.
   void report_passed_probe(std::uint64_t probe_number);

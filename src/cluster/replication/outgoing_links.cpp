@@ -174,10 +174,11 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
     monitor.record_heartbeat(reply.has_backlog());
     context_.disks.record_report(server, reply.disk());
     const Duration round_trip = now - TimePoint(Duration(reply.send_time_ns()));
+    const bool is_link_busy =
+        link.window->handle_heartbeat(static_cast<txn::Backpressure>(reply.backpressure()));
     context_.peer_classifier.add_sample(
-        server,
-        {round_trip, Duration(reply.disk().latest_sync_time_ns()),
-         !reply.draining() && !reply.disk().is_degraded(), link.window->handle_heartbeat()});
+        server, {round_trip, Duration(reply.disk().latest_sync_time_ns()),
+                 !reply.draining() && !reply.disk().is_degraded(), is_link_busy});
     answered.set();
     if (now >= update_time) {
       update_time = now + kFeedUpdateInterval - options.heartbeat_interval / 2;

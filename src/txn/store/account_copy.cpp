@@ -354,14 +354,17 @@ Result<void> AccountCopy::repeat_reads(std::string_view reads, TimePoint deadlin
       [&](Space space) { return storage->get_space(space).totals.key_count > 0; }, deadline));
 }
 
-Result<void> AccountCopy::append_records(std::string_view records) {
+Result<void> AccountCopy::admit_and_append(std::string_view records, bool is_from_link) {
   if (records.empty()) {
     return {};
   }
   TDB_TRY(check_records(records));
   // A replica may use part of the disk's margin, so that it outlasts this server's own writers.
   TDB_TRY(context_.disk_budget.check_write(records.size(), true));
-  TDB_TRY(context_.wait_for_wal_capacity(records.size()));
+  TDB_TRY(context_.wait_for_wal_capacity(records.size(), is_from_link));
+  if (is_from_link) {
+    context_.replica_admission.record_link_bytes(records.size());
+  }
   log_.limit_wal_share(kReplicaWalShareBytes);
   TDB_TRY(applier_.limit_queue());
   return context_.run_with_wal_space(records.size(), [&] { return append_in_order(records); });

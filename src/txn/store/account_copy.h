@@ -79,7 +79,12 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   std::string stop_recording_reads() override;
   std::string list_cached_reads() override;
   Result<void> repeat_reads(std::string_view reads, TimePoint deadline) override;
-  Result<void> append_records(std::string_view records) override;
+  Result<void> append_records(std::string_view records) override {
+    return admit_and_append(records, /*is_from_link=*/false);
+  }
+  Result<void> append_link_records(std::string_view records) override {
+    return admit_and_append(records, /*is_from_link=*/true);
+  }
   void commit_through(Sequence sequence) override { log_.decide_through(sequence, false); }
   Result<void> prepare_ownership(std::string_view exported_ahead) override;
   Result<void> discard_after(Sequence sequence) override;
@@ -126,6 +131,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
  private:
   void report_role_change();
   History get_history() { return {context_, log_, storage_manager_, shared_from_this()}; }
+  Result<void> admit_and_append(std::string_view records, bool is_from_link);
   Result<void> append_in_order(std::string_view records);
   Result<std::shared_ptr<Sequencer>> create_sequencer();
   // Waits for redo, and gives `term` to `sequencer`, or to a new one if that is null.

@@ -54,6 +54,7 @@ void Checkpointer::run_if_due() {
   if (const Result<void> result = run(/*shares_tails=*/true);
       !result.ok() && !context_.is_stopping) {
     TDB_PROBE("checkpoint.failed");
+    context_.replica_admission.record_checkpoint_failure();
     const bool is_persistent =
         !result.has_error(ErrorCode::kNoSpace) && ++failure_count_ >= kPersistentFailureCount;
     context_.write_error_count += is_persistent || result.has_error(ErrorCode::kIoError) ? 1 : 0;
@@ -126,6 +127,7 @@ bool Checkpointer::is_due() {
 Result<void> Checkpointer::run(bool shares_tails) {
   Checkpoint checkpoint = header_;
   checkpoint.lsn = context_.wal.get_durable_lsn();
+  const std::uint64_t link_bytes = context_.replica_admission.get_link_bytes();
   CopyTable::Copies copies = copies_.list();
   if (shares_tails) {
     TDB_ASSIGN(copies, context_.runtime.run_blocking(
@@ -146,6 +148,7 @@ Result<void> Checkpointer::run(bool shares_tails) {
   context_.wal.release_before(checkpoint.lsn);
   shared_.record_checkpoint(checkpoint.copies);
   context_.disk_budget.set_checkpoint_lsn(checkpoint.lsn);
+  context_.replica_admission.record_checkpoint(link_bytes);
   durable_ = std::move(checkpoint);
   failure_count_ = 0;
   ++checkpoint_count_;

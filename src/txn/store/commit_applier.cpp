@@ -196,7 +196,13 @@ Result<void> CommitApplier::limit_queue() {
       budget.get_used_bytes() > 2 * budget.get_limit_bytes()) {
     return log_.spill_queue(kMinForcedSpillBytes);
   }
-  if (memory_bytes > limit) {
+  if (memory_bytes > 2 * limit) {
+    start_once(is_spill_lagging_, "spill", [this, limit] {
+      ++context_.lagging_spill_count;
+      const absl::Cleanup end_backpressure = [this] { --context_.lagging_spill_count; };
+      return log_.spill_queue(limit);
+    });
+  } else if (memory_bytes > limit) {
     start_once(is_spilling_, "spill", [this, limit] { return log_.spill_queue(limit); });
   }
   return {};

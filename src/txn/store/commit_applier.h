@@ -53,6 +53,7 @@ class CommitApplier final : public AccountLog::Applier {
   Mutex flush_waiters_mutex_;  // Lets one flush release all writers that wait.
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_spilling_ = false;
+  std::atomic<bool> is_spill_lagging_ = false;
   std::atomic<bool> is_syncing_fragments_ = false;
   std::atomic<bool> is_preparing_ = false;
   std::atomic<bool> has_unprepared_fragments_ = false;

@@ -36,6 +36,7 @@ void spill_largest_queues(StoreContext& context, const CopyTable& copies) {
   std::ranges::stable_sort(queues, std::greater(), &QueueSize::memory_bytes);
   const std::uint64_t target_bytes = budget.get_limit_bytes() / 4 * 3;
   std::atomic<bool> has_failed = false;
+  context.is_spilling_largest_queues = true;
   run_in_parallel(
       context.runtime, queues.size(), kSpillConcurrency,
       [&](std::size_t index) {
@@ -48,6 +49,7 @@ void spill_largest_queues(StoreContext& context, const CopyTable& copies) {
         }
       },
       Placement::kBulkLoop);
+  context.is_spilling_largest_queues = false;
 }
 
 }  // namespace tenantdb::txn

@@ -120,6 +120,8 @@ class LocalStore final : public Store {
     return std::max(wal_->get_write_delay(), io_timer_.get_delay());
   }
 
+  Backpressure update_backpressure() override { return context_->update_backpressure(); }
+
   std::uint64_t get_released_snapshot_bytes() const override {
     return scratch_.get_released_snapshot_bytes();
   }

@@ -7,16 +7,18 @@
 namespace tenantdb::txn {
 namespace {
 
-constexpr std::uint64_t kLargeWriteBytes = std::uint64_t{64} << 10;
-constexpr Duration kWalCapacityTimeout = 10s;
+constexpr Duration kWalCapacityTimeout = ReplicaAdmission::kCheckpointTimeout;
 constexpr Duration kWalCapacityPollInterval = 5ms;
 // Retention limits are kept to within this fraction.
 constexpr int kSegmentsPerRetentionLimit = 4;
 
 }  // namespace
 
-Result<void> StoreContext::wait_for_wal_capacity(std::uint64_t byte_count) const {
-  const std::uint64_t limit = (byte_count >= kLargeWriteBytes ? 2 : 3) * get_checkpoint_wal_bytes();
+Result<void> StoreContext::wait_for_wal_capacity(std::uint64_t byte_count,
+                                                 bool is_from_link) const {
+  const std::uint64_t limit =
+      is_from_link ? replica_admission.get_link_limit(byte_count, get_checkpoint_wal_bytes())
+                   : ReplicaAdmission::get_commit_limit(byte_count, get_checkpoint_wal_bytes());
   for (Duration waited{};
        (disk_budget.get_wal_bytes_since_checkpoint() > limit || wal.lacks_space()) && !is_stopping;
        waited += kWalCapacityPollInterval) {
@@ -33,6 +35,17 @@ Result<void> StoreContext::wait_for_wal_capacity(std::uint64_t byte_count) const
     runtime.sleep_for(kWalCapacityPollInterval);
   }
   return {};
+}
+
+Backpressure StoreContext::update_backpressure() {
+  const bool has_lagging_spill =
+      lagging_spill_count > 0 ||
+      (is_spilling_largest_queues &&
+       unapplied_budget.get_used_bytes() > unapplied_budget.get_limit_bytes() / 2 * 3);
+  return std::max(
+      has_lagging_spill ? Backpressure::kLargeCommits : Backpressure::kNone,
+      replica_admission.update_backpressure(
+          runtime.now(), disk_budget.get_wal_bytes_since_checkpoint(), get_checkpoint_wal_bytes()));
 }
 
 Result<void> StoreContext::reserve_wal_space(std::uint64_t byte_count) const {

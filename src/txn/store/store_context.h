@@ -17,6 +17,7 @@
 #include "txn/store/disk_budget.h"
 #include "txn/store/large_commit_pacer.h"
 #include "txn/store/queue_budget.h"
+#include "txn/store/replica_admission.h"
 #include "txn/store/reserve_file.h"
 #include "txn/store/scratch_space.h"
 #include "wal/wal.h"
@@ -51,6 +52,10 @@ struct StoreContext {
   LargeCommitPacer large_commit_pacer{options.large_commit_rate};
   QueueBudget unapplied_budget{options.queue_memory_bytes};
   QueueBudget applied_budget{options.queue_memory_bytes};
+  ReplicaAdmission replica_admission;
+  // The running spills of queues that are half as long as those at which links wait.
+  std::atomic<std::size_t> lagging_spill_count = 0;
+  std::atomic<bool> is_spilling_largest_queues = false;
   // Limits the blocking threads that redo and replay occupy, so that clients' reads get some.
   Semaphore apply_thread_permits{64};
   // A drain prepares hundreds of accounts at once. These limit the threads of warm_caches() and
@@ -61,7 +66,9 @@ struct StoreContext {
   // Suspends while checkpoints lag so far behind that recovery time and memory would be unbounded.
   // It also waits while a full disk leaves the WAL without a spare segment.
   // Large writes wait sooner, so that they cannot make the other accounts wait.
-  Result<void> wait_for_wal_capacity(std::uint64_t byte_count) const;
+  Result<void> wait_for_wal_capacity(std::uint64_t byte_count, bool is_from_link = false) const;
+  // See Store.
+  Backpressure update_backpressure();
   // Waits for Wal::try_reserve_space().
   Result<void> reserve_wal_space(std::uint64_t byte_count) const;
   // Returns the result of `append`, which may add `byte_count` bytes to the WAL.

@@ -1,6 +1,6 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/probe.h"
 #include "simulator/role_check.h"
 #include "simulator/tests/scripted_cluster.h"
 
@@ -220,7 +220,6 @@ TEST(OverloadTest, StandbyWithAHungDiskIsRemovedForAllWaitingAccountsAtOnce) {
   });
 }
 
-// Expected to fail: journal/bugs/lagging_checkpoint_removes_standby.md.
 TEST(OverloadTest, StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint) {
   Scenario scenario = make_scripted_scenario(2, 2);
   scenario.store.checkpoint_wal_bytes = 100 << 10;
@@ -239,7 +238,59 @@ TEST(OverloadTest, StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint) {
     }
     cluster.root.sleep_for(4s);
     neighbours.clear();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(role_check.describe_changes(), ""), "standby_removed");
+    EXPECT_EQ(role_check.describe_changes(), "");
+    EXPECT_LT(writer.max_latency, 2s);  // Two checkpoints of s0.
+  });
+}
+
+// The checkpoints of s1 flush 60 accounts, which takes longer than the feed timeout.
+TEST(OverloadTest, LargeCommitsWaitAtTheOwnerForTheCheckpointOfItsStandby) {
+  Scenario scenario = make_scripted_scenario(2, 2);
+  scenario.store.checkpoint_wal_bytes = 4 << 20;
+  scenario.store.account_min_flush_bytes = 0;
+  scenario.store.large_commit_rate = 1 << 30;
+  scenario.disk.min_sync_time = scenario.disk.max_sync_time = 1ms;
+  ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts(cluster, 60);
+    cluster.get_machine("s1").get_disk().set_sync_time_factor(30);
+    const RoleCheck role_check;
+    const std::uint64_t initial_wait_count =
+        get_probe_counts()["cluster.commit_waited_for_replica"];
+    const Connections importer(cluster, names[0], 4, 100'000);
+    std::deque<Connections> neighbours;
+    for (const std::string& name : names) {
+      neighbours.emplace_back(cluster, name, 1, 100, 200ms);
+    }
+    std::uint64_t max_wal_bytes = 0;
+    for (int sample = 0; sample < 100; ++sample) {
+      cluster.root.sleep_for(100ms);
+      cluster.get_machine("s1").call("sample", [&](Server& server) {
+        max_wal_bytes =
+            std::max(max_wal_bytes, server.store->get_disk_statistics().wal_bytes_since_checkpoint);
+      });
+    }
+    EXPECT_EQ(role_check.describe_changes(), "");
+    EXPECT_GT(get_probe_counts()["cluster.commit_waited_for_replica"], initial_wait_count);
+    EXPECT_LT(max_wal_bytes, 3 * scenario.store.checkpoint_wal_bytes);
+    EXPECT_GT(importer.keys.size() * 100'000, 3 * scenario.store.checkpoint_wal_bytes);
+    EXPECT_EQ(importer.error_count, 0);
+    for (const Connections& neighbour : neighbours) {
+      EXPECT_LT(neighbour.max_latency, 500ms);
+    }
+  });
+}
+
+TEST(OverloadTest, StandbyWhoseCheckpointsFailDelaysNoCommitForLong) {
+  Scenario scenario = make_scripted_scenario(3, 2);
+  scenario.store.checkpoint_wal_bytes = 1 << 20;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    const std::string name = create_accounts(cluster, 1).front();
+    cluster.get_machine("s1").get_disk().break_files("/data/checkpoint", "");
+    const Connections writer(cluster, name, 1, 100'000, 20ms);
+    EXPECT_TRUE(
+        cluster.wait_until([&] { return cluster.get_record(name).witness.has_value(); }, 3s));
+    cluster.root.sleep_for(1s);
+    EXPECT_LT(writer.max_latency, 2s);
   });
 }
 
