@@ -5,13 +5,14 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import pymysql
 import pytest
 
 from harness.background import run_in_background
 from harness.polling import wait_until
+from harness.reply_proxy import ReplyProxy
 
 # No new standby is copied while a test runs.
 SLOW_REPAIR = {"replication.rebuild_delay": "10min"}
@@ -230,6 +231,52 @@ def test_recovery_of_a_lost_server_includes_accounts_that_wait_for_its_witness(m
     results = cluster.run_json(*recover)["accounts"]
     assert [(row["name"], row["server"]) for row in results] == [("shop", "s0")]
     assert not find_missing_ids(account, [1])
+
+
+def test_recovery_of_a_lost_server_needs_only_one_complete_copy(make_cluster):
+    cluster = make_cluster(server_count=3, copies=3, settings=SLOW_REPAIR)
+    account = create_shop(cluster)
+    wait_until(lambda: len(get_placement(cluster)["copies"]) == 3)
+    account.execute("INSERT INTO shop.orders VALUES (1)")
+    for server in cluster.servers:
+        server.pause()
+    for server in cluster.servers:
+        server.kill()
+    cluster.get_server("s2").start()
+    results = cluster.run_json(
+        "account", "recover", "--lost-server", "s0", "--accept-data-loss")["accounts"]
+    assert [(row["server"], row["may_have_lost_commits"]) for row in results] == [("s2", False)]
+    assert not find_missing_ids(account, [1])
+
+
+def test_repeated_recovery_does_not_deny_the_loss(make_cluster):
+    cluster = make_cluster(server_count=2, settings=SLOW_REPAIR)
+    account = create_shop(cluster)
+    cluster.get_server("s1").kill()
+    account.execute("INSERT INTO shop.orders VALUES (1)")
+    destroy_server(cluster.get_server("s0"))
+    cluster.get_server("s1").start()
+    recover = ["account", "recover", "shop", "--server", "s1", "--accept-data-loss"]
+    assert "Loss: any commits after" in cluster.run(*recover).stdout
+    assert "Loss: no further commits" in cluster.run(*recover).stdout
+
+
+def test_verify_compares_the_history_of_each_standby(make_cluster):
+    cluster = make_cluster(start=False, server_count=3, copies=3)
+    with ExitStack() as stack:
+        proxies = [stack.enter_context(closing(ReplyProxy(server, "admin")))
+                   for server in cluster.servers]
+        cluster.start()
+        account = create_shop(cluster)
+        wait_until(lambda: len(get_placement(cluster)["copies"]) == 3)
+
+        def count_requests():
+            return sum(len(proxy.connection_threads) for proxy in proxies)
+
+        initial_count = count_requests()
+        assert len(account.verify()["copies"]) == 3
+        # No known fault makes attached copies diverge. Each comparison takes one further request.
+        assert count_requests() - initial_count >= 3 + 2
 
 
 @pytest.mark.parametrize("survivor_index", [0, 1, 2])

@@ -76,6 +76,14 @@ def test_current_witness_is_removed_only_with_force(make_cluster):
     cluster.run("remove-server", witness.name, "--force")
 
 
+def test_predecessor_is_removed_only_with_force(make_cluster):
+    account, standby = start_with_witness(make_cluster, {})
+    result = account.cluster.run("remove-server", standby.name, check=False)
+    assert result.returncode == 1
+    assert "still holds the only other full copy" in result.stderr
+    account.cluster.run("remove-server", standby.name, "--force")
+
+
 def test_recovery_from_logs_that_together_exceed_max_witness_bytes(make_cluster):
     """Each log has 820 KiB. The new owner's witness receives both before that owner serves."""
     account, standby = start_with_witness(make_cluster, {"replication.max_witness_bytes": "1MiB"})

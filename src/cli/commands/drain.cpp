@@ -135,17 +135,23 @@ Result<void> check_server_stopped(const ClusterClient& cluster, const std::strin
   return {};
 }
 
-// A log that a record names can be the only second copy of acknowledged commits.
-Result<void> check_no_witness_logs(const ClusterClient& cluster, const std::string& name) {
+// A log or a predecessor that a record names can be the only second copy of acknowledged commits.
+Result<void> check_no_needed_commits(const ClusterClient& cluster, const std::string& name) {
   const auto has_witness_log = [&](const cluster::AccountRecord& record) {
     return std::ranges::count(list_log_servers(record), name) != 0;
   };
-  TDB_ASSIGN(const auto records, list_matching_accounts(cluster, has_witness_log));
+  const auto has_needed_commits = [&](const cluster::AccountRecord& record) {
+    return has_witness_log(record) || (record.standbys.empty() && record.predecessor &&
+                                       record.predecessor->location.server == name);
+  };
+  TDB_ASSIGN(const auto records, list_matching_accounts(cluster, has_needed_commits));
   if (!records.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the server still holds a witness log; start and drain it, or wait until "
-                      "the account has a standby: server={} account={} account_count={}",
-                      name, records.front().name, records.size());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the server still holds {}; start and drain it, wait until the account has a "
+        "standby, or use --force if it is lost: server={} account={} account_count={}",
+        has_witness_log(records.front()) ? "a witness log" : "the only other full copy", name,
+        records.front().name, records.size());
   }
   return {};
 }
@@ -154,7 +160,7 @@ Result<void> run_remove(Context& context, const ServerOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_TRY(check_server_stopped(*cluster, options.name));
   if (!options.is_forced) {
-    TDB_TRY(check_no_witness_logs(*cluster, options.name));
+    TDB_TRY(check_no_needed_commits(*cluster, options.name));
     // The server may have started during the scan of all records.
     TDB_TRY(check_server_stopped(*cluster, options.name));
   }

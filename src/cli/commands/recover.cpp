@@ -84,13 +84,18 @@ Result<void> recover_one_account(Context& context, const ClusterClient& cluster,
                                  const RecoverOptions& options) {
   const Result<cluster::AccountRecord> record = cluster.get_account(options.name);
   // A retired copy gets no feed, so its server cannot tell that the account has an owner.
-  if (record && record->owner.server != options.server &&
-      is_served(list_copies(cluster, {record->owner.server})[options.name])) {
+  const bool was_serving =
+      record && is_served(list_copies(cluster, {record->owner.server})[options.name]);
+  if (was_serving && record->owner.server != options.server) {
     return make_error(ErrorCode::kFailedPrecondition, "the owner is running: account={} owner={}",
                       options.name, record->owner.server);
   }
-  TDB_ASSIGN(const json::object result,
+  TDB_ASSIGN(json::object result,
              recover_account(cluster, options.name, options.server, record ? &*record : nullptr));
+  // The record does not tell what an earlier recovery has lost.
+  if (was_serving) {
+    result["loss"] = "no further commits; the copy already served, perhaps by an earlier recovery";
+  }
   print_result(context, result,
                fmt::format("{} now owns account {}. Loss: {}.", options.server, options.name,
                            get_text(result, "loss")));
@@ -118,7 +123,7 @@ Result<std::string> choose_survivor(const cluster::AccountRecord& record,
                        std::max(get_number(copy->second, "sequence"),
                                 is_former_member ? to_number(record.predecessor->sequence) : 0)}] =
           server;
-    } else if (is_complete(record, server) || (is_former_member && !has_complete_copy)) {
+    } else if ((is_complete(record, server) || is_former_member) && !has_complete_copy) {
       return make_error(ErrorCode::kUnavailable,
                         "start the server that may hold the best copy: server={}", server);
     }

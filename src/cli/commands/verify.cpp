@@ -37,18 +37,18 @@ Result<void> check_history_hash(const ClusterClient& cluster, const std::string&
 // For the same reason, a later commit can replace one that retention has removed in the meantime.
 Result<void> compare_histories(const ClusterClient& cluster, const std::string& account_name,
                                const std::vector<cluster::ServerRecord>& servers,
-                               const CopyResults& results) {
+                               const CopyResults& results, std::size_t standby_index) {
   const bool is_owner_ahead =
-      get_number(*results[0], "sequence") > get_number(*results[1], "sequence");
-  const json::object& earlier = *results[is_owner_ahead ? 1 : 0];
-  Result<void> result =
-      check_history_hash(cluster, account_name, servers[is_owner_ahead ? 0 : 1], earlier);
+      get_number(*results[0], "sequence") > get_number(*results[standby_index], "sequence");
+  const json::object& earlier = *results[is_owner_ahead ? standby_index : 0];
+  Result<void> result = check_history_hash(cluster, account_name,
+                                           servers[is_owner_ahead ? 0 : standby_index], earlier);
   if (!result.has_error(ErrorCode::kNotFound)) {
     return result;
   }
-  TDB_ASSIGN(
-      const json::object standby_head,
-      cluster.call_server(servers[1].identity.name, {"history/head", {{"account", account_name}}}));
+  TDB_ASSIGN(const json::object standby_head,
+             cluster.call_server(servers[standby_index].identity.name,
+                                 {"history/head", {{"account", account_name}}}));
   // The applied sequence of a standby that has just restarted may be below the verified one.
   if (get_number(standby_head, "sequence") >= get_number(earlier, "sequence")) {
     result = check_history_hash(cluster, account_name, servers[0], standby_head);
@@ -102,9 +102,13 @@ Result<Report> verify_copies(const ClusterClient& cluster, const std::string& ac
       servers, {"account/verify",
                 {{"account", account_name}, {"has_snapshot", snapshot.file != nullptr}},
                 snapshot.file.get()});
-  if (results.size() == 2 && results[0] && results[1]) {
-    if (const auto result = compare_histories(cluster, account_name, servers, results); !result) {
-      results[1] = result.error();
+  for (std::size_t index = 1; index < results.size() && results[0]; ++index) {
+    if (!results[index]) {
+      continue;
+    }
+    if (const auto result = compare_histories(cluster, account_name, servers, results, index);
+        !result) {
+      results[index] = result.error();
     }
   }
   Report report;
