@@ -114,6 +114,7 @@ Result<void> PeerSelector::refresh_successors(Duration max_age) {
   if (runtime_.now() < read_time_ + max_age) {
     return read_result_;
   }
+  const TimePoint request_time = runtime_.now();
   auto successors = registry_.list_ring_successors(
       identity_.name, options_.get_successor_count(),
       runtime_.now() + registry_.get_timeout(options_.directory_timeout));
@@ -121,8 +122,29 @@ Result<void> PeerSelector::refresh_successors(Duration max_age) {
   if (!successors.ok()) {
     return read_result_ = successors.error();
   }
+  correct_update_times(*successors, request_time);
   successors_ = std::move(*successors);
   return read_result_ = {};
+}
+
+void PeerSelector::correct_update_times(std::vector<ServerRecord>& servers,
+                                        TimePoint request_time) {
+  const std::map<std::string, ObservedUpdate> previous_updates = std::exchange(updates_, {});
+  for (ServerRecord& server : servers) {
+    ObservedUpdate& update = updates_[server.identity.name] = {server.update_time, request_time};
+    if (const auto entry = previous_updates.find(server.identity.name);
+        entry != previous_updates.end()) {
+      const ObservedUpdate& previous = entry->second;
+      update.min_change_time = previous.update_time != server.update_time
+                                   ? previous.read_time
+                                   : previous.min_change_time;
+    }
+    if (update.min_change_time) {
+      const auto max_age =
+          std::chrono::ceil<WallTime::duration>(runtime_.now() - *update.min_change_time);
+      server.update_time = std::max(server.update_time, runtime_.get_wall_time() - max_age);
+    }
+  }
 }
 
 }  // namespace tenantdb::cluster

@@ -45,8 +45,19 @@ class PeerSelector {
  private:
   static constexpr Duration kCacheDuration = 1s;
 
+  struct ObservedUpdate {
+    WallTime update_time;  // As its server has written it.
+    TimePoint read_time;
+    std::optional<TimePoint> min_change_time;  // Set once a read has seen it change.
+  };
+
   // Reads the registrations, unless the last read has ended within `max_age`.
   Result<void> refresh_successors(Duration max_age = kCacheDuration) TDB_REQUIRES(mutex_);
+
+  // Dates the registrations that have changed since the last read by this server's own clock, so
+  // that a wrong clock on either side excludes no running server.
+  void correct_update_times(std::vector<ServerRecord>& servers, TimePoint request_time)
+      TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   const Registry registry_;
@@ -55,6 +66,7 @@ class PeerSelector {
   Mutex mutex_;  // Held during a read, which its waiters then share.
   // In ring order. After a failed read, those of an earlier one.
   std::vector<ServerRecord> successors_ TDB_GUARDED_BY(mutex_);
+  std::map<std::string, ObservedUpdate> updates_ TDB_GUARDED_BY(mutex_);
   Result<void> read_result_ TDB_GUARDED_BY(mutex_);
   TimePoint read_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
   std::map<std::string, TimePoint> failure_times_ TDB_GUARDED_BY(mutex_);

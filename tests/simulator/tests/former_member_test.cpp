@@ -168,6 +168,28 @@ TEST(FormerMemberTest, SuccessorOfAWitnessWithADamagedLogInheritsIt) {
   });
 }
 
+TEST(FormerMemberTest, DamagedBacklogFileStopsTheTakeoverAndIsReportedAsALoss) {
+  Scenario scenario = make_scenario(3);
+  scenario.store.account_queue_bytes = 16 << 10;
+  scenario.store.checkpoint_interval = 200ms;
+  scenario.store.account_flush_bytes = 32 << 10;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    for (int index = 0; index < 32; ++index) {
+      cluster.insert_key("shop", std::to_string(index), 16 << 10).value();
+    }
+    cluster.root.sleep_for(1s);
+    ASSERT_TRUE(witness.get_disk().flip_bit("-1"));  // The first file in `spool/`.
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    standby.start();
+    EXPECT_FALSE(wait_until_writable(cluster, 10s));
+    recover_shop(cluster, standby);
+    EXPECT_FALSE(has_witness_log(standby));
+  });
+}
+
 TEST(FormerMemberTest, DestinationOfACancelledMoveStaysThePredecessor) {
   ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
     Machine& standby = create_shop(cluster);

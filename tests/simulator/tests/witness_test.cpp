@@ -432,6 +432,29 @@ TEST(WitnessTest, AgeOfARegistrationExcludesNoServer) {
   });
 }
 
+TEST(WitnessTest, StandbyReplacesTheWitnessAlthoughAClockIsWrong) {
+  for (const bool is_owner_ahead : {true, false}) {
+    Scenario scenario = make_scenario(3);
+    scenario.cluster.rebuild_delay = 1s;
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      const std::string third = standby.get_name() == "s1" ? "s2" : "s1";
+      cluster.get_machine(is_owner_ahead ? "s0" : third)
+          .call("step_wall_clock", [&](Server& server) {
+            server.process.set_wall_clock_error(is_owner_ahead ? 1h : -1h);
+          });
+      cluster.root.sleep_for(90s);
+      standby.kill(std::nullopt);
+      EXPECT_TRUE(cluster.wait_until(
+          [&] {
+            return cluster::get_role(cluster.get_record("shop"), third) ==
+                   cluster::CopyRole::kStandby;
+          },
+          50s));
+    });
+  }
+}
+
 TEST(WitnessTest, CancelledDrainEndsCommitsAlone) {
   ScriptedCluster::run(make_scenario(2), [](ScriptedCluster& cluster) {
     create_shop(cluster);
