@@ -200,7 +200,9 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
     case Fault::kArchiveFaults:
       return disturb_archive(machine);
     case Fault::kClusterPowerLoss:
-      return cut_all_power();
+      return world_.scenario.zone_count > 0 && random_.draw_chance(0.7)
+                 ? cut_zone_power(machine.get_zone())
+                 : cut_all_power();
     case Fault::kRestart:
       TDB_PROBE("fault.restart");
       machine.stop(/*hands_over_accounts=*/random_.draw_chance(0.5));
@@ -277,6 +279,16 @@ void FaultInjector::cut_all_power() {
   TDB_PROBE("fault.cluster_power_loss");
   for (Machine& machine : world_.machines) {
     machine.cut_power(draw_outage() / 2);
+  }
+}
+
+void FaultInjector::cut_zone_power(const std::string& zone) {
+  TDB_PROBE("fault.zone_power_loss");
+  const Duration downtime = 2 * draw_outage();
+  for (Machine& machine : world_.machines) {
+    if (machine.get_zone() == zone) {
+      machine.cut_power(downtime);
+    }
   }
 }
 

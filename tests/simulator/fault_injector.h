@@ -40,6 +40,7 @@ class FaultInjector {
 
   void crash_machine(Machine& machine);
   void cut_all_power();
+  void cut_zone_power(const std::string& zone);
   void partition_machine(Machine& machine);
   // Runs `replacement` as a task, unless another one is running.
   void start_replacement(Machine& machine, std::function<void()> replacement);

@@ -54,6 +54,7 @@ class Machine {
   const std::string& get_server_name() const { return server_name_; }
   void set_advertised_host(std::string host) { advertised_host_ = std::move(host); }
   void set_zone(std::string zone) { zone_ = std::move(zone); }
+  const std::string& get_zone() const { return zone_; }
   Disk& get_disk() { return *disk_; }
   bool is_running() const { return server_ != nullptr; }
   bool is_ready() const { return is_ready_; }

@@ -117,6 +117,29 @@ DEFECTS = [
         "seek_witness_only_with_candidate", MACHINE_WITNESS,
         "!input_.is_idle &&", "!record_.candidates.empty() &&"),
     Defect(
+        "seek_witness_only_among_peers", "src/cluster/witness_selector.cpp",
+        "server = choose_reachable_server(servers, is_urgent);", "server;"),
+    Defect(
+        "seek_witness_only_in_other_zones", "src/cluster/peer_selector.cpp",
+        "return server.supports_member_lists && has_disk_space(server) &&",
+        "return (identity_.zone.empty() || server.identity.zone != identity_.zone) &&"
+        " server.supports_member_lists && has_disk_space(server) &&"),
+    Defect(
+        "exclude_draining_former_witness", MACHINE_WITNESS,
+        "request.log_servers.push_back(former.location.server);", "std::ignore = former;"),
+    Defect(
+        "take_draining_witness_for_failed", MACHINE_WITNESS,
+        "if (record_.witness && state == WitnessState::kSought &&",
+        "if (false && state == WitnessState::kSought &&"),
+    Defect(
+        "delete_full_witness_log", MACHINE_WITNESS,
+        "input_.sequenced > record_.witness->start;",
+        "input_.sequenced > record_.witness->start &&"
+        " !(previous != nullptr && previous->witness_bytes > options_.max_witness_bytes);"),
+    Defect(
+        "release_log_that_the_archive_lacks", MACHINE_WITNESS,
+        "is_replaced ? witness.start : full_log->sequence", "Sequence{}"),
+    Defect(
         "unfence_after_handover", EXECUTOR_CUTOVER,
         "replicas_->get_quorum().stop_serving(deadline);", "fenced_transactions_->unfence();"),
     Defect(

@@ -124,6 +124,22 @@ void draw_archive_options(Random& random, Scenario& scenario) {
   }
 }
 
+// These are derived from earlier draws, so that they change no other scenario.
+void derive_witness_options(Scenario& scenario) {
+  if (scenario.cluster.copy_count == 1 || scenario.faults.empty() || scenario.has_isolated_faults) {
+    return;
+  }
+  // A search for a witness must then go beyond the peers, to the ring's 12 successors.
+  if (scenario.server_count == 4 && scenario.store.account_queue_bytes % 2 == 0) {
+    scenario.server_count = 6 + scenario.store.account_flush_bytes % 7;
+    scenario.zone_count = 2;
+    scenario.cluster.peer_count = 2;
+  }
+  if (scenario.store.engine.row_cache_bytes % 2 == 0) {
+    scenario.cluster.max_witness_bytes = scenario.store.engine.sst_file_bytes / 16;
+  }
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Random& random, const Variation& variation) {
@@ -164,6 +180,7 @@ Scenario Scenario::draw(Random& random, const Variation& variation) {
   if (scenario.store.checkpoint_wal_bytes % 3 == 0) {
     draw_archive_options(random, scenario);
   }
+  derive_witness_options(scenario);
   scenario.has_moves = scenario.server_count > 1 && !variation.omits_moves;
   scenario.transaction_interval *= variation.halves_load ? 2 : 1;
   for (int index = 0; index < variation.index; ++index) {
@@ -185,7 +202,8 @@ std::string Scenario::describe() const {
   }
   return description + (faults.empty() ? "none" : "") + (has_isolated_faults ? " isolated" : "") +
          (has_retention ? " retention" : "") + (has_archive_pins ? " archive_pins" : "") +
-         (has_clock_steps ? " clock_steps" : "") + (has_object_store ? " object_store" : "");
+         (has_clock_steps ? " clock_steps" : "") + (has_object_store ? " object_store" : "") +
+         (zone_count > 0 ? " zones" : "");
 }
 
 }  // namespace tenantdb::simulator

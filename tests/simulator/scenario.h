@@ -16,7 +16,7 @@ namespace tenantdb::simulator {
 
 enum class Fault : std::uint8_t {
   kCrash,             // Of one server: kill -9 or a power loss, now or at one of its next actions.
-  kClusterPowerLoss,  // Of all servers at once.
+  kClusterPowerLoss,  // Of all servers at once, or of one zone's.
   kRestart,           // An orderly stop.
   kDiskErrors,
   kDiskFull,
@@ -52,6 +52,7 @@ struct Scenario {
   std::string describe() const;
 
   std::size_t server_count = 1;
+  std::size_t zone_count = 0;  // The servers take these zones in turn. 0 for none.
   std::size_t account_count = 1;
   Duration duration{};
   Duration transaction_interval{};  // The mean time between arrivals.

@@ -107,6 +107,7 @@ void run_phases(World& world) {
   clients.join();
   require_converged(world);
   clients.check_recovery();
+  world.commit_holders.check_archived_commits();
   archiver.reset();
   if (world.scenario.faults.empty()) {
     role_check.require_no_changes();

@@ -59,6 +59,9 @@ World::World(std::uint64_t seed, const Variation& variation)
   for (std::size_t index = 0; index < scenario.server_count; ++index) {
     machines.emplace_back(fmt::format("s{}", index), scenario, scheduler, fabric, directory,
                           &objects);
+    if (scenario.zone_count > 0) {
+      machines.back().set_zone(fmt::format("z{}", index % scenario.zone_count));
+    }
   }
 }
 

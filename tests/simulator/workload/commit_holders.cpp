@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/restore.h"
 #include "base/probe.h"
 #include "simulator/world.h"
 
@@ -111,8 +112,14 @@ void CommitHolders::check_write(const std::string& host, const AccountRecord& be
     const Holder holder = account.holders[location.copy_id];
     if (holder.is_trusted && !is_named(after, location)) {
       TDB_PROBE("workload.dropped_holder_checked");
-      const Sequence covered_end = find_covered_end(before, after, holder.start);
-      TDB_CHECK(covered_end >= std::min(holder.end, account.acknowledged),
+      const Sequence required_end = std::min(holder.end, account.acknowledged);
+      Sequence covered_end = find_covered_end(before, after, holder.start);
+      if (covered_end < required_end && holder.is_witness && after.witness &&
+          world_.scenario.has_object_store) {
+        archive_claims_.push_back({after, world_.objects.get_objects()});
+        covered_end = find_covered_end(before, after, after.witness->start);
+      }
+      TDB_CHECK(covered_end >= required_end,
                 "P6: a record drops the last holder of a commit beside the owner: account={} "
                 "server={} is_witness={} sequence={}",
                 after.name, location.server, holder.is_witness, to_number(covered_end) + 1);
@@ -124,6 +131,23 @@ void CommitHolders::check_write(const std::string& host, const AccountRecord& be
   });
   for (const CopyLocation& candidate : after.candidates) {
     account.holders[candidate.copy_id].is_trusted &= !adds_standby;
+  }
+}
+
+void CommitHolders::check_archived_commits() {
+  for (auto& [record, objects] : std::exchange(archive_claims_, {})) {
+    TDB_PROBE("workload.archive_claim_checked");
+    ObjectService service(world_.scheduler);
+    service.get_objects() = std::move(objects);
+    archive::Repository repository(world_.root, service.create_client("check", [] {}),
+                                   archive::BlockCodec());
+    const std::vector<std::string> servers = cluster::get_copy_servers(record);
+    const Sequence start = record.witness->start;
+    const auto state =
+        archive::find_latest_state(repository, record.id, {servers.begin(), servers.end()}, start);
+    TDB_CHECK(state.ok() && state->chain.end.sequence >= start,
+              "P6: a record drops a witness's log that the archive lacks: account={} sequence={}",
+              record.name, to_number(start));
   }
 }
 

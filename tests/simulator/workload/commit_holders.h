@@ -2,8 +2,10 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "cluster/directory/records.h"
+#include "simulator/environment/object_store.h"
 
 namespace tenantdb::simulator {
 
@@ -19,8 +21,14 @@ class CommitHolders {
   // For a write by the server on `host` that has just applied.
   void check_write(const std::string& host, const cluster::AccountRecord& before,
                    const cluster::AccountRecord& after);
+  // Checks that the archive could restore the commits that those writes have left to it.
+  void check_archived_commits();
 
  private:
+  struct ArchiveClaim {
+    cluster::AccountRecord record;   // It needs the commits through its witness's start.
+    ObjectService::Objects objects;  // At the time of its write.
+  };
   struct Holder {
     Sequence start{};  // It has stored the commits after this one, through `end`.
     Sequence end{};
@@ -44,6 +52,7 @@ class CommitHolders {
 
   World& world_;
   std::map<AccountId, Account> accounts_;
+  std::vector<ArchiveClaim> archive_claims_;
 };
 
 }  // namespace tenantdb::simulator

@@ -10,7 +10,7 @@ bool Reachability::are_connected(const std::string& host, const std::string& oth
 }
 
 void Reachability::sample_machines() {
-  const auto previous_times = std::exchange(start_times_, {});
+  const auto previous_intervals = std::exchange(intervals_, {});
   constexpr Duration kMaxSampleGap = 50ms;
   const TimePoint now = world_.root.now();
   if (std::exchange(sample_time_, now) < now - kMaxSampleGap || world_.directory.has_fault()) {
@@ -18,7 +18,7 @@ void Reachability::sample_machines() {
   }
   for (const Machine& peer : world_.machines) {
     const auto registration = world_.get_registry().get_server(peer.get_server_name(), kNoDeadline);
-    if (!peer.is_healthy() || !registration.ok() || !cluster::has_capacity(*registration) ||
+    if (!peer.is_healthy() || !registration.ok() || !cluster::has_disk_space(*registration) ||
         !are_connected(peer.get_name(), kDirectoryHost)) {
       continue;
     }
@@ -27,18 +27,21 @@ void Reachability::sample_machines() {
           are_connected(owner.get_name(), peer.get_name()) &&
           are_connected(owner.get_name(), kDirectoryHost)) {
         const std::pair key(owner.get_process_name(), peer.get_process_name());
-        const auto previous = previous_times.find(key);
-        start_times_[key] = previous != previous_times.end() ? previous->second : now;
+        const auto previous = previous_intervals.find(key);
+        Interval& interval = intervals_[key] = previous != previous_intervals.end()
+                                                   ? previous->second
+                                                   : Interval{peer.get_server_name(), now, now};
+        interval.undrained_time = registration->draining ? now : interval.undrained_time;
       }
     }
   }
 }
 
-void Reachability::check_commit_alone(const std::string& account, const std::string& owner_process,
-                                      TimePoint start_time) {
+void Reachability::check_commit_alone(const cluster::AccountRecord& record,
+                                      const std::string& owner_process, TimePoint start_time) {
   // An owner searches every 2 s, in registrations of up to 1 s ago, after a back-off of 1 s.
   constexpr Duration kMaxSearchDelay = 4s;
-  check_no_peer(account, owner_process, start_time - kMaxSearchDelay);
+  check_no_peer(record, owner_process, start_time - kMaxSearchDelay);
 }
 
 void Reachability::check_write(const std::string& host, const cluster::AccountRecord& before,
@@ -50,18 +53,23 @@ void Reachability::check_write(const std::string& host, const cluster::AccountRe
   };
   const auto writer = std::ranges::find(world_.machines, host, &Machine::get_name);
   if (writer != world_.machines.end() && commits_alone(after) && !commits_alone(before)) {
-    check_no_peer(after.name, writer->get_process_name(), world_.root.now() - kMaxSearchTime);
+    check_no_peer(after, writer->get_process_name(), world_.root.now() - kMaxSearchTime);
   }
 }
 
-void Reachability::check_no_peer(const std::string& account, const std::string& owner_process,
-                                 TimePoint time) {
+void Reachability::check_no_peer(const cluster::AccountRecord& record,
+                                 const std::string& owner_process, TimePoint time) {
   sample_machines();
-  for (const auto& [processes, start_time] : start_times_) {
+  for (const auto& [processes, interval] : intervals_) {
+    const bool has_log = std::ranges::count(record.former_witnesses, interval.server,
+                                            [](const cluster::Witness& former) {
+                                              return former.location.server;
+                                            }) != 0;
+    const TimePoint start_time = has_log ? interval.start_time : interval.undrained_time;
     TDB_CHECK(processes.first != owner_process || start_time > time,
               "P6: an owner commits alone, although another server is reachable: account={} "
               "process={} other_process={}",
-              account, owner_process, processes.second);
+              record.name, owner_process, processes.second);
   }
 }
 

@@ -236,7 +236,8 @@ class Session : public std::enable_shared_from_this<Session> {
     TDB_CHECK(was_alone || may_commit_alone(),
               "P6: a commit is on one disk, which the record does not allow: account={} process={}",
               account_.name, owner.process.get_name());
-    world_.reachability.check_commit_alone(account_.name, owner.process.get_name(), start_time);
+    world_.reachability.check_commit_alone(world_.get_record(account_), owner.process.get_name(),
+                                           start_time);
   }
 
   void record_confirmed_reads() {
