@@ -140,9 +140,12 @@ Result<void> check_no_needed_commits(const ClusterClient& cluster, const std::st
   const auto has_witness_log = [&](const cluster::AccountRecord& record) {
     return std::ranges::count(list_log_servers(record), name) != 0;
   };
+  // The removal of the owner's last peer is the operator's decision for a single copy.
+  TDB_ASSIGN(const auto servers, cluster.list_servers());
   const auto has_needed_commits = [&](const cluster::AccountRecord& record) {
-    return has_witness_log(record) || (record.standbys.empty() && record.predecessor &&
-                                       record.predecessor->location.server == name);
+    return has_witness_log(record) ||
+           (servers.size() > 2 && record.standbys.empty() && record.predecessor &&
+            record.predecessor->location.server == name);
   };
   TDB_ASSIGN(const auto records, list_matching_accounts(cluster, has_needed_commits));
   if (!records.empty()) {
