@@ -176,6 +176,8 @@ struct OwnerOptions {
 struct Redundancy {
   bool is_last_full_copy = false;  // See StoreOptions::keeps_last_copy_serving.
   bool refuses_commits = false;    // No second disk is available, and the configuration needs one.
+  // The commits through this one may lack that disk, so no session may learn that they succeeded.
+  Sequence unreplicated{};
 
   bool operator==(const Redundancy&) const = default;
 };

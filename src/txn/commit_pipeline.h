@@ -87,8 +87,8 @@ class CommitPipeline {
   // See OwnershipConfirmer for these two. The second is null if no other copy can take over.
   virtual bool confirm_term() { return confirm_ownership().ok(); }
   virtual OwnershipConfirmer* get_confirmer() { return nullptr; }
-  // Fails with kResourceExhausted while a commit needs a second disk, and none is available.
-  virtual Result<void> check_redundancy() const { return {}; }
+  // Fails with kResourceExhausted while the commit `sequence` needs a second disk, and may lack it.
+  virtual Result<void> check_replication(Sequence /*sequence*/) const { return {}; }
   // Waits for the account's quota and the server's capacity, before a commit of `byte_count` bytes.
   // A fence does not wait for it.
   virtual Result<void> admit_commit(std::uint64_t byte_count,

@@ -163,6 +163,7 @@ class RoleMachine {
     std::optional<FullLog> full_log;              // The latest.
     Sequence archived{};                          // By the checks that `full_log` has needed.
     TimePoint archive_check_time = TimePoint::min();  // kNoDeadline while one is running.
+    Sequence unreplicated{};                          // See txn::Redundancy.
     bool has_found_no_witness = false;
     bool is_paused = false;  // See pause_commits().
     bool is_awaiting_pause = false;
@@ -241,6 +242,8 @@ class RoleMachine {
   // Whether it will stay so until another server is available.
   bool refuses_commits() const;
   bool is_committing_alone() const;
+  // Call it before StartServing.
+  void update_unreplicated_sequence();
   bool needs_predecessor(const AccountRecord& record) const;
   // Records that `next` has removed `member`, which holds the committed records.
   void set_predecessor(AccountRecord& next, CopyLocation member) const;

@@ -51,7 +51,8 @@ void RoleMachine::update_quorum() {
   quorum.holds_commits = is_unprotected();
   quorum.is_paused = ownership_->is_paused;
   quorum.redundancy = {.is_last_full_copy = quorum.required_copies.empty(),
-                       .refuses_commits = refuses_commits()};
+                       .refuses_commits = refuses_commits(),
+                       .unreplicated = ownership_->unreplicated};
   if (record_.witness) {
     quorum.required_copies.push_back(record_.witness->location.copy_id);
   }
@@ -131,6 +132,7 @@ void RoleMachine::advance_owner() {
   if (!record_.is_stored && decision.action != OwnerAction::kRemoveStandby) {
     write_record(record_);
   }
+  update_unreplicated_sequence();
   apply_decision(decision, view);
   record_witness_progress(view.witness);
   if (state_ == RoleState::kServing && !ownership_->is_awaiting_pause) {

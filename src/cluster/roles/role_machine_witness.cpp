@@ -46,6 +46,26 @@ bool RoleMachine::refuses_commits() const {
   return is_unprotected() && !options_.allows_commits_alone && ownership_->has_found_no_witness;
 }
 
+// An owner commits its whole log when it begins to serve, whether or not another disk has the end.
+void RoleMachine::update_unreplicated_sequence() {
+  Sequence sequence = is_serving() ? ownership_->unreplicated : input_.sequenced;
+  const auto has_commits = [&](const ReplicaView& member) {
+    return member.state == ReplicaState::kReady && member.feed.durable >= sequence;
+  };
+  if (options_.allows_commits_alone || get_copy_count() == 1 ||
+      find_standby(has_commits) != nullptr) {
+    sequence = {};
+  } else if (input_.witness && is_witness(record_, input_.witness->location) &&
+             has_commits(*input_.witness)) {
+    const bool has_earlier_commits =
+        record_.predecessor && record_.predecessor->sequence >= record_.witness->start;
+    sequence = has_earlier_commits ? Sequence{} : std::min(sequence, record_.witness->start);
+  }
+  if (std::exchange(ownership_->unreplicated, sequence) != sequence) {
+    update_quorum();
+  }
+}
+
 std::string RoleMachine::describe_protection(const AccountRecord& record) {
   if (record.witness) {
     return fmt::format(" witness={}", record.witness->location.server);

@@ -107,8 +107,14 @@ class AccountLog final : private wal::DurabilityListener {
   Result<std::shared_ptr<Term>> begin_term(bool requires_acknowledgement);
   void end_term(TimePoint decision_deadline);
   Sequence set_acknowledgement_required(bool is_required);
-  void set_redundancy(Redundancy redundancy) { redundancy_ = redundancy; }
-  Redundancy get_redundancy() const { return redundancy_; }
+  void set_redundancy(Redundancy redundancy) {
+    is_last_full_copy_ = redundancy.is_last_full_copy;
+    unreplicated_ = redundancy.unreplicated;
+    refuses_commits_ = redundancy.refuses_commits;
+  }
+  Redundancy get_redundancy() const {
+    return {is_last_full_copy_, refuses_commits_, unreplicated_};
+  }
   bool is_owner_with_standby() const;
   // Has no effect unless `as_owner` says whether a term is active.
   void decide_through(Sequence sequence, bool as_owner);
@@ -212,7 +218,9 @@ class AccountLog final : private wal::DurabilityListener {
   std::uint64_t rewind_count_ TDB_GUARDED_BY(lock_) = 0;
   std::shared_ptr<Term> term_ TDB_GUARDED_BY(lock_);
   bool requires_acknowledgement_ TDB_GUARDED_BY(lock_) = false;
-  std::atomic<Redundancy> redundancy_;
+  std::atomic<bool> is_last_full_copy_ = false;
+  std::atomic<bool> refuses_commits_ = false;
+  std::atomic<Sequence> unreplicated_{};
   bool is_applying_ TDB_GUARDED_BY(lock_) = true;
   bool is_awaiting_snapshot_ TDB_GUARDED_BY(lock_);
   bool is_closed_ TDB_GUARDED_BY(lock_) = false;

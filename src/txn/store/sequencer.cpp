@@ -131,6 +131,16 @@ Result<void> Sequencer::check_redundancy() const {
   return {};
 }
 
+Result<void> Sequencer::check_replication(Sequence sequence) const {
+  if (sequence <= log_.get_redundancy().unreplicated) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "no second server holds the commit yet: sequence={} "
+                      "replication.allow_commits_alone=false",
+                      to_number(sequence));
+  }
+  return check_redundancy();
+}
+
 Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
                                      std::uint64_t max_commits_per_second) {
   if (max_commits_per_second == 0) {

@@ -46,7 +46,7 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
   Result<void> confirm_ownership() override;
   bool confirm_term() override;
   OwnershipConfirmer* get_confirmer() override { return confirmer_.get(); }
-  Result<void> check_redundancy() const override;
+  Result<void> check_replication(Sequence sequence) const override;
   Result<void> admit_commit(std::uint64_t byte_count,
                             std::uint64_t max_commits_per_second) override;
   Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest& request,
@@ -67,6 +67,8 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
   void report_read_error(const Error& error) override;
 
  private:
+  // Fails with kResourceExhausted while a commit needs a second disk, and none is available.
+  Result<void> check_redundancy() const;
   struct QueuedCommit;
 
   // Fails with kNotOwner if the term has ended or `is_confirmed` is false.

@@ -158,7 +158,7 @@ Result<SessionHistory> ReceiptIndex::find_session_history(SessionId session_id,
   if (const auto outcome = contents_.last_outcomes.find(session_id);
       outcome != contents_.last_outcomes.end() && outcome->second.sequence > after) {
     // A new owner commits its whole log, whose end may be on no other disk.
-    TDB_TRY(pipeline_.check_redundancy());
+    TDB_TRY(pipeline_.check_replication(outcome->second.sequence));
     history.last_outcome = outcome->second.bytes;
   }
   return history;

@@ -4,6 +4,7 @@
 
 #include "archive/layout.h"
 #include "cluster/ownership.h"
+#include "simulator/tests/local_transactions.h"
 #include "simulator/tests/witness_scripts.h"
 
 namespace tenantdb::simulator {
@@ -379,6 +380,64 @@ TEST(WitnessTest, RestartedOwnerRefusesCommitsFromItsFirstStatementOn) {
     EXPECT_TRUE(result && result->has_error(ErrorCode::kResourceExhausted));
     owner.kill(std::nullopt);
   });
+}
+
+TEST(WitnessTest, ResumedSessionLearnsOfItsCommitOnlyOnceASecondDiskHasIt) {
+  static constexpr txn::SessionId kSessionId{7};
+  for (const bool is_inherited : {true, false}) {
+    Scenario scenario = make_scenario(3);
+    scenario.cluster.allows_commits_alone = false;
+    scenario.cluster.max_witness_bytes = is_inherited ? 8 << 20 : 64 << 10;
+    scenario.network.bytes_per_second = 2 << 20;
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Machine& owner = cluster.get_machine("s0");
+      Machine& third = cluster.get_machine(standby.get_name() == "s1" ? "s2" : "s1");
+      const AccountId id = cluster.get_record("shop").id;
+      third.cut_power(std::nullopt);
+      standby.cut_power(std::nullopt);
+      TaskGroup tasks(cluster.root);
+      tasks.spawn("commit", [&] {
+        owner.call("session", [&](Server& server) {
+          const auto transaction =
+              get_transaction_manager(server, id)->begin({.session_id = kSessionId});
+          transaction->begin_statement({}).value();
+          transaction
+              ->put({kSystemDatabase, SpaceId{9}}, "waiting", std::nullopt,
+                    cluster.generate_bytes(200 << 10))
+              .value();
+          transaction->end_statement().value();
+          std::ignore = transaction->commit({}, "outcome");
+        });
+      });
+      cluster.root.sleep_for(3s);
+      owner.kill(1ms);
+      cluster.root.sleep_for(3s);
+      const Sequence sequence = owner.list_copies(id).at(0)->get_progress().committed;
+      const auto wait_for_outcome = [&](Duration timeout) {
+        bool has_outcome = false;
+        owner.call("resume", [&](Server& server) {
+          const auto manager = get_transaction_manager(server, id);
+          for (const TimePoint end = server.process.now() + timeout;
+               !has_outcome && server.process.now() < end;) {
+            server.process.sleep_for(1ms);
+            const auto history = manager->find_session_history(kSessionId, {}, Sequence{});
+            has_outcome = history.ok() && history->last_outcome;
+          }
+        });
+        return has_outcome;
+      };
+      third.start();
+      ASSERT_EQ(wait_for_outcome(10s), is_inherited);
+      if (!is_inherited) {
+        EXPECT_TRUE(cluster.insert_key("shop", "with a witness").ok());
+        standby.start();
+        EXPECT_TRUE(wait_for_outcome(10s));
+      }
+      EXPECT_GE((is_inherited ? third : standby).list_copies(id).at(0)->get_progress().durable,
+                sequence);
+    });
+  }
 }
 
 TEST(WitnessTest, ServerThatHasReturnedIsEligibleAtOnce) {
