@@ -31,19 +31,22 @@ def run_batch(program: str, commands: list[str]) -> None:
 
 
 class EmulatedNetwork:
-    def __init__(self, round_trip_ms: float, link_megabits: float) -> None:
+    def __init__(self, round_trip_ms: float, link_megabits: float, mtu: int = 1500) -> None:
         self.link_megabits = link_megabits
         enable_private_loopback()
-        self._delay_process = subprocess.Popen(
+        # In the order of DEVICES. While one is stopped, its host sends nothing.
+        self.delay_processes = [subprocess.Popen(
             ["nice", "--adjustment=-20", get_build_directory() / "tenantdb-packet-delay",
-             str(round(500 * round_trip_ms)), *DEVICES],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert self._delay_process.stdout and self._delay_process.stdout.readline()
+             str(round(500 * round_trip_ms)), device],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE) for device in DEVICES]
+        for process in self.delay_processes:
+            assert process.stdout and process.stdout.readline()
         for device in ["all", *DEVICES]:
             for name, value in {"route_localnet": 1, "accept_local": 1, "rp_filter": 0}.items():
                 Path(f"/proc/sys/net/ipv4/conf/{device}/{name}").write_text(str(value))
-        run_batch("ip", ["link set lo mtu 1500",
-                         *(f"link set {device} txqueuelen 10000 up" for device in DEVICES)])
+        run_batch("ip", [f"link set lo mtu {mtu}",
+                         *(f"link set {device} mtu {mtu} txqueuelen 10000 up"
+                           for device in DEVICES)])
         run_batch("tc", [
             *(f"qdisc add dev {device} root tbf rate {link_megabits}mbit burst {BURST_BYTES} "
               f"limit {FIFO_BYTES}" for device in SERVER_DEVICES),
@@ -77,7 +80,8 @@ class EmulatedNetwork:
             os.setresgid(*group_ids)
 
     def close(self) -> None:
-        self._delay_process.communicate()
+        for process in self.delay_processes:
+            process.communicate()
 
     def measure_round_trip_ms(self, sample_count: int = 101) -> float:
         """Returns the median duration of a TCP handshake."""
