@@ -1,8 +1,10 @@
 #include "net/bulk_pacer.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 
@@ -21,10 +23,16 @@ tcp_info read_tcp_state(int descriptor) {
   return state;
 }
 
+std::uint64_t count_unacknowledged_bytes(int descriptor) {
+  int byte_count = 0;
+  ioctl(descriptor, SIOCOUTQ, &byte_count);
+  return byte_count;
+}
+
 }  // namespace
 
-Result<std::size_t> BulkPacer::wait_for_turn(int descriptor, std::size_t byte_count,
-                                             TimePoint deadline) {
+Result<std::size_t> BulkPacer::wait_for_turn(int descriptor, RoundTripMeter& meter,
+                                             std::size_t byte_count, TimePoint deadline) {
   std::unique_lock lock(mutex_);
   const TimePoint reservation_time = runtime_.now();
   byte_count = std::min(byte_count, controller_.get_burst_bytes());
@@ -36,11 +44,13 @@ Result<std::size_t> BulkPacer::wait_for_turn(int descriptor, std::size_t byte_co
   if (send_time > reservation_time) {
     runtime_.sleep_until(send_time);
   }
+  const std::uint64_t unacknowledged_bytes = count_unacknowledged_bytes(descriptor);
   const std::chrono::microseconds round_trip(read_tcp_state(descriptor).tcpi_rtt);
   lock.lock();
   const TimePoint now = runtime_.now();
   controller_.record_write(send_time > reservation_time ? reservation_time : now, now,
-                           std::max(round_trip, 1us));
+                           meter.take_sample(now, unacknowledged_bytes, round_trip));
+  meter.record_write(now, byte_count);
   return byte_count;
 }
 

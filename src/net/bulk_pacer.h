@@ -7,6 +7,7 @@
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "net/rate_controller.h"
+#include "net/round_trip_meter.h"
 
 namespace tenantdb::net {
 
@@ -19,8 +20,9 @@ class BulkPacer {
       : runtime_(runtime), controller_(segment_bytes) {}
 
   // Suspends until `descriptor` may send, and returns how many of its `byte_count` bytes. Fails
-  // with kTimeout if that would be after `deadline`.
-  Result<std::size_t> wait_for_turn(int descriptor, std::size_t byte_count, TimePoint deadline);
+  // with kTimeout if that would be after `deadline`. `meter` belongs to that socket.
+  Result<std::size_t> wait_for_turn(int descriptor, RoundTripMeter& meter, std::size_t byte_count,
+                                    TimePoint deadline);
 
  private:
   Runtime& runtime_;

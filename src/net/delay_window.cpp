@@ -6,6 +6,8 @@ namespace tenantdb::net {
 namespace {
 
 constexpr Duration kTargetDelay = 20ms;
+// A host that loses its CPUs delays the receipts of all bytes in flight, but not those of the next.
+constexpr Duration kMinQueueTime = 100ms;
 constexpr std::uint64_t kMinWindowBytes = 16 << 10;
 constexpr std::uint64_t kMaxWindowBytes = 16 << 20;
 
@@ -31,8 +33,8 @@ void DelayWindow::record_write(TimePoint now, std::size_t byte_count) {
   writes_.push_back({written_bytes_, now});
 }
 
-// Per round trip, the window halves above the target delay, doubles far below it, and otherwise
-// grows by a sixteenth.
+// Per round trip, the window halves if the delay has stayed above the target for kMinQueueTime. It
+// doubles far below the target, and otherwise grows by a sixteenth.
 void DelayWindow::record_acknowledgement(TimePoint now, std::uint64_t received_bytes) {
   for (; !writes_.empty() && writes_.front().end_offset <= received_bytes; writes_.pop_front()) {
     const Write& write = writes_.front();
@@ -42,6 +44,10 @@ void DelayWindow::record_acknowledgement(TimePoint now, std::uint64_t received_b
     last_round_trip_ = std::max<Duration>(now - write.time, 1us);
     min_round_trip_ = std::min(min_round_trip_, now - write.time);
     const Duration delay = now - write.time - min_round_trip_;
+    delay_start_time_ = delay > kTargetDelay ? std::min(delay_start_time_, now) : kNoDeadline;
+    if (delay > kTargetDelay && write.time < delay_start_time_ + kMinQueueTime) {
+      continue;
+    }
     if (delay > kTargetDelay && window_bytes_ == kMinWindowBytes &&
         written_bytes_ - acknowledged_bytes_ <= kMinWindowBytes && write.time >= floor_time_) {
       // This delay is not the connection's own queue, but a longer route or other traffic.

@@ -33,7 +33,8 @@ class DelayWindow {
   std::uint64_t acknowledged_bytes_ = 0;  // The end of a write.
   std::uint64_t window_bytes_ = 64 << 10;
   Duration last_round_trip_ = 1us;
-  TimePoint floor_time_;  // When the window last shrank.
+  TimePoint floor_time_;                      // When the window last shrank.
+  TimePoint delay_start_time_ = kNoDeadline;  // Since when every receipt has been late.
   Duration min_round_trip_ = Duration::max();
 };
 

@@ -34,11 +34,13 @@ constexpr double kMaxQueueRoundTrips = 20;
 
 constexpr double kDrainShare = 0.85;
 constexpr double kSafeShare = 0.92;
+constexpr double kMinDrainDivisor = 0.1;
 // Per interval, the rate grows by this share of its distance from the safe rate.
 constexpr double kRecoveryGain = 0.2;
 constexpr double kProbeGain = 0.06;
 constexpr double kMinGrowth = 0.001;
 constexpr double kMaxGrowth = 0.12;
+constexpr double kMaxLengthFactor = 8;
 // A higher rate is of use only if writers wait for this share of the time.
 constexpr double kMinWaitShare = 0.6;
 
@@ -72,17 +74,20 @@ TimePoint RateController::reserve_write(TimePoint now, std::size_t byte_count) {
   return start_time;
 }
 
-void RateController::record_write(TimePoint reservation_time, TimePoint now, Duration round_trip) {
+void RateController::record_write(TimePoint reservation_time, TimePoint now,
+                                  std::optional<Duration> round_trip) {
   if (!interval_) {
-    interval_ = {.start_time = now, .round_trip = to_seconds(round_trip)};
+    interval_ = {.start_time = now};
     wait_end_time_ = now;
   }
-  interval_->round_trip = std::min(interval_->round_trip, to_seconds(round_trip));
+  if (round_trip) {
+    interval_->round_trip = std::min(interval_->round_trip.value_or(*round_trip), *round_trip);
+  }
   interval_->wait_time += to_seconds(now - std::max(reservation_time, wait_end_time_));
   wait_end_time_ = now;
-  if (to_seconds(now - interval_->start_time) >= get_interval_length()) {
+  if (round_trip && to_seconds(now - interval_->start_time) >= get_interval_length()) {
     finish_interval(now);
-    interval_ = {.start_time = now, .round_trip = to_seconds(round_trip)};
+    interval_ = {.start_time = now, .round_trip = round_trip};
   }
 }
 
@@ -100,7 +105,7 @@ double RateController::get_delay_limit() const {
 
 void RateController::finish_interval(TimePoint now) {
   const double length = to_seconds(now - interval_->start_time);
-  const double round_trip = interval_->round_trip;
+  const double round_trip = to_seconds(*interval_->round_trip);
   if (base_round_trip_ == 0) {
     base_round_trip_ = last_round_trip_ = round_trip;
   }
@@ -109,6 +114,9 @@ void RateController::finish_interval(TimePoint now) {
   const double delay = round_trip - base_round_trip_;
   const double limit = get_delay_limit();
   jitter_ += (std::min(std::abs(change), limit / 2) - jitter_) / kJitterIntervalCount;
+  if (queue_start_time_ && has_decreased_ && change < 0) {
+    handle_drain(change / length);
+  }
   if (delay > limit) {
     handle_queue(now, change / length, interval_->wait_time / length);
     return;
@@ -124,8 +132,19 @@ void RateController::finish_interval(TimePoint now) {
 // The rate stays longest near the safe rate, and leaves it ever faster if no queue appears.
 void RateController::increase_rate() {
   const double distance = 1 - safe_rate_ / rate_;
-  const double gain = safe_rate_ == 0 ? 1 : distance < 0 ? -kRecoveryGain : kProbeGain;
-  rate_ *= 1 + std::clamp(gain * distance, kMinGrowth, kMaxGrowth);
+  // A low rate has long intervals, and would take seconds to use capacity that has become free.
+  const double length_factor = std::min(
+      get_interval_length() / std::max(kMinIntervalLength, last_round_trip_), kMaxLengthFactor);
+  const double gain = safe_rate_ == 0 ? 1
+                      : distance < 0  ? -kRecoveryGain
+                                      : length_factor * kProbeGain;
+  rate_ *= 1 + std::clamp(gain * distance, length_factor * kMinGrowth, kMaxGrowth);
+}
+
+// A burst of other traffic looks like a lack of capacity, but its queue then drains faster.
+void RateController::handle_drain(double delay_gradient) {
+  const double capacity = rate_ / std::max(1 + delay_gradient, kMinDrainDivisor);
+  safe_rate_ = std::max(safe_rate_, std::min(kSafeShare * capacity, rate_before_queue_));
 }
 
 // A queue's delay grows by `delay_gradient` if the rate exceeds the capacity by that share.
@@ -133,7 +152,7 @@ void RateController::handle_queue(TimePoint now, double delay_gradient, double w
   const bool is_new_queue = !queue_start_time_;
   if (is_new_queue) {
     queue_start_time_ = now;
-    rate_before_queue_ = rate_;
+    rate_before_queue_ = safe_rate_ > 0 ? rate_ : 0;
     has_decreased_ = false;
   }
   if (to_seconds(now - *queue_start_time_) >

@@ -21,8 +21,8 @@ class RateController {
   std::size_t get_burst_bytes() const;
   // Returns when a write of `byte_count` may start.
   TimePoint reserve_write(TimePoint now, std::size_t byte_count);
-  // Call it before each write, with the time of its reservation and the smoothed round trip.
-  void record_write(TimePoint reservation_time, TimePoint now, Duration round_trip);
+  // Call it before each write, with the time of its reservation and a RoundTripMeter's sample.
+  void record_write(TimePoint reservation_time, TimePoint now, std::optional<Duration> round_trip);
 
   double get_bytes_per_second() const { return rate_; }
 
@@ -30,14 +30,15 @@ class RateController {
   // Times are in seconds.
   struct Interval {
     TimePoint start_time;
-    double round_trip = 0;  // The lowest sample.
-    double wait_time = 0;   // During which any writer waited for its turn.
+    std::optional<Duration> round_trip;  // The lowest sample.
+    double wait_time = 0;                // During which any writer waited for its turn.
   };
 
   double get_interval_length() const;
   double get_delay_limit() const;
   void finish_interval(TimePoint now);
   void increase_rate();
+  void handle_drain(double delay_gradient);
   void handle_queue(TimePoint now, double delay_gradient, double wait_share);
 
   const double min_burst_bytes_;
@@ -52,8 +53,8 @@ class RateController {
   double jitter_ = 0;  // The mean change between intervals.
   int rising_interval_count_ = 0;
   std::optional<TimePoint> queue_start_time_;
-  double rate_before_queue_ = 0;
-  bool has_decreased_ = false;  // Since `queue_start_time_`.
+  double rate_before_queue_ = 0;  // 0 if that queue is the first.
+  bool has_decreased_ = false;    // Since `queue_start_time_`.
 };
 
 }  // namespace tenantdb::net

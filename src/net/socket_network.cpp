@@ -128,7 +128,8 @@ class SocketStream final : public Stream {
   Result<void> write_all(std::string_view data, TimePoint deadline) override {
     while (pacer_ != nullptr && !data.empty()) {
       TDB_ASSIGN(const std::size_t byte_count,
-                 pacer_->wait_for_turn(socket_.get_descriptor(), data.size(), deadline));
+                 pacer_->wait_for_turn(socket_.get_descriptor(), round_trip_meter_, data.size(),
+                                       deadline));
       TDB_TRY(send_bytes(data.substr(0, byte_count), deadline));
       data.remove_prefix(byte_count);
     }
@@ -202,6 +203,7 @@ class SocketStream final : public Stream {
   SystemRuntime& runtime_;
   BulkPacers& pacers_;
   BulkPacer* pacer_ = nullptr;
+  RoundTripMeter round_trip_meter_;
   PolledSocket socket_;
   const SocketAddress peer_;
   bool is_connecting_ = false;

@@ -63,5 +63,22 @@ TEST(DelayWindowRecoveryTest, GrowsAgainAfterTheRoundTripHasRisen) {
   EXPECT_GT(window.get_bytes_per_second(), 5e6);
 }
 
+TEST(DelayWindowRecoveryTest, KeepsItsSizeWhileThePeerPausesOften) {
+  DelayWindow window;
+  TimePoint now;
+  std::uint64_t written_bytes = 0;
+  for (int round_index = 0; round_index < 1000; ++round_index) {
+    const std::uint64_t earlier_bytes = written_bytes;
+    while (const std::size_t byte_count = window.get_allowance()) {
+      window.record_write(now, byte_count);
+      written_bytes += byte_count;
+    }
+    // The bytes wait for the pacer, and every other flight also for the peer.
+    now += round_index == 0 ? 3ms : round_index % 2 == 0 ? 15ms : 45ms;
+    window.record_acknowledgement(now, written_bytes);
+    ASSERT_GE(written_bytes - earlier_bytes, 64 << 10);
+  }
+}
+
 }  // namespace
 }  // namespace tenantdb::net

@@ -9,6 +9,8 @@
 #include <random>
 #include <vector>
 
+#include "net/round_trip_meter.h"
+
 namespace tenantdb::net {
 namespace {
 
@@ -17,6 +19,8 @@ constexpr double kGigabit = 125e6;
 // The windows of TCP and of the RPC layer stop a sender at this delay.
 constexpr Duration kMaxQueueDelay = 50ms;
 
+constexpr std::size_t kPausedWindowBytes = 256 << 10;
+
 struct Path {
   double bytes_per_second = kGigabit;
   Duration round_trip = 250us;
@@ -24,6 +28,11 @@ struct Path {
   std::size_t socket_count = 4;  // Of each sender.
   Duration jitter{};             // The most by which it extends a round trip. It changes each 3 ms.
   Duration wake_delay{};         // The most by which a writer oversleeps.
+  // The receiver is paused for half of the time, and each pause lasts up to this long.
+  Duration max_pause{};
+  std::size_t burst_bytes =
+      0;                   // Of other traffic, which takes a sixth of the link at random times.
+  double early_share = 1;  // Of the link that is available in the first third of the run.
   Duration later_round_trip = round_trip;  // From the first third of the run.
 };
 
@@ -58,6 +67,11 @@ class LinkModel {
       if (socket.reserved_bytes > 0) {
         write_burst(now, socket, now < end_time - duration * 2 / 3);
       }
+      if (receive_acknowledgements(now, socket); socket.is_blocked(now)) {
+        socket.reserved_bytes = 0;
+        wake_times_.emplace(socket.acknowledgements.front().time, index);
+        continue;
+      }
       if (idle_time_ > now + kMaxQueueDelay) {
         socket.reserved_bytes = 0;
         wake_times_.emplace(idle_time_ - kMaxQueueDelay, index);
@@ -76,37 +90,80 @@ class LinkModel {
   }
 
  private:
+  struct Acknowledgement {
+    TimePoint time;
+    Duration round_trip;
+    std::size_t byte_count;
+  };
+
   struct Socket {
+    // A paused receiver stops the sender once its window is full.
+    bool is_blocked(TimePoint now) const {
+      return now < pause_end_time && unacknowledged_bytes > kPausedWindowBytes;
+    }
+
     std::size_t sender;
     Duration smoothed_round_trip;
-    std::deque<std::pair<TimePoint, Duration>> acknowledgements;
+    std::deque<Acknowledgement> acknowledgements;
+    std::size_t unacknowledged_bytes = 0;
+    TimePoint pause_end_time;
+    RoundTripMeter meter;
     std::size_t reserved_bytes = 0;
     TimePoint reservation_time;
   };
 
   Duration draw_delay(Duration max_delay) { return Duration(random_() % (max_delay.count() + 1)); }
 
-  void write_burst(TimePoint now, Socket& socket, bool is_early) {
+  Duration get_send_time(std::size_t byte_count) const {
+    return std::chrono::duration_cast<Duration>(static_cast<double>(byte_count) /
+                                                path_.bytes_per_second * 1.0s);
+  }
+
+  static void receive_acknowledgements(TimePoint now, Socket& socket) {
     auto& acknowledgements = socket.acknowledgements;
-    for (; !acknowledgements.empty() && acknowledgements.front().first <= now;
+    for (; !acknowledgements.empty() && acknowledgements.front().time <= now;
          acknowledgements.pop_front()) {
       socket.smoothed_round_trip +=
-          (acknowledgements.front().second - socket.smoothed_round_trip) / 8;
+          (acknowledgements.front().round_trip - socket.smoothed_round_trip) / 8;
+      socket.unacknowledged_bytes -= acknowledgements.front().byte_count;
     }
-    controllers_[socket.sender].record_write(socket.reservation_time, now,
-                                             socket.smoothed_round_trip);
+  }
+
+  // Returns when the receiver handles a burst that arrives at `time`.
+  TimePoint skip_pause(TimePoint time) {
+    while (path_.max_pause > 0s && pause_end_time_ < time) {
+      pause_start_time_ = pause_end_time_ + draw_delay(path_.max_pause);
+      pause_end_time_ = pause_start_time_ + draw_delay(path_.max_pause);
+    }
+    return time >= pause_start_time_ ? std::max(time, pause_end_time_) : time;
+  }
+
+  void write_burst(TimePoint now, Socket& socket, bool is_early) {
+    receive_acknowledgements(now, socket);
+    controllers_[socket.sender].record_write(
+        socket.reservation_time, now,
+        socket.meter.take_sample(now, socket.unacknowledged_bytes, socket.smoothed_round_trip));
+    socket.meter.record_write(now, socket.reserved_bytes);
+    socket.unacknowledged_bytes += socket.reserved_bytes;
     if (now >= jitter_time_) {
       jitter_ = draw_delay(path_.jitter);
       jitter_time_ = now + 3ms;
     }
-    const auto byte_count = static_cast<double>(socket.reserved_bytes);
+    while (path_.burst_bytes > 0 && burst_time_ <= now) {
+      const Duration send_time = get_send_time(path_.burst_bytes);
+      idle_time_ = std::max(idle_time_, burst_time_) + send_time;
+      burst_time_ += draw_delay(12 * send_time);
+    }
     delays_.push_back(std::max(idle_time_, now) - now);
     idle_time_ = std::max(idle_time_, now) +
-                 std::chrono::duration_cast<Duration>(byte_count / path_.bytes_per_second * 1.0s);
+                 std::chrono::duration_cast<Duration>(get_send_time(socket.reserved_bytes) /
+                                                      (is_early ? path_.early_share : 1));
+    const TimePoint receive_time = skip_pause(idle_time_);
+    socket.pause_end_time = receive_time > idle_time_ ? receive_time : TimePoint();
     const Duration round_trip =
-        idle_time_ - now + jitter_ + (is_early ? path_.round_trip : path_.later_round_trip);
-    acknowledgements.emplace_back(now + round_trip, round_trip);
-    sent_bytes_[socket.sender] += byte_count;
+        receive_time - now + jitter_ + (is_early ? path_.round_trip : path_.later_round_trip);
+    socket.acknowledgements.push_back({now + round_trip, round_trip, socket.reserved_bytes});
+    sent_bytes_[socket.sender] += static_cast<double>(socket.reserved_bytes);
   }
 
   const Path path_;
@@ -116,6 +173,9 @@ class LinkModel {
   std::vector<Socket> sockets_;
   std::multimap<TimePoint, std::size_t> wake_times_;
   TimePoint idle_time_;
+  TimePoint pause_start_time_;
+  TimePoint pause_end_time_;
+  TimePoint burst_time_{1s};
   TimePoint jitter_time_;
   Duration jitter_{};
   std::vector<Duration> delays_;
@@ -151,6 +211,22 @@ INSTANTIATE_TEST_SUITE_P(
                     Case{"TwentySenders", {.sender_count = 20}, 0.85, 3ms, 20ms},
                     Case{"Jitter", {.round_trip = 2ms, .jitter = 3ms}, 0.75, 1ms, 10ms},
                     Case{"BusyCpus", {.wake_delay = 3ms}, 0.7, 1ms, 5ms},
+                    Case{"ShortPauses", {.round_trip = 3ms, .max_pause = 8ms}, 0.6, 1ms, 10ms},
+                    Case{"Pauses", {.round_trip = 3ms, .max_pause = 30ms}, 0.45, 1ms, 10ms},
+                    Case{"LongPauses", {.round_trip = 3ms, .max_pause = 100ms}, 0.4, 1ms, 10ms},
+                    Case{"PausesOfANearHost", {.max_pause = 30ms}, 0.45, 1ms, 10ms},
+                    Case{"Bursts", {.burst_bytes = 200'000}, 0.68, 1ms, 10ms},
+                    Case{"LargeBursts", {.burst_bytes = 1'000'000}, 0.45, 5ms, 30ms},
+                    Case{"BurstsOnASlowLink",
+                         {.bytes_per_second = kGigabit / 10, .burst_bytes = 200'000},
+                         0.5,
+                         10ms,
+                         60ms},
+                    Case{"FreedCapacity",
+                         {.bytes_per_second = kGigabit / 10, .early_share = 0.125},
+                         0.55,
+                         1ms,
+                         60ms},
                     Case{"LongerRoute", {.later_round_trip = 10ms}, 0.8, 500us, 10ms}),
     [](const auto& test) { return test.param.name; });
 
