@@ -1,6 +1,9 @@
 #include "cluster/replication/catch_up.h"
 
 #include <absl/cleanup/cleanup.h>
+
+#include <utility>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/copy_label.h"
@@ -262,6 +265,7 @@ Result<bool> CatchUp::send_records() {
   TDB_ASSIGN(const std::size_t byte_count,
              records_->read_records(*request.mutable_records(), chunk_bytes_));
   if (byte_count == 0) {
+    TDB_TRY(receive_chunk_reply());
     return true;
   }
   record_bytes_ += byte_count;
@@ -269,39 +273,57 @@ Result<bool> CatchUp::send_records() {
       record_bytes_ > kMaxUnyieldingBytes) {
     context_.transfers.yield_to_commits(byte_count);
   }
-  const TimePoint start_time = context_.runtime.now();
-  TDB_TRY(call_replica(request, kRequestTimeout));
-  progress_.total_bytes += byte_count;
-  progress_.copied_bytes += byte_count;
-  context_.sent_bytes += byte_count;
-
-  const bool is_at_end = byte_count < chunk_bytes_;
-  const Duration latency = context_.runtime.now() - start_time;
-  // The smallest chunk's latency is that of the round trip and the replica's sync, which may rise.
-  min_latency_ = chunk_bytes_ == kMinChunkBytes ? latency : std::min(min_latency_, latency);
-  // Slow syncs vary by more than kChunkTime, whatever the chunk's size.
-  if (latency > min_latency_ + std::max(kChunkTime, 2 * min_latency_)) {
-    chunk_bytes_ = std::max(kMinChunkBytes, chunk_bytes_ / 2);
-  } else if (!is_at_end) {
-    chunk_bytes_ = std::min(kMaxChunkBytes, 2 * chunk_bytes_);
+  const Chunk chunk{context_.runtime.now(), byte_count, chunk_bytes_};
+  TDB_TRY(send_request(request, chunk.send_time + kRequestTimeout));
+  TDB_TRY(receive_chunk_reply());
+  unanswered_chunk_ = chunk;
+  const bool is_at_end = chunk.byte_count < chunk.max_byte_count;
+  if (is_at_end) {
+    TDB_TRY(receive_chunk_reply());
   }
   return is_at_end;
 }
 
-Result<void> CatchUp::call_replica(wire::CatchUpRequest& request, Duration timeout) {
+Result<void> CatchUp::receive_chunk_reply() {
+  const std::optional<Chunk> chunk = std::exchange(unanswered_chunk_, std::nullopt);
+  if (!chunk) {
+    return {};
+  }
+  wire::CatchUpReply reply;
+  TDB_TRY(receive_message(*control_stream_, reply, context_.runtime.now() + kRequestTimeout));
+  observer_.report_replica(Sequence{reply.durable()}, Sequence{reply.applied()},
+                           reply.unapplied_bytes());
+  progress_.total_bytes += chunk->byte_count;
+  progress_.copied_bytes += chunk->byte_count;
+  context_.sent_bytes += chunk->byte_count;
+
+  const Duration latency = context_.runtime.now() - chunk->send_time;
+  // The smallest chunk's latency is that of the round trip and the replica's sync, which may rise.
+  min_latency_ =
+      chunk->max_byte_count == kMinChunkBytes ? latency : std::min(min_latency_, latency);
+  // Slow syncs vary by more than kChunkTime, whatever the chunk's size.
+  if (latency > min_latency_ + std::max(kChunkTime, 2 * min_latency_)) {
+    chunk_bytes_ = std::max(kMinChunkBytes, chunk->max_byte_count / 2);
+  } else if (chunk->byte_count >= chunk->max_byte_count) {
+    chunk_bytes_ = std::min(kMaxChunkBytes, 2 * chunk->max_byte_count);
+  }
+  return {};
+}
+
+Result<void> CatchUp::send_request(wire::CatchUpRequest& request, TimePoint deadline) {
   if (!control_stream_) {
     TDB_ASSIGN(control_stream_, streams_.open_stream(kCatchUpMethod));
   }
-  const TimePoint deadline = context_.runtime.now() + timeout;
   request.set_committed(to_number(account_.get_progress().committed));
-  TDB_TRY(send_message(*control_stream_, request, deadline));
+  return send_message(*control_stream_, request, deadline);
+}
+
+Result<void> CatchUp::call_replica(wire::CatchUpRequest& request, Duration timeout) {
+  TDB_TRY(receive_chunk_reply());
+  const TimePoint deadline = context_.runtime.now() + timeout;
+  TDB_TRY(send_request(request, deadline));
   wire::CatchUpReply reply;
-  TDB_TRY(receive_message(*control_stream_, reply, deadline));
-  if (request.has_records()) {
-    observer_.report_replica(Sequence{reply.durable()}, Sequence{reply.applied()},
-                             reply.unapplied_bytes());
-  }
-  return {};
+  return receive_message(*control_stream_, reply, deadline);
 }
 
 }  // namespace tenantdb::cluster

@@ -71,6 +71,12 @@ class CatchUp {
   Result<std::unique_ptr<txn::CommitStream>> run(AttachAction action, Sequence start);
 
  private:
+  struct Chunk {
+    TimePoint send_time;
+    std::size_t byte_count = 0;
+    std::size_t max_byte_count = 0;
+  };
+
   Result<void> create_copy();
   // Sets CopyProgress::omitted, and returns the size of the files that the snapshot then lacks.
   std::uint64_t choose_omitted_history();
@@ -81,8 +87,12 @@ class CatchUp {
   Result<void> run_transfer();
   Result<void> warm_replica(Duration transfer_duration);
   Result<void> start_records(Sequence after);
-  // Sends one chunk, and returns whether it reached the end of the log.
+  // Sends one chunk, and returns whether it reached the end of the log. If not, its reply is left
+  // for the next call, so that the link is in use while the replica appends it.
   Result<bool> send_records();
+  // Receives the reply for `unanswered_chunk_`, if there is one, and sizes the next chunks.
+  Result<void> receive_chunk_reply();
+  Result<void> send_request(wire::CatchUpRequest& request, TimePoint deadline);
   Result<void> call_replica(wire::CatchUpRequest& request, Duration timeout);
 
   ReplicationContext& context_;
@@ -94,6 +104,7 @@ class CatchUp {
   Observer& observer_;
   std::shared_ptr<net::RpcStream> control_stream_;  // Opened on demand.
   std::unique_ptr<txn::CommitStream> records_;
+  std::optional<Chunk> unanswered_chunk_;
   std::size_t chunk_bytes_;
   std::uint64_t record_bytes_ = 0;
   Duration min_latency_ = Duration::max();  // Of a chunk.
