@@ -10,10 +10,17 @@ namespace {
 constexpr Duration kWindow = 250ms;
 // A replica on a slow link reports in large steps, so a window waits this long for one.
 constexpr Duration kMaxWindow = 2s;
-constexpr double kAcceptableLagSeconds = 0.1;
+constexpr Duration kAcceptableLag = 100ms;
 constexpr double kSlowDownFactor = 0.75;
 constexpr double kSpeedUpFactor = 1.05;
 constexpr double kTargetReplayShare = 0.45;
+// Where a transfer shares its link with other feeds, each commit crosses that link several times.
+// All those copies together get this share, which lengthens the transfer by half.
+constexpr double kTargetLinkShare = 1.0 / 3;
+constexpr double kLinkRateWeight = 0.25;
+constexpr double kSharedLinkSlowDownFactor = 0.5;
+// A copy takes about this long to reach its rate.
+constexpr Duration kMinCopyTime = 250ms;
 constexpr double kMinRateLimit = 16 << 10;
 // A replica pauses for seconds while it builds a large commit's files. Limiting a slow writer then
 // gains nothing and stalls its clients, so such a limit must stay necessary for `kLowLimitDelay`.
@@ -39,9 +46,30 @@ double get_distance(Sequence from, Sequence to) {
   return static_cast<double>(to_number(to)) - static_cast<double>(to_number(from));
 }
 
+double get_write_rate(const WriteThrottle::Sample& start, const WriteThrottle::Sample& end) {
+  return static_cast<double>(end.sequenced_bytes - start.sequenced_bytes) /
+         to_seconds(end.time - start.time);
+}
+
+// Requires: both have a transfer. One that resumes counts its bytes anew.
+double get_send_rate(const WriteThrottle::Sample& start, const WriteThrottle::Sample& end) {
+  const std::uint64_t start_bytes = start.transfer->sent_bytes;
+  return static_cast<double>(std::max(start_bytes, end.transfer->sent_bytes) - start_bytes) /
+         to_seconds(end.time - start.time);
+}
+
+bool is_sending_files(const WriteThrottle::Sample& sample) {
+  return sample.transfer && sample.transfer->has_unsent_files && sample.transfer->sent_bytes > 0;
+}
+
 }  // namespace
 
 void WriteThrottle::add_sample(const Sample& sample) {
+  if (!is_sending_files(sample)) {
+    copy_start_.reset();
+  } else if (!copy_start_) {
+    copy_start_ = sample;
+  }
   const bool continues_window = window_start_ && window_start_->replica_applied.has_value() ==
                                                      sample.replica_applied.has_value();
   if (continues_window) {
@@ -63,6 +91,11 @@ void WriteThrottle::add_sample(const Sample& sample) {
   window_start_ = sample;
 }
 
+std::uint64_t WriteThrottle::get_rate_reduction() const {
+  return rate_limit_ > 0 ? static_cast<std::uint64_t>(std::max(0.0, unlimited_rate_ - rate_limit_))
+                         : 0;
+}
+
 double WriteThrottle::estimate_bytes(Sequence sequence) const {
   if (history_.size() < 2) {
     return static_cast<double>(to_number(sequence));  // Without writes, only ratios matter.
@@ -76,51 +109,93 @@ double WriteThrottle::estimate_bytes(Sequence sequence) const {
                        get_distance(previous.sequenced, next->sequenced));
 }
 
+double WriteThrottle::estimate_lag_bytes(Sequence sequence, const Sample& sample) const {
+  return std::max(0.0, estimate_bytes(sample.sequenced) - estimate_bytes(sequence));
+}
+
+bool WriteThrottle::is_behind(Sequence sequence, const Sample& sample, double write_rate) const {
+  // A longer lag than kMaxPauseLimit would prevent the fence.
+  const Duration acceptable_lag = std::min(kAcceptableLag + sample.link_round_trip, kMaxPauseLimit);
+  return get_distance(sequence, sample.sequenced) > 1 &&
+         estimate_lag_bytes(sequence, sample) > write_rate * to_seconds(acceptable_lag);
+}
+
 // Rates are in bytes, since the replica may replay large commits while the account makes small
 // ones.
+WriteThrottle::Measurement WriteThrottle::measure_replay(const Sample& start, const Sample& end) {
+  const double write_rate = get_write_rate(start, end);
+  const double replay_rate =
+      std::max(0.0, estimate_bytes(*end.replica_applied) - estimate_bytes(*start.replica_applied)) /
+      to_seconds(end.time - start.time);
+  const double lag = estimate_lag_bytes(*end.replica_applied, end);
+  lag_bytes_ = static_cast<std::uint64_t>(lag);
+  if (replay_rate > write_rate) {
+    catch_up_time_ = std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(lag / std::max(1.0, replay_rate - write_rate)));
+  }
+  const bool is_transfer_bound =
+      end.transfer && estimate_lag_bytes(end.transfer->replica_durable, end) > lag / 2;
+  return {.write_rate = write_rate,
+          .replica_rate = replay_rate,
+          .is_lagging = is_behind(*end.replica_applied, end, write_rate),
+          .competing_feed_count = is_transfer_bound ? end.transfer->competing_feed_count : 0};
+}
+
+// A limit starts only if the writer has outrun the whole copy so far, so a pause of the copy starts
+// none. The records that travel beside the files then catch up, but still take their bandwidth.
+WriteThrottle::Measurement WriteThrottle::measure_copy(const Sample& start,
+                                                       const Sample& end) const {
+  const double write_rate = get_write_rate(start, end);
+  if (!is_sending_files(start) || !is_sending_files(end) || !copy_start_) {
+    return {.write_rate = write_rate};
+  }
+  const bool has_outrun_copy =
+      end.time - copy_start_->time >= kMinCopyTime &&
+      2 * get_write_rate(*copy_start_, end) > get_send_rate(*copy_start_, end);
+  return {
+      .write_rate = write_rate,
+      .replica_rate = get_send_rate(start, end),
+      .is_lagging = rate_limit_ > 0 ||
+                    (has_outrun_copy && is_behind(end.transfer->replica_durable, end, write_rate)),
+      .competing_feed_count = end.transfer->competing_feed_count};
+}
+
 void WriteThrottle::adjust_limit(const Sample& start, const Sample& end) {
-  const double seconds = to_seconds(end.time - start.time);
-  const double byte_rate =
-      static_cast<double>(end.sequenced_bytes - start.sequenced_bytes) / seconds;
-  double replay_rate = 0;
-  bool is_lagging = false;
   catch_up_time_.reset();
   lag_bytes_.reset();
-  if (end.replica_applied) {
-    const double applied_bytes = estimate_bytes(*end.replica_applied);
-    replay_rate = std::max(0.0, applied_bytes - estimate_bytes(*start.replica_applied)) / seconds;
-    const double lag = std::max(0.0, estimate_bytes(end.sequenced) - applied_bytes);
-    lag_bytes_ = static_cast<std::uint64_t>(lag);
-    // A longer lag than kMaxPauseLimit would prevent the fence.
-    const double acceptable_lag_seconds = std::min(
-        kAcceptableLagSeconds + to_seconds(end.link_round_trip), to_seconds(kMaxPauseLimit));
-    is_lagging = get_distance(*end.replica_applied, end.sequenced) > 1 &&
-                 lag > byte_rate * acceptable_lag_seconds;
-    if (replay_rate > byte_rate) {
-      catch_up_time_ = std::chrono::duration_cast<Duration>(
-          std::chrono::duration<double>(lag / std::max(1.0, replay_rate - byte_rate)));
-    }
-  }
+  const auto [write_rate, replica_rate, is_lagging, competing_feed_count] =
+      end.replica_applied ? measure_replay(start, end) : measure_copy(start, end);
+  unlimited_rate_ = rate_limit_ > 0 ? unlimited_rate_ : write_rate;
   lag_time_ = is_lagging ? end.time : lag_time_;
-  const double deficit_rate = 2 * byte_rate - replay_rate;
-  const bool is_outrunning = is_lagging && deficit_rate > 0;
-  deficit_bytes_ = is_lagging ? std::max(0.0, deficit_bytes_ + deficit_rate * seconds) : 0;
+  const double deficit_rate = 2 * write_rate - replica_rate;
+  deficit_bytes_ =
+      is_lagging ? std::max(0.0, deficit_bytes_ + deficit_rate * to_seconds(end.time - start.time))
+                 : 0;
   outrun_time_ = deficit_bytes_ > 0 ? std::min(outrun_time_, start.time) : kNoDeadline;
-  if (byte_rate > 0 && (is_outrunning || end.must_stop_tail_growth)) {
-    const double target_rate = end.must_stop_tail_growth ? 0 : kTargetReplayShare * replay_rate;
+
+  const bool shares_link = competing_feed_count > 0;
+  const auto feed_count = static_cast<double>(competing_feed_count);
+  const double link_rate = replica_rate + feed_count * write_rate;
+  link_rate_ = rate_limit_ > 0 ? std::lerp(link_rate_, link_rate, kLinkRateWeight) : link_rate;
+  const double target_rate = end.must_stop_tail_growth ? 0
+                             : shares_link ? kTargetLinkShare * link_rate_ / (feed_count + 1)
+                                           : kTargetReplayShare * replica_rate;
+  const bool is_outrunning = is_lagging && (deficit_rate > 0 || (shares_link && rate_limit_ > 0));
+  if (write_rate > 0 && (is_outrunning || end.must_stop_tail_growth)) {
     const bool allows_low_limit = end.must_stop_tail_growth ||
                                   end.time - outrun_time_ >= kLowLimitDelay ||
                                   (rate_limit_ > 0 && rate_limit_ < kLowRateLimit);
-    // Large commits put one window's `byte_rate` far above or below the writer's mean rate.
-    const double writer_rate = rate_limit_ > 0 ? rate_limit_ : byte_rate;
-    rate_limit_ = std::max({kMinRateLimit, writer_rate * kSlowDownFactor, target_rate});
+    // Large commits put one window's `write_rate` far above or below the writer's mean rate.
+    const double writer_rate = rate_limit_ > 0 ? rate_limit_ : write_rate;
+    const double factor = shares_link ? kSharedLinkSlowDownFactor : kSlowDownFactor;
+    rate_limit_ = std::max({kMinRateLimit, writer_rate * factor, target_rate});
     if (rate_limit_ < kLowRateLimit && !allows_low_limit) {
-      rate_limit_ = 0;
+      rate_limit_ = shares_link && writer_rate >= kLowRateLimit ? kLowRateLimit : 0;
     }
   } else if (rate_limit_ > 0 && !end.must_stop_tail_growth) {
     // A limit that the writer no longer reaches is removed.
-    if (rate_limit_ <= 2 * byte_rate) {
-      rate_limit_ = std::max(rate_limit_ * kSpeedUpFactor, byte_rate * kSlowDownFactor);
+    if (rate_limit_ <= 2 * write_rate) {
+      rate_limit_ = std::max(rate_limit_ * kSpeedUpFactor, write_rate * kSlowDownFactor);
     } else if (end.time - lag_time_ >= kLimitRemovalDelay) {
       rate_limit_ = 0;
     }

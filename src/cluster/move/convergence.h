@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -11,16 +12,26 @@
 namespace tenantdb::cluster {
 
 // Slows an account, gradually, while a replica replays its commits less than twice as fast as they
-// are made and is more than 100 ms behind, beyond the link's round trip.
+// are made and is more than 100 ms behind, beyond the link's round trip. The same applies during a
+// snapshot's copy, whose files count as replayed. See journal/convergence.md.
 class WriteThrottle {
  public:
+  // The filling of a replica on bulk streams.
+  struct Transfer {
+    std::uint64_t sent_bytes = 0;  // Of files and records.
+    bool has_unsent_files = false;
+    Sequence replica_durable{};
+    // The other replicas that get each commit, presumably through the same link.
+    std::size_t competing_feed_count = 0;
+  };
+
   struct Sample {
     TimePoint time;
     Sequence sequenced{};
     std::uint64_t sequenced_bytes = 0;
-    // Empty while a snapshot is being copied: slowing the writer then gains nothing.
-    std::optional<Sequence> replica_applied;
-    bool must_stop_tail_growth = false;  // The pinned-bytes budget is nearly exhausted.
+    std::optional<Sequence> replica_applied;  // Empty while a snapshot is being copied.
+    std::optional<Transfer> transfer;         // Empty once the replica follows.
+    bool must_stop_tail_growth = false;       // The pinned-bytes budget is nearly exhausted.
     Duration link_round_trip{};
   };
 
@@ -28,21 +39,40 @@ class WriteThrottle {
 
   // In change log bytes per second; 0 for no limit.
   std::uint64_t get_rate_limit() const { return static_cast<std::uint64_t>(rate_limit_); }
+  // The bytes per second by which the limit has lowered the writer's rate.
+  std::uint64_t get_rate_reduction() const;
   // Empty unless the lag is shrinking.
   std::optional<Duration> get_catch_up_time() const { return catch_up_time_; }
   // As of the last window. Empty unless the replica was replaying.
   std::optional<std::uint64_t> get_lag_bytes() const { return lag_bytes_; }
 
  private:
+  // What one window shows. Rates are in bytes per second.
+  struct Measurement {
+    double write_rate = 0;
+    double replica_rate = 0;
+    bool is_lagging = false;
+    // Not 0 only if the lag is due to the transfer, and not to the replay.
+    std::size_t competing_feed_count = 0;
+  };
+
+  Measurement measure_replay(const Sample& start, const Sample& end);
+  Measurement measure_copy(const Sample& start, const Sample& end) const;
+  bool is_behind(Sequence sequence, const Sample& sample, double write_rate) const;
   void adjust_limit(const Sample& start, const Sample& end);
+  double estimate_lag_bytes(Sequence sequence, const Sample& sample) const;
   // The `sequenced_bytes` at `sequence`, from the samples around it.
   double estimate_bytes(Sequence sequence) const;
 
   std::deque<Sample>
       history_;  // The windows' ends, back to the replica's position. They ascend strictly.
   std::optional<Sample> window_start_;
+  std::optional<Sample> copy_start_;  // When the first bytes of a snapshot had been sent.
   double rate_limit_ = 0;
-  TimePoint lag_time_;                   // When the replica last lagged.
+  double unlimited_rate_ = 0;  // The writer's, in the last window without a limit.
+  double link_rate_ =
+      0;                // Of the transfer and its competing feeds, averaged while there is a limit.
+  TimePoint lag_time_;  // When the replica last lagged.
   TimePoint outrun_time_ = kNoDeadline;  // Since when the writer has outrun the replica.
   // Twice the writes minus the replay since then, so that one burst does not reset that time.
   double deficit_bytes_ = 0;

@@ -1,6 +1,8 @@
 #include "cluster/replication/transfer_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -15,6 +17,14 @@ constexpr double kRepairShare = 0.1;
 constexpr double kRepairAdmissionShare = 0.75;
 // While placements yield to commits, one starts only alone, or this long after the previous one.
 constexpr Duration kYieldingAdmissionInterval = 10s;
+// Between two checks of a yielding sender's turn.
+constexpr Duration kMinYieldDelay = 100us;
+constexpr Duration kMaxYieldDelay = 50ms;
+
+Duration get_send_duration(std::size_t byte_count, double bytes_per_second) {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(static_cast<double>(byte_count) / bytes_per_second));
+}
 
 }  // namespace
 
@@ -90,28 +100,44 @@ DiskPressure TransferScheduler::get_disk_pressure() const {
 }
 
 void TransferScheduler::pace_transfer(std::size_t byte_count) {
-  if (max_rate_ > 0) {
-    wait_for_turn(&TransferScheduler::next_send_time_, byte_count, max_rate_);
+  if (max_rate_ <= 0) {
+    return;
   }
-}
-
-void TransferScheduler::yield_to_commits(std::size_t byte_count) {
-  if (const std::optional<double> rate = commit_pressure_->get_placement_rate(runtime_.now())) {
-    TDB_PROBE("cluster.transfer_yielded_to_commits");
-    wait_for_turn(&TransferScheduler::next_yielding_send_time_, byte_count, *rate);
-  }
-}
-
-void TransferScheduler::wait_for_turn(TimePoint TransferScheduler::*next_time,
-                                      std::size_t byte_count, double bytes_per_second) {
   std::unique_lock lock(mutex_);
   const TimePoint now = runtime_.now();
-  const TimePoint send_time = std::max(now, this->*next_time);
-  this->*next_time = send_time + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
-                                     static_cast<double>(byte_count) / bytes_per_second));
+  const TimePoint send_time = std::max(now, next_send_time_);
+  next_send_time_ = send_time + get_send_duration(byte_count, max_rate_);
   lock.unlock();
   if (send_time > now) {
     runtime_.sleep_until(send_time);
+  }
+}
+
+// A turn is an offset in bytes. A time that was computed at the lowest rate would hold a copy's
+// streams for seconds after the rate has risen.
+void TransferScheduler::yield_to_commits(std::size_t byte_count) {
+  for (std::optional<std::uint64_t> offset;;) {
+    const std::optional<double> placement_rate =
+        commit_pressure_->get_placement_rate(runtime_.now());
+    if (!placement_rate) {
+      return;
+    }
+    const double rate = *placement_rate + static_cast<double>(released_rate_);
+    std::unique_lock lock(mutex_);
+    const TimePoint now = runtime_.now();
+    const double new_bytes = rate * to_seconds(now - std::exchange(grant_time_, now));
+    granted_bytes_ += static_cast<std::uint64_t>(
+        std::min(std::ceil(new_bytes), static_cast<double>(requested_bytes_ - granted_bytes_)));
+    if (!offset) {
+      TDB_PROBE("cluster.transfer_yielded_to_commits");
+      offset = std::exchange(requested_bytes_, requested_bytes_ + byte_count);
+    }
+    if (*offset <= granted_bytes_) {
+      return;
+    }
+    const Duration delay = get_send_duration(*offset - granted_bytes_, rate);
+    lock.unlock();
+    runtime_.sleep_for(std::clamp(delay, kMinYieldDelay, kMaxYieldDelay));
   }
 }
 

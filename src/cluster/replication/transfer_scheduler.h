@@ -29,19 +29,27 @@ class TransferScheduler {
  public:
   using Slot = RankedSlots::Slot;
 
-  // A share of the pinned bytes, until it is destroyed.
-  class PinnedBytes {
+  // One term of a sum, until it is destroyed.
+  class Summand {
    public:
-    explicit PinnedBytes(TransferScheduler& scheduler) : scheduler_(scheduler) {}
-    PinnedBytes(const PinnedBytes&) = delete;
-    ~PinnedBytes() { set_size(0); }
+    explicit Summand(std::atomic<std::uint64_t>& sum) : sum_(sum) {}
+    Summand(const Summand&) = delete;
+    ~Summand() { set_size(0); }
 
-    void set_size(std::uint64_t size) { scheduler_.pinned_bytes_ += size - size_.exchange(size); }
+    void set_size(std::uint64_t size) { sum_ += size - size_.exchange(size); }
     std::uint64_t get_size() const { return size_; }
 
    private:
-    TransferScheduler& scheduler_;
+    std::atomic<std::uint64_t>& sum_;
     std::atomic<std::uint64_t> size_ = 0;
+  };
+  // A share of the pinned bytes.
+  struct PinnedBytes : Summand {
+    explicit PinnedBytes(TransferScheduler& scheduler) : Summand(scheduler.pinned_bytes_) {}
+  };
+  // The bytes per second that an account's WriteThrottle has removed from the links.
+  struct ReleasedRate : Summand {
+    explicit ReleasedRate(TransferScheduler& scheduler) : Summand(scheduler.released_rate_) {}
   };
 
   TransferScheduler(Runtime& runtime, txn::Store& store, const ClusterOptions& options);
@@ -58,15 +66,12 @@ class TransferScheduler {
 
   // Delays the caller so that all transfers keep to ClusterOptions::transfer_bytes_per_second.
   void pace_transfer(std::size_t byte_count);
-  // Delays the sender of a placement's bytes; see CommitPressure::get_placement_rate().
+  // Delays the sender of a placement's bytes to CommitPressure::get_placement_rate() plus the
+  // released rates, which cost the other accounts nothing.
   void yield_to_commits(std::size_t byte_count);
   const std::shared_ptr<CommitPressure>& get_commit_pressure() const { return commit_pressure_; }
 
  private:
-  // Sleeps until `next_time`, which it advances by the time of `byte_count` bytes.
-  void wait_for_turn(TimePoint TransferScheduler::*next_time, std::size_t byte_count,
-                     double bytes_per_second);
-
   Runtime& runtime_;
   txn::Store& store_;
   const std::uint64_t budget_bytes_;
@@ -74,13 +79,16 @@ class TransferScheduler {
   std::array<RankedSlots, 2> send_slots_;  // Both are indexed by TransferPurpose.
   std::array<RankedSlots, 2> receive_slots_;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
+  std::atomic<std::uint64_t> released_rate_ = 0;
   const std::shared_ptr<CommitPressure> commit_pressure_ = std::make_shared<CommitPressure>();
 
   Mutex mutex_;  // Also orders admissions.
   TimePoint next_send_time_ TDB_GUARDED_BY(mutex_);
-  // Both apply to placements, while commits wait for a link.
-  TimePoint next_yielding_send_time_ TDB_GUARDED_BY(mutex_);
+  // These apply to placements, while commits wait for a link.
   TimePoint next_admission_time_ TDB_GUARDED_BY(mutex_);
+  std::uint64_t requested_bytes_ TDB_GUARDED_BY(mutex_) = 0;  // In all.
+  std::uint64_t granted_bytes_ TDB_GUARDED_BY(mutex_) = 0;    // Of those, by `grant_time_`.
+  TimePoint grant_time_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

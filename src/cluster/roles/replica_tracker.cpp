@@ -35,7 +35,8 @@ ReplicaTracker::ReplicaTracker(NodeContext& context, const Actor& actor,
       retry_delay_(context.get_options().retry_interval),
       following_time_(retry_time_),
       progress_time_(retry_time_),
-      tail_bytes_(context.replication.transfers) {
+      tail_bytes_(context.replication.transfers),
+      released_rate_(context.replication.transfers) {
   parameters_.progress = std::make_shared<CopyProgress>(context.replication.transfers);
 }
 
@@ -85,8 +86,7 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
     feed_->set_eager(!is_standby || is_destination_);
   }
   if (is_standby && !is_destination_ && !status_.has_replay_backlog) {
-    throttle_ = {};
-    tail_bytes_.set_size(0);
+    reset_lag();
     if (status_.phase == FeedPhase::kFollowing) {
       // A later move to this standby copies none of those bytes.
       parameters_.progress->copied_bytes = parameters_.progress->total_bytes = 0;
@@ -169,8 +169,7 @@ void ReplicaTracker::sample_lag(TimePoint now) {
   const bool is_replaying =
       status_.phase == FeedPhase::kCatchingUp || status_.phase == FeedPhase::kFollowing;
   if (!has_snapshot && !is_replaying) {
-    throttle_ = {};
-    tail_bytes_.set_size(0);
+    reset_lag();
     return;
   }
   txn::Account& account = *parameters_.account;
@@ -182,15 +181,32 @@ void ReplicaTracker::sample_lag(TimePoint now) {
   tail_bytes_.set_size(status_.phase == FeedPhase::kFollowing
                            ? 0
                            : std::min(new_bytes, account.get_statistics().pinned_excess_bytes));
+  const AccountRecord& record = parameters_.record;
+  const std::uint64_t copied_bytes = parameters_.progress->copied_bytes;
+  const WriteThrottle::Transfer transfer{
+      .sent_bytes = copied_bytes,
+      .has_unsent_files =
+          status_.phase == FeedPhase::kCopying && copied_bytes < parameters_.progress->total_bytes,
+      .replica_durable = status_.durable,
+      .competing_feed_count = record.standbys.size() + (record.witness ? 1 : 0) -
+                              (is_synchronous(record, parameters_.replica) ? 1 : 0)};
   throttle_.add_sample(
       {.time = now,
        .sequenced = progress.sequenced.sequence,
        .sequenced_bytes = progress.sequenced_bytes,
        .replica_applied = is_replaying ? std::optional(status_.applied) : std::nullopt,
+       .transfer = status_.phase == FeedPhase::kFollowing ? std::nullopt : std::optional(transfer),
        .must_stop_tail_growth =
            tail_bytes_.get_size() > 0 &&
            context_.replication.transfers.get_disk_pressure() != DiskPressure::kNormal,
        .link_round_trip = status_.round_trip});
+  released_rate_.set_size(throttle_.get_rate_reduction() * transfer.competing_feed_count);
+}
+
+void ReplicaTracker::reset_lag() {
+  throttle_ = {};
+  tail_bytes_.set_size(0);
+  released_rate_.set_size(0);
 }
 
 ReplicaState ReplicaTracker::get_state(bool is_standby) const {

@@ -55,6 +55,7 @@ class ReplicaTracker {
   bool has_standby_failed() const;
   // Accounts for pinned bytes and feeds the throttle, while the replica is behind.
   void sample_lag(TimePoint now);
+  void reset_lag();
 
   NodeContext& context_;
   const Actor& actor_;
@@ -80,6 +81,7 @@ class ReplicaTracker {
   std::uint64_t observed_copied_bytes_ = 0;
   TransferScheduler::PinnedBytes tail_bytes_;
   WriteThrottle throttle_;
+  TransferScheduler::ReleasedRate released_rate_;
 };
 
 }  // namespace tenantdb::cluster

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 
 namespace tenantdb::cluster {
 namespace {
@@ -78,6 +79,43 @@ TEST(WriteThrottleTest, DuringTheCopyOnlyScarceDiskSlowsTheWriter) {
     }
     EXPECT_EQ(throttle.get_rate_limit() > 0, must_stop_tail_growth);
   }
+}
+
+// Returns the limit after 5 s of a copy. `get_send_rate` takes the time and the writer's rate.
+double model_copy(double write_rate, bool do_records_lag,
+                  const std::function<double(Duration, double)>& get_send_rate) {
+  WriteThrottle throttle;
+  WriteThrottle::Sample sample{
+      .transfer = WriteThrottle::Transfer{.has_unsent_files = true, .competing_feed_count = 1}};
+  for (; sample.time < TimePoint(5s); sample.time += 100ms) {
+    throttle.add_sample(sample);
+    const auto limit = static_cast<double>(throttle.get_rate_limit());
+    const double rate = limit > 0 ? std::min(write_rate, limit) : write_rate;
+    sample.sequenced_bytes += static_cast<std::uint64_t>(rate / 10);
+    sample.sequenced = Sequence(static_cast<double>(sample.sequenced_bytes) / kCommitBytes);
+    sample.transfer->sent_bytes +=
+        static_cast<std::uint64_t>(get_send_rate(sample.time.time_since_epoch(), rate) / 10);
+    sample.transfer->replica_durable = do_records_lag ? Sequence{} : sample.sequenced;
+  }
+  return static_cast<double>(throttle.get_rate_limit());
+}
+
+TEST(WriteThrottleTest, GivesAWriterThatCrowdsOutItsCopyASixthOfTheLink) {
+  const auto get_spare_rate = [](Duration, double write_rate) { return 120e6 - write_rate; };
+  EXPECT_NEAR(model_copy(86e6, /*do_records_lag=*/true, get_spare_rate), 20e6, 1e6);
+  EXPECT_EQ(model_copy(30e6, /*do_records_lag=*/true, get_spare_rate), 0);
+}
+
+TEST(WriteThrottleTest, APauseOfTheCopyStartsNoLimit) {
+  EXPECT_EQ(model_copy(5e6, /*do_records_lag=*/true,
+                       [](Duration time, double) { return time < 1s ? 100e6 : 0; }),
+            0);
+}
+
+TEST(WriteThrottleTest, SlowFilesBesideCurrentRecordsStartNoLimit) {
+  EXPECT_EQ(model_copy(5e6, /*do_records_lag=*/false,
+                       [](Duration, double write_rate) { return write_rate + 1e6; }),
+            0);
 }
 
 TEST(WriteThrottleTest, AWindowOfSmallCommitsNeitherStartsNorCollapsesTheLimit) {
