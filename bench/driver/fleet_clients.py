@@ -158,6 +158,7 @@ class Movers(RepeatingThreads):
         source = self._owners[name]
         destination = random.choice(list(self._destinations - {source}))
         with closing(self._api.open_connection(self._admin_addresses[source])) as connection:
+            start_time = time.monotonic()
             move = connection.call_operation("move/start", account=name, destination=destination)
             while not move["has_ended"]:
                 # A move to a server that has just died would wait for a minute.
@@ -167,6 +168,7 @@ class Movers(RepeatingThreads):
                 )
         if move["state"] != "completed":
             raise AdminError(f"{move['state']}: {move['detail']}")
+        move["total_ms"] = 1000 * (time.monotonic() - start_time)
         self._owners[name] = destination
         time.sleep(MOVE_TAIL_SECONDS)
         return move
