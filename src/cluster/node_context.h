@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "cluster/directory/checked_directory.h"
 #include "cluster/directory/local_records.h"
 #include "cluster/directory/pause_monitor.h"
 #include "cluster/directory/registration.h"
@@ -22,6 +23,7 @@ namespace tenantdb::cluster {
 // What the account controllers of one server share. Everything in it is thread-safe.
 struct NodeContext {
   ReplicationContext& replication;
+  const CheckedDirectory& directory;
   const Registration& registration;
   const ServerLease& lease;
   PauseMonitor& pauses;
@@ -38,6 +40,8 @@ struct NodeContext {
   Event stopped;
   LoadSampler load;
   std::atomic<bool> has_finished_controller = false;  // Since the last housekeeping.
+  // No finished controller has known a later record. Only the role loop writes it.
+  std::atomic<Revision> forgotten_revision = kAbsent;
   std::atomic<std::uint64_t> failover_count = 0;
   std::atomic<std::uint64_t> standby_removal_count = 0;
 

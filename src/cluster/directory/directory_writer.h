@@ -57,6 +57,8 @@ class DirectoryWriter {
   // replaced.
   void suspend_requests();
   bool is_registered() const { return key_revision_ != kAbsent; }
+  // Of the incarnation key; kAbsent unless is_registered(). No earlier process has written since.
+  Revision get_key_revision() const { return key_revision_; }
 
   // For one request that starts now.
   TimePoint make_deadline() const { return runtime_.now() + directory_.get_timeout(timeout_); }

@@ -171,9 +171,8 @@ Result<std::shared_ptr<txn::Account>> AccountController::create_copy(
   std::shared_ptr<txn::Account> account;
   TDB_TRY(call(
       [&]() -> Result<void> {
-        // A replaced owner may name a copy that this server has deleted, whose key must not return.
-        // The machine closes the feed if the record names another copy by now.
-        TDB_TRY(executor_.refresh_record());
+        // The attachment has ruled out a copy that this server has deleted, whose key must not
+        // return. The machine closes the feed once the record names another copy.
         if (executor_.get_feed() != &feed || copies_.get_named_copy() ||
             machine_.get_role() != CopyRole::kCandidate) {
           return make_error(ErrorCode::kAborted, "the copy is no longer expected: account={}",
@@ -246,6 +245,9 @@ TimePoint AccountController::step() {
   if (must_stop || (machine_.get_state() == RoleState::kRetired && copies_.is_empty())) {
     executor_.dispatch([](RoleMachine& machine) { machine.handle_stop(); });
     copies_.release_copies(*this, machine_.get_record());
+    context_.forgotten_revision =
+        std::max({context_.forgotten_revision.load(), context_.directory.get_known_revision(),
+                  machine_.get_record().revision});
     is_finished_ = true;
     next_time = kNoDeadline;
   }

@@ -26,6 +26,15 @@ Result<DirectoryReply> read_record(NodeContext& context, const AccountRecord& kn
   return DirectoryReply{.record = std::move(*record)};
 }
 
+// Whether `record` makes this server a candidate, and is later than any that it has forgotten.
+bool is_new_candidate(const NodeContext& context, const AccountRecord& record) {
+  const Revision registration_revision = context.replication.directory.get_key_revision();
+  return get_role(record, context.get_server()) == CopyRole::kCandidate &&
+         registration_revision != kAbsent &&
+         get_generation(record.revision) == get_generation(registration_revision) &&
+         record.revision > std::max(registration_revision, context.forgotten_revision.load());
+}
+
 // A replaced process keeps its feeds until the next periodic check. Its successor has the same copy
 // identifier, but not what those feeds have acknowledged.
 Result<void> check_peer_process(NodeContext& context, const std::string& server,
@@ -221,7 +230,7 @@ Result<void> RoleExecutor::attach_feed(std::shared_ptr<IncomingFeed> feed,
   const std::shared_ptr<txn::Account>& account = copies_.get_named_copy();
   // This server may have taken over, moved the account away and forgotten it. It would then confirm
   // the reads of an owner that has been replaced.
-  if (!account || account->get_key().copy != copy_id) {
+  if ((!account || account->get_key().copy != copy_id) && !is_new_candidate(context_, record)) {
     TDB_TRY(refresh_record());
   }
   Result<void> result;

@@ -22,8 +22,6 @@ class RoleExecutor {
   void dispatch(absl::FunctionRef<void(RoleMachine&)> event);
   // Advances the machine until it has nothing to do. Returns when to call it again.
   TimePoint run_machine();
-  // Reads the record while the actor waits, which suits a server that has no copy to serve from.
-  Result<void> refresh_record();
 
   // Follows `feed`, unless the machine refuses.
   Result<void> attach_feed(std::shared_ptr<IncomingFeed> feed, const AccountRecord& record,
@@ -53,6 +51,8 @@ class RoleExecutor {
   };
 
   void observe();
+  // Reads the record while the actor waits, which suits a server that has no copy to serve from.
+  Result<void> refresh_record();
   // Requires: the machine is serving.
   CommitWatermark get_inherited_log() const;
   bool are_standbys_degraded() const;
