@@ -149,8 +149,8 @@ DEFECTS = [
     Defect("accept_voided_handover", MACHINE_CUTOVER, "!is_newer(record, record_)", "false"),
     Defect(
         "store_handover_unconditionally", EXECUTOR,
-        "action, published_server, link, is_in_use]() -> Event {",
-        "action = action, published_server, link, is_in_use]() mutable -> Event {\n"
+        "action, published_server, link, options]() -> Event {",
+        "action = action, published_server, link, options]() mutable -> Event {\n"
         "    if (auto read = read_record(context, action.before);\n"
         "        !action.before.is_stored && read.ok() && read->record)\n"
         "      action.before = *read->record;"),

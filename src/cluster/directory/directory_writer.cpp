@@ -1,5 +1,6 @@
 #include "cluster/directory/directory_writer.h"
 
+#include <map>
 #include <set>
 
 #include "base/probe.h"
@@ -91,7 +92,8 @@ Result<DirectoryOutcome> DirectoryWriter::commit(DirectoryTransaction transactio
     return make_unregistered_error(ErrorCode::kUnavailable);
   }
   transaction.conditions.push_back({make_incarnation_key(server_), key_revision});
-  TDB_ASSIGN(DirectoryOutcome outcome, directory_.commit(transaction, make_deadline()));
+  TDB_ASSIGN(DirectoryOutcome outcome,
+             record_answer(directory_.commit(transaction, make_deadline())));
   if (outcome.applied) {
     return outcome;
   }
@@ -162,8 +164,7 @@ Result<std::optional<AccountRecord>> DirectoryWriter::accept_record(
 }
 
 Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(
-    const AccountRecord& before, const AccountRecord* after, const DirectoryTransaction* name_claim,
-    bool is_in_use, std::optional<TermCondition> term_condition) {
+    const AccountRecord& before, const AccountRecord* after, const WriteOptions& options) {
   if (after != nullptr && observer_ != nullptr) {
     TDB_TRY(observer_->prepare_write(before, *after));
   }
@@ -171,14 +172,19 @@ Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(
   AccountWrite write{.before = before,
                      .after = after,
                      .key_writes = make_account_writes(&before, after),
-                     .term_condition = std::move(term_condition)};
-  auto& writes = is_in_use && choose_priority(before, after) == Priority::kUrgent ? urgent_writes_
-                                                                                  : normal_writes_;
+                     .options = options};
+  auto& writes = options.is_in_use && choose_priority(before, after) == Priority::kUrgent
+                     ? urgent_writes_
+                     : normal_writes_;
   const bool deposes_owner = after != nullptr && before.owner.server != server_ &&
                              is_recovered_between(before.epoch, after->epoch);
-  const Result<void> result = name_claim != nullptr ? write_in_transaction(write, *name_claim)
-                              : deposes_owner       ? write_recovery(write)
-                                              : writes.execute(write, write.key_writes.size());
+  // A transaction holds as many conditions as writes.
+  const std::size_t size =
+      std::max<std::size_t>(write.key_writes.size(), options.peer_condition ? 2 : 1);
+  const Result<void> result = options.name_claim != nullptr
+                                  ? write_in_transaction(write, *options.name_claim)
+                              : deposes_owner ? write_recovery(write)
+                                              : writes.execute(write, size);
   if (!write.outcome) {
     return result.error();
   }
@@ -198,7 +204,7 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
   keys.emplace_back(kHeadReportVersionKey);
   keys.push_back(make_incarnation_key(server_));
   const TimePoint start_time = runtime_.now();
-  TDB_ASSIGN(auto current_entries, directory_.get_entries(keys, make_deadline()));
+  TDB_ASSIGN(auto current_entries, record_answer(directory_.get_entries(keys, make_deadline())));
   if (!check_replacement(current_entries.back()).ok()) {
     return make_unregistered_error(ErrorCode::kUnavailable);
   }
@@ -269,14 +275,23 @@ Result<void> DirectoryWriter::attempt_writes(Priority priority,
         {make_account_key(write->before.name), write->before.revision});
     std::ranges::copy(write->key_writes, std::back_inserter(transaction.writes));
     // The oldest condition is the first to fail.
-    if (const std::optional<TermCondition>& condition = write->term_condition) {
+    if (const std::optional<TermCondition>& condition = write->options.term_condition) {
       transaction.term_condition =
           std::min(*condition, transaction.term_condition.value_or(*condition));
+    }
+  }
+  std::map<std::pair<std::string, std::string>, std::size_t> peer_indexes;  // By key and value.
+  for (const AccountWrite* write : writes) {
+    if (const auto& peer = write->options.peer_condition;
+        peer &&
+        peer_indexes.try_emplace({peer->key, peer->value}, transaction.conditions.size()).second) {
+      transaction.conditions.push_back(*peer);
     }
   }
   TDB_ASSIGN(const DirectoryOutcome outcome, commit(std::move(transaction)));
   for (std::size_t index = 0; index < writes.size(); ++index) {
     AccountWrite& write = *writes[index];
+    const auto& peer = write.options.peer_condition;
     if (outcome.applied) {
       AccountOutcome result{.applied = true};
       if (write.after != nullptr) {
@@ -292,6 +307,12 @@ Result<void> DirectoryWriter::attempt_writes(Priority priority,
       } else {
         write.outcome = record.error();
       }
+    } else if (peer && outcome.current_entries[peer_indexes.at({peer->key, peer->value})].value !=
+                           peer->value) {
+      TDB_PROBE("cluster.peer_condition_failed");
+      write.outcome =
+          make_error(ErrorCode::kOutcomeUnknown,
+                     "the peer's process has been replaced or removed: key={}", peer->key);
     }
   }
   return {};

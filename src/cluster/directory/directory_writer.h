@@ -37,6 +37,15 @@ class DirectoryWriter {
     std::optional<AccountRecord> record;  // As the directory now holds it.
   };
 
+  struct WriteOptions {
+    // The write includes it, and fails with kAborted if only a condition of it does not hold.
+    const DirectoryTransaction* name_claim = nullptr;
+    bool is_in_use = true;  // Otherwise no client waits for the write.
+    std::optional<TermCondition> term_condition;
+    // The write fails with kOutcomeUnknown if only this does not hold. It must compare a value.
+    std::optional<DirectoryTransaction::Condition> peer_condition;
+  };
+
   DirectoryWriter(Runtime& runtime, Directory& directory, std::string server, Duration timeout,
                   RecordObserver* observer = nullptr);
 
@@ -50,6 +59,8 @@ class DirectoryWriter {
   Incarnation get_incarnation() const { return incarnation_; }
   // When the last request began whose answer showed that this process has the name.
   TimePoint get_verification_time() const { return verification_time_; }
+  // When the directory last answered a read or a write; TimePoint::min() if one has failed since.
+  TimePoint get_answer_time() const { return answer_time_; }
   // Of kHeadReportVersionKey, at a recent read_entry().
   Revision get_head_report_revision() const { return head_report_revision_; }
   // Until the next acquire_name(), no write is sent and no account's record is returned, not even
@@ -74,20 +85,16 @@ class DirectoryWriter {
   // In the results of these, no record means that the account was dropped. An account that is
   // undecided, or is missing without a tombstone, fails as if the directory were down.
   Result<std::optional<AccountRecord>> read_account(const std::string& name, AccountId id);
-  // Replaces `before` if it is still at its revision. `after` == nullptr deletes it. The write
-  // includes `name_claim`, and fails with kAborted if only a condition of that does not hold.
-  // Unless `is_in_use`, no client waits for it.
+  // Replaces `before` if it is still at its revision. `after` == nullptr deletes it.
   Result<AccountOutcome> write_account(const AccountRecord& before, const AccountRecord* after,
-                                       const DirectoryTransaction* name_claim = nullptr,
-                                       bool is_in_use = true,
-                                       std::optional<TermCondition> term_condition = std::nullopt);
+                                       const WriteOptions& options);
 
  private:
   struct AccountWrite {
     const AccountRecord& before;
     const AccountRecord* after;
     std::vector<DirectoryTransaction::Write> key_writes;
-    std::optional<TermCondition> term_condition;
+    const WriteOptions& options;
     std::optional<Result<AccountOutcome>> outcome;
   };
 
@@ -95,6 +102,11 @@ class DirectoryWriter {
   // `key_revision`.
   Result<std::optional<AccountRecord>> accept_record(std::optional<AccountRecord> record,
                                                      AccountId id, Revision key_revision);
+  template <typename Value>
+  Result<Value> record_answer(Result<Value> answer) {
+    answer_time_ = answer.ok() ? runtime_.now() : TimePoint::min();
+    return answer;
+  }
   Error make_unregistered_error(ErrorCode code) const;
   Result<void> read_entries(const std::vector<DirectoryEntry*>& entries);
   Result<void> write_accounts(Priority priority, const std::vector<AccountWrite*>& writes);
@@ -117,6 +129,7 @@ class DirectoryWriter {
   std::atomic<Revision> head_report_revision_ = kAbsent;
   std::atomic<Incarnation> incarnation_{};
   std::atomic<TimePoint> verification_time_ = TimePoint::min();
+  std::atomic<TimePoint> answer_time_ = TimePoint::min();
   std::atomic<bool> is_replaced_ = false;
   Batcher<DirectoryEntry> reads_;
   Batcher<AccountWrite> normal_writes_;

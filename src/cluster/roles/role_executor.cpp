@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/name_claims.h"
+#include "cluster/directory/record_codec.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/history_archive.h"
 #include "cluster/replication/log_inspection.h"
@@ -35,34 +36,30 @@ bool is_new_candidate(const NodeContext& context, const AccountRecord& record) {
          record.revision > std::max(registration_revision, context.forgotten_revision.load());
 }
 
-// A replaced process keeps its feeds until the next periodic check. Its successor has the same copy
-// identifier, but not what those feeds have acknowledged.
-Result<void> check_peer_process(NodeContext& context, const std::string& server,
-                                OutgoingLink& link) {
-  ReplicationContext& replication = context.replication;
-  TDB_ASSIGN(const std::string address,
-             replication.addresses.refresh_address(server, replication.directory.make_deadline()));
-  Result<void> result = replication.addresses.admit_process(server, address, link.peer_incarnation);
-  if (!result.ok()) {
+// Fails `link` if its process has been replaced.
+void check_peer_process(NodeContext& context, const std::string& server, OutgoingLink& link) {
+  AddressBook& addresses = context.replication.addresses;
+  std::ignore = addresses.refresh_address(server, context.replication.directory.make_deadline());
+  if (const Result<void> result =
+          addresses.admit_process(server, link.get_address(), link.peer_incarnation);
+      !result.ok()) {
     link.fail(result.error());
   }
-  return result;
 }
 
 Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRecord& write,
-                                    bool is_in_use) {
+                                    DirectoryWriter::WriteOptions options) {
   std::optional<DirectoryTransaction> name_claim;
   if (write.before.drop && write.after && !write.after->drop) {
     TDB_ASSIGN(name_claim, prepare_name_claim(context.replication.directory, *write.after));
+    options.name_claim = &*name_claim;
   }
-  std::optional<TermCondition> term_condition;
   if (write.after) {
-    TDB_ASSIGN(term_condition, context.rollback_check.verify_servers(
-                                   list_displaced_servers(write.before, *write.after)));
+    TDB_ASSIGN(options.term_condition, context.rollback_check.verify_servers(
+                                           list_displaced_servers(write.before, *write.after)));
   }
   auto outcome = context.replication.directory.write_account(
-      write.before, write.after ? &*write.after : nullptr, name_claim ? &*name_claim : nullptr,
-      is_in_use, std::move(term_condition));
+      write.before, write.after ? &*write.after : nullptr, options);
   if (!outcome.ok()) {
     context.route_publisher.report_isolation();
     return outcome.error();
@@ -125,6 +122,8 @@ void RoleExecutor::observe() {
   Observation observation{.now = context_.now(),
                           .incarnation = context_.replication.directory.get_incarnation(),
                           .random_number = context_.replication.runtime.generate_random(),
+                          .directory_answer_time = context_.replication.directory.get_answer_time(),
+                          .urgency = actor_.get_urgency(context_.now()),
                           .is_disk_hung = !context_.replication.check_progress().ok(),
                           .has_unconfirmed_disk = context_.registration.has_unconfirmed_disk(),
                           .departure = find_departure()};
@@ -336,12 +335,21 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
     }
   }
   const auto link = published_server.empty() ? nullptr : context_.links.open_link(published_server);
-  const bool is_in_use = actor_.get_urgency(context_.now()) == Urgency::kInUse;
-  start_request([&context = context_, action, published_server, link, is_in_use]() -> Event {
-    const Result<void> check =
-        link ? check_peer_process(context, published_server, *link) : Result<void>();
-    return [reply = check.ok() ? write_record(context, action, is_in_use) : check.error()](
-               RoleMachine& machine) { machine.handle_directory_reply(reply); };
+  DirectoryWriter::WriteOptions options{.is_in_use =
+                                            actor_.get_urgency(context_.now()) == Urgency::kInUse};
+  // A replaced process keeps its feeds until the next periodic check. Its successor has the same
+  // copy identifier, but not what those feeds have acknowledged.
+  if (link) {
+    options.peer_condition = {.key = make_incarnation_key(published_server),
+                              .value = encode_incarnation(link->peer_incarnation)};
+  }
+  start_request([&context = context_, action, published_server, link, options]() -> Event {
+    const Result<DirectoryReply> reply = write_record(context, action, options);
+    if (link && link->peer_incarnation != Incarnation{} && !reply.ok() &&
+        context.replication.directory.get_answer_time() != TimePoint::min()) {
+      check_peer_process(context, published_server, *link);
+    }
+    return [reply](RoleMachine& machine) { machine.handle_directory_reply(reply); };
   });
 }
 

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/actor_scheduler.h"
 #include "cluster/ownership.h"
 #include "cluster/replication/replica_view.h"
 #include "cluster/replication/witness_fetch.h"
@@ -32,6 +33,8 @@ struct Observation {
   Sequence durable{};
   Sequence committed{};
   Sequence acknowledged{};  // By an owner's required copies. Commits through it will complete.
+  TimePoint directory_answer_time = TimePoint::min();  // To any account; see DirectoryWriter.
+  Urgency urgency = Urgency::kInUse;
   bool is_disk_hung = false;
   bool is_idle = false;  // See Actor::defer_until_use(); only for an owner without another copy.
   bool has_unconfirmed_disk = false;  // See Registration.

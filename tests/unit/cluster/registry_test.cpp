@@ -64,7 +64,7 @@ TEST_F(RegistryTest, ConcurrentWritesSucceedOrConflictIndividuallyAndKeepTheInde
     before.revision = is_stale ? Revision{1} : before.revision;
     AccountRecord after = before;
     after.owner.server = "b";
-    const auto outcome = writer_.write_account(before, &after).value();
+    const auto outcome = writer_.write_account(before, &after, {}).value();
     EXPECT_EQ(outcome.applied, !is_stale);
     EXPECT_EQ(outcome.record, registry_.get_account(before.name, kNoDeadline).value());
   });
@@ -221,7 +221,7 @@ TEST_F(RegistryTest, OnlyATombstoneProvesADrop) {
   directory_.commit({.writes = {{make_account_key("lost"), std::nullopt}}}, kNoDeadline).value();
   EXPECT_TRUE(writer_.read_account("lost", lost.id).has_error(ErrorCode::kUnavailable));
   const AccountRecord dropped = add_account("dropped");
-  writer_.write_account(dropped, nullptr).value();
+  writer_.write_account(dropped, nullptr, {}).value();
   EXPECT_EQ(writer_.read_account("dropped", dropped.id).value(), std::nullopt);
 }
 
