@@ -32,6 +32,8 @@ class Actor : public std::enable_shared_from_this<Actor> {
   // under an account's spin lock.
   void record_use();
   Urgency get_urgency(TimePoint now) const;
+  // While it is set, the actor is scheduled as kInUse, although get_urgency() does not change.
+  void set_expedited(bool is_expedited) { is_expedited_ = is_expedited; }
   // Returns whether the urgency is kIdle. If so, the next record_use() makes step() run.
   bool defer_until_use() const;
   // Since when it has been kInUse; kNoDeadline if it is not.
@@ -47,7 +49,12 @@ class Actor : public std::enable_shared_from_this<Actor> {
  private:
   friend class ActorScheduler;
 
+  Urgency get_scheduling_urgency(TimePoint now) const {
+    return is_expedited_ ? Urgency::kInUse : get_urgency(now);
+  }
+
   ActorScheduler& scheduler_;
+  std::atomic<bool> is_expedited_ = false;
   std::atomic<TimePoint> use_time_ = TimePoint::min();
   std::atomic<TimePoint> demand_time_ = kNoDeadline;
   mutable std::atomic<bool> wakes_at_use_ = false;

@@ -55,7 +55,7 @@ void ActorScheduler::promote_actor(Actor& actor) {
 void ActorScheduler::make_ready(Actor& actor, Urgency urgency) {
   Entry& entry = actor.entry_;
   const TimePoint now = runtime_.now();
-  urgency = std::min(urgency, actor.get_urgency(now));
+  urgency = std::min(urgency, actor.get_scheduling_urgency(now));
   if (entry.state == Entry::State::kReady && *entry.urgency <= urgency) {
     return;
   }
@@ -183,7 +183,7 @@ void ActorScheduler::run_timers() {
     const TimePoint now = runtime_.now();
     while (!timers_.empty() && timers_.begin()->first.first <= now) {
       const std::shared_ptr<Actor> actor = timers_.begin()->second;
-      if (const Urgency urgency = actor->get_urgency(now); urgency == Urgency::kInUse) {
+      if (const Urgency urgency = actor->get_scheduling_urgency(now); urgency == Urgency::kInUse) {
         make_ready(*actor, urgency);
       } else {
         Entry& entry = actor->entry_;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -14,8 +15,8 @@
 
 namespace tenantdb::cluster {
 
-// Executes concurrent requests in batches, on their callers' tasks. A request waits only for the
-// tasks that are ready to run on its thread.
+// Executes concurrent requests in batches, on their callers' tasks. Unless it is deferred, a
+// request waits only for the tasks that are ready to run on its thread.
 template <typename Request>
 class Batcher {
  public:
@@ -28,16 +29,24 @@ class Batcher {
 
   // Returns the result of the request's batch. When a batch fails, the queued requests fail with
   // kUnavailable without being executed, so that an outage costs each caller one timeout at most.
-  // Requires: `size` <= `max_batch_size`.
-  Result<void> execute(Request& request, std::size_t size = 1) {
-    Waiter waiter{&request, size};
+  // With `due_time`, the request is deferred: it comes after all others, and starts no batch before
+  // that time unless the batch is full. Requires: `size` <= `max_batch_size`.
+  Result<void> execute(Request& request, std::size_t size = 1,
+                       std::optional<TimePoint> due_time = std::nullopt) {
+    Waiter waiter{&request, size, due_time.has_value()};
     std::unique_lock lock(lock_);
-    queue_.push_back(&waiter);
+    queue_.insert(due_time ? queue_.end()
+                           : std::ranges::partition_point(
+                                 queue_, std::not_fn(std::mem_fn(&Waiter::is_deferred))),
+                  &waiter);
+    queued_size_ += size;
     while (!waiter.is_done) {
-      if (!waiter.is_taken && !is_collecting_ && running_count_ < max_running_count_) {
+      const bool is_due = !due_time || queued_size_ >= max_batch_size_;
+      if (is_due && !waiter.is_taken && !is_collecting_ && running_count_ < max_running_count_) {
         execute_batch();
-      } else {
-        changed_.wait(lock);
+      } else if (!changed_.wait_until(
+                     lock, waiter.is_taken ? kNoDeadline : due_time.value_or(kNoDeadline))) {
+        due_time.reset();
       }
     }
     return waiter.result;
@@ -47,6 +56,7 @@ class Batcher {
   struct Waiter {
     Request* request;
     std::size_t size;
+    bool is_deferred;
     bool is_taken = false;
     bool is_done = false;
     Result<void> result;
@@ -67,6 +77,7 @@ class Batcher {
     for (std::size_t size = 0; !queue_.empty() && size + queue_.front()->size <= max_batch_size_;
          queue_.pop_front()) {
       size += queue_.front()->size;
+      queued_size_ -= queue_.front()->size;
       queue_.front()->is_taken = true;
       waiters.push_back(queue_.front());
       requests.push_back(queue_.front()->request);
@@ -80,6 +91,7 @@ class Batcher {
     --running_count_;
     finish_waiters(waiters, result);
     if (!result.ok()) {
+      queued_size_ = 0;
       finish_waiters(std::exchange(queue_, {}),
                      Error{ErrorCode::kUnavailable, result.error().message});
     }
@@ -99,6 +111,7 @@ class Batcher {
   SpinLock lock_;  // Guards the members below, and the waiters.
   ConditionVariable changed_;
   std::deque<Waiter*> queue_ TDB_GUARDED_BY(lock_);
+  std::size_t queued_size_ TDB_GUARDED_BY(lock_) = 0;
   std::size_t running_count_ TDB_GUARDED_BY(lock_) = 0;
   bool is_collecting_ TDB_GUARDED_BY(lock_) = false;
 };

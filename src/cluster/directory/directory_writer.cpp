@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMaxBatchSize = kMaxDirectoryOperations - 1;
 constexpr std::size_t kMaxReadBatchSize = kMaxBatchSize - 1;  // For kHeadReportVersionKey.
 constexpr std::size_t kMaxRunningBatches = 2;
+// A transaction costs etcd as much as dozens of keys in it.
+constexpr Duration kMaxWriteDelay = 25ms;
 
 // Commits wait for a takeover, the removal of a standby, and the rewrite of an unchanged record
 // that settles one of these.
@@ -173,9 +175,11 @@ Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(
                      .after = after,
                      .key_writes = make_account_writes(&before, after),
                      .options = options};
-  auto& writes = options.is_in_use && choose_priority(before, after) == Priority::kUrgent
-                     ? urgent_writes_
-                     : normal_writes_;
+  const bool is_urgent = choose_priority(before, after) == Priority::kUrgent;
+  const auto due_time = options.is_deferrable && !is_urgent
+                            ? std::optional(runtime_.now() + kMaxWriteDelay)
+                            : std::nullopt;
+  auto& writes = options.is_in_use && is_urgent ? urgent_writes_ : normal_writes_;
   const bool deposes_owner = after != nullptr && before.owner.server != server_ &&
                              is_recovered_between(before.epoch, after->epoch);
   // A transaction holds as many conditions as writes.
@@ -184,7 +188,7 @@ Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(
   const Result<void> result = options.name_claim != nullptr
                                   ? write_in_transaction(write, *options.name_claim)
                               : deposes_owner ? write_recovery(write)
-                                              : writes.execute(write, size);
+                                              : writes.execute(write, size, due_time);
   if (!write.outcome) {
     return result.error();
   }

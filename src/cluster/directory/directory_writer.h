@@ -41,6 +41,8 @@ class DirectoryWriter {
     // The write includes it, and fails with kAborted if only a condition of it does not hold.
     const DirectoryTransaction* name_claim = nullptr;
     bool is_in_use = true;  // Otherwise no client waits for the write.
+    // It may wait briefly for others to share its transaction, unless commits may wait for it.
+    bool is_deferrable = false;
     std::optional<TermCondition> term_condition;
     // The write fails with kOutcomeUnknown if only this does not hold. It must compare a value.
     std::optional<DirectoryTransaction::Condition> peer_condition;

@@ -304,9 +304,7 @@ void AccountController::publish_state() {
   state.status.is_damaged = account && account->get_tolerated_damage();
   std::optional<Result<void>> command_result = executor_.take_command_result();
   // The pause of a cutover must not depend on other accounts.
-  if (state.status.record.move) {
-    record_use();
-  }
+  set_expedited(state.is_moving || state.status.record.move || !state.status.record.is_stored);
   std::unique_lock lock(state_lock_);
   const std::shared_ptr<txn::Account> previous_account = published_account_;
   lock.unlock();

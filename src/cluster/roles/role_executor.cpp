@@ -337,6 +337,7 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
   const auto link = published_server.empty() ? nullptr : context_.links.open_link(published_server);
   DirectoryWriter::WriteOptions options{.is_in_use =
                                             actor_.get_urgency(context_.now()) == Urgency::kInUse};
+  options.is_deferrable = !options.is_in_use && machine_.is_serving();
   // A replaced process keeps its feeds until the next periodic check. Its successor has the same
   // copy identifier, but not what those feeds have acknowledged.
   if (link) {
