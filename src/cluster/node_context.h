@@ -9,6 +9,7 @@
 #include "cluster/directory/registration.h"
 #include "cluster/directory/rollback_check.h"
 #include "cluster/directory/server_lease.h"
+#include "cluster/move/departure_queue.h"
 #include "cluster/move/move_table.h"
 #include "cluster/peer_selector.h"
 #include "cluster/replication/context.h"
@@ -39,6 +40,7 @@ struct NodeContext {
 
   Event stopped;
   LoadSampler load;
+  DepartureQueue departures{replication.runtime};
   std::atomic<bool> has_finished_controller = false;  // Since the last housekeeping.
   // No finished controller has known a later record. Only the role loop writes it.
   std::atomic<Revision> forgotten_revision = kAbsent;

@@ -6,8 +6,6 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kResultLifetime = 10min;
-constexpr Duration kStartInterval = 32ms;
-constexpr std::size_t kStartGroupSize = 16;
 
 }  // namespace
 
@@ -68,17 +66,6 @@ std::vector<MoveStatus> MoveTable::list_running_moves() const {
 MoveTotals MoveTable::get_totals() const {
   const std::lock_guard guard(mutex_);
   return totals_;
-}
-
-TimePoint MoveTable::reserve_start_time() {
-  const std::lock_guard guard(mutex_);
-  const TimePoint next_start_time = start_time_ + kStartInterval;
-  if (start_group_size_ == kStartGroupSize || runtime_.now() >= next_start_time) {
-    start_time_ = std::max(runtime_.now(), next_start_time);
-    start_group_size_ = 0;
-  }
-  ++start_group_size_;
-  return start_time_;
 }
 
 void MoveTable::remove_expired_moves() {

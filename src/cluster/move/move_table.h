@@ -22,9 +22,6 @@ class MoveTable {
   Result<MoveStatus> wait_for_move(const std::string& account_name, TimePoint deadline);
   std::vector<MoveStatus> list_running_moves() const;
   MoveTotals get_totals() const;
-  // Returns when the caller may start moving an account off this server. Moves start in
-  // spaced groups, so that they share directory transactions without all cutting over at once.
-  TimePoint reserve_start_time();
   // Forgets the moves that ended more than a few minutes ago.
   void remove_expired_moves();
   // Later updates are ignored, and waits fail with kUnavailable: the moves resume after a restart.
@@ -43,8 +40,6 @@ class MoveTable {
   ConditionVariable ended_;
   std::map<std::string, Entry> entries_ TDB_GUARDED_BY(mutex_);
   MoveTotals totals_ TDB_GUARDED_BY(mutex_);
-  TimePoint start_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();  // Of the latest group.
-  std::size_t start_group_size_ TDB_GUARDED_BY(mutex_) = 0;
   bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
 };
 

@@ -109,7 +109,7 @@ TimePoint RoleExecutor::run_machine() {
     TimePoint wake_time;
     dispatch([&](RoleMachine& machine) { wake_time = machine.advance(); });
     if (observation_time_ != TimePoint::min() && machine_.get_state() == state) {
-      return std::min(wake_time, observation_time_);
+      return std::min({wake_time, observation_time_, release_departure_ticket()});
     }
   }
 }
@@ -200,11 +200,13 @@ Departure RoleExecutor::find_departure() {
   const bool is_urgent =
       has_worse_disk || context_.replication.is_handing_over || copies_.get_replacement_reason();
   if (!replicas_ || !(is_draining || is_urgent)) {
-    departure_time_.reset();
+    if (std::exchange(departure_time_, std::nullopt) == kNoDeadline) {
+      departure_ticket_.reset();
+    }
     return Departure::kNone;
   }
-  if (!departure_time_) {
-    departure_time_ = context_.moves.reserve_start_time();
+  if (departure_time_.value_or(kNoDeadline) == kNoDeadline) {
+    departure_time_ = schedule_departure();
   }
   if (context_.now() < *departure_time_) {
     observation_time_ = *departure_time_;
@@ -212,6 +214,37 @@ Departure RoleExecutor::find_departure() {
   }
   return is_draining && !(is_urgent && machine_.get_record().move) ? Departure::kToAnyServer
                                                                    : Departure::kToStandby;
+}
+
+TimePoint RoleExecutor::schedule_departure() {
+  if (departure_ticket_ && departure_ticket_->get_admission_time() != kNoDeadline) {
+    return departure_ticket_->get_admission_time();
+  }
+  std::ignore = actor_.defer_until_use();
+  if (actor_.get_urgency(context_.now()) == Urgency::kInUse || machine_.get_record().move) {
+    departure_ticket_.reset();
+    return context_.departures.reserve_start_time();
+  }
+  if (!departure_ticket_) {
+    const std::optional<CopyLocation> standby = machine_.get_record().get_first_standby();
+    departure_ticket_ = std::make_unique<DepartureQueue::Ticket>(
+        context_.departures, standby ? standby->server : "", actor_.make_waker());
+  }
+  return departure_ticket_->get_admission_time();
+}
+
+TimePoint RoleExecutor::release_departure_ticket() {
+  if (!departure_ticket_ || departure_ticket_->get_admission_time() == kNoDeadline) {
+    return kNoDeadline;
+  }
+  const TimePoint deadline = departure_ticket_->get_admission_time() + DepartureQueue::kSlotTimeout;
+  const bool may_be_moving = departure_time_ == kNoDeadline ||
+                             machine_.get_move_status() != nullptr || !machine_.is_settled();
+  if (context_.now() < deadline && may_be_moving) {
+    return deadline;
+  }
+  departure_ticket_.reset();
+  return kNoDeadline;
 }
 
 Result<void> RoleExecutor::refresh_record() {
@@ -489,6 +522,9 @@ void RoleExecutor::perform(const action::StartServing& /*action*/) {
 void RoleExecutor::perform(const action::EndOwnership& /*action*/) {
   replicas_->get_quorum().stop_serving();
   replicas_.reset();
+  if (machine_.get_move_status() == nullptr) {
+    departure_ticket_.reset();
+  }
   received_handover_.reset();
 }
 

@@ -57,6 +57,10 @@ class RoleExecutor {
   CommitWatermark get_inherited_log() const;
   bool are_standbys_degraded() const;
   Departure find_departure();
+  // Returns when this account may start to leave, or kNoDeadline while it waits for its turn.
+  TimePoint schedule_departure();
+  // Ends the ticket of a move that is over, or slow. Returns when to call it again.
+  TimePoint release_departure_ticket();
   // Runs `request` in the background, and dispatches the event that it returns.
   void start_request(std::function<Event()> request);
   txn::Account& get_account() const { return *copies_.get_named_copy(); }
@@ -102,6 +106,7 @@ class RoleExecutor {
   std::optional<TimePoint> detach_time_;      // Since when the standby has had no feed.
   CopyId watched_owner_{};                    // The one that `detach_time_` refers to.
   std::optional<TimePoint> departure_time_;
+  std::unique_ptr<DepartureQueue::Ticket> departure_ticket_;
   std::optional<Result<void>> command_result_;
 
   // These pass data from one action of a cutover to the next.
