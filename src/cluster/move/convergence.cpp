@@ -34,6 +34,8 @@ constexpr Duration kLimitRemovalDelay = 1s;
 constexpr Duration kWarmUpTime = 20ms;
 constexpr int kHandshakeRoundTrips = 3;
 constexpr Duration kInitialPauseLimit = 4ms;
+// Without a backlog, the latency is that of busy machines, and a later probe is no better.
+constexpr Duration kLightLoadPauseLimit = 40ms;
 constexpr Duration kMaxPauseLimit = 300ms;
 // The accepted pause rises by 1 ms for each this many milliseconds without improvement.
 constexpr int kPauseGrowthDivisor = 20;
@@ -202,25 +204,31 @@ void WriteThrottle::adjust_limit(const Sample& start, const Sample& end) {
   }
 }
 
-bool FenceTimer::add_probe(TimePoint now, Duration latency, Duration link_round_trip) {
+bool FenceTimer::add_probe(TimePoint now, Duration latency, Duration link_round_trip, Load load) {
   if (!first_probe_time_) {
     first_probe_time_ = now - latency;
   }
-  const TimePoint warm_time =
-      *first_probe_time_ + kWarmUpTime + kHandshakeRoundTrips * link_round_trip;
+  const TimePoint warm_time = (load == Load::kBusy ? *first_probe_time_ : start_time_) +
+                              kWarmUpTime + kHandshakeRoundTrips * link_round_trip;
   // One slow probe may have waited for a backlog, which the next no longer finds.
   const Duration excess =
       std::min(latency, std::exchange(last_latency_, latency)) - 2 * link_round_trip;
-  next_probe_time_ = std::max(
-      warm_time - link_round_trip,
-      now + std::clamp(kProbeIntervalFactor * excess, kMinProbeInterval, kMaxProbeInterval));
   if (latency < best_latency_ - best_latency_ / 5) {
     best_latency_ = latency;
     improvement_time_ = now;
   }
+  const Duration initial_limit = load == Load::kIdle    ? kMaxPauseLimit
+                                 : load == Load::kLight ? kLightLoadPauseLimit
+                                                        : kInitialPauseLimit;
   const Duration limit =
-      kInitialPauseLimit + 2 * link_round_trip + (now - improvement_time_) / kPauseGrowthDivisor;
-  return now >= warm_time && latency <= std::min(limit, kMaxPauseLimit);
+      initial_limit + 2 * link_round_trip + (now - improvement_time_) / kPauseGrowthDivisor;
+  const bool is_pause_acceptable = latency <= std::min(limit, kMaxPauseLimit);
+  const Duration interval =
+      is_pause_acceptable && load != Load::kBusy
+          ? kMinProbeInterval
+          : std::clamp(kProbeIntervalFactor * excess, kMinProbeInterval, kMaxProbeInterval);
+  next_probe_time_ = std::max(warm_time - link_round_trip, now + interval);
+  return is_pause_acceptable && (now >= warm_time || load == Load::kIdle);
 }
 
 }  // namespace tenantdb::cluster

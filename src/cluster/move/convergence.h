@@ -85,12 +85,23 @@ class WriteThrottle {
 // stop improving, so that a slow disk still lets the move finish.
 class FenceTimer {
  public:
+  enum class Load : std::uint8_t {
+    kBusy,
+    kLight,  // The account has made too few commits for a backlog to explain the latency.
+    kIdle,   // No client has used it lately, so no gateway has to connect to the destination.
+  };
+
+  // Gateways have been asked to connect to the destination from `start_time` on.
+  explicit FenceTimer(TimePoint start_time = {}) : start_time_(start_time) {}
+
   // Returns whether to fence now.
-  bool add_probe(TimePoint now, Duration latency, Duration link_round_trip);
+  bool add_probe(TimePoint now, Duration latency, Duration link_round_trip,
+                 Load load = Load::kBusy);
   // Slow probes are further apart, which spares a busy destination.
   TimePoint get_next_probe_time() const { return next_probe_time_; }
 
  private:
+  TimePoint start_time_;
   std::optional<TimePoint> first_probe_time_;
   Duration best_latency_ = Duration::max();
   Duration last_latency_{};

@@ -17,6 +17,8 @@ constexpr int kMaxBackoffPerPause = 100;
 constexpr std::uint64_t kLagProgressDivisor = 256;
 // Fewer losses of the feed may be restarts of the destination.
 constexpr int kMaxLostFeedCount = 3;
+// A probe that covers at most this many commits has met no backlog.
+constexpr std::uint64_t kMaxLightLoadCommits = 8;
 // A tail below this size is not what exhausts the pinned-bytes budget.
 constexpr std::uint64_t kMinAbortedTailBytes = std::uint64_t{1} << 20;
 
@@ -32,6 +34,7 @@ Move::Move(const ClusterOptions& options, const AccountRecord& record, TimePoint
               .account_name = record.name,
               .source = record.owner.server,
               .destination = record.move->destination},
+      fence_timer_(now),
       progress_time_(now),
       backoff_(kInitialBackoff) {}
 
@@ -158,8 +161,16 @@ Move::Step Move::choose_probe_step(TimePoint now, FeedId feed_id, const FeedStat
   }
   status_.phase = MovePhase::kSwitching;
   probed_feed_ = feed_id;
+  probe_start_ = feed.applied;
   return std::exchange(exported_feed_, feed_id) == feed_id ? Step::kSendProbe
                                                            : Step::kSendFirstProbe;
+}
+
+FenceTimer::Load Move::get_load() const {
+  if (!sequenced_ || to_number(*sequenced_) > to_number(probe_start_) + kMaxLightLoadCommits) {
+    return FenceTimer::Load::kBusy;
+  }
+  return is_idle_ ? FenceTimer::Load::kIdle : FenceTimer::Load::kLight;
 }
 
 // On a full link a hand-over can time out, which costs the account its standby. The wait is
@@ -210,7 +221,7 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed, bool is_p
     next_probe_time_ = now + kCongestedProbeInterval;
     return Step::kWait;
   }
-  has_converged_ = fence_timer_.add_probe(now, *feed.probe_latency, feed.round_trip);
+  has_converged_ = fence_timer_.add_probe(now, *feed.probe_latency, feed.round_trip, get_load());
   if (has_converged_) {
     progress_time_ = now;
     slow_probe_time_ = kNoDeadline;

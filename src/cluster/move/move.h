@@ -33,6 +33,12 @@ class Move {
   // When choose_step() must be called again, if the destination's view does not change.
   TimePoint get_wake_time() const { return wake_time_; }
 
+  // Precedes choose_step(); the account counts as busy otherwise. With `is_idle`, no client has
+  // used it lately.
+  void observe_account(Sequence sequenced, bool is_idle) {
+    sequenced_ = sequenced;
+    is_idle_ = is_idle;
+  }
   // `is_published`: the destination is the standby.
   Step choose_step(TimePoint now, const ReplicaView& destination, bool is_published);
   // Call it after each probe, with whether open transactions remain to be sent ahead.
@@ -58,6 +64,7 @@ class Move {
   void track_feed_losses(TimePoint now, const ReplicaView& destination);
   Step choose_probe_step(TimePoint now, FeedId feed_id, const FeedStatus& feed, bool is_published);
   Step evaluate_probe(TimePoint now, const FeedStatus& feed, bool is_published);
+  FenceTimer::Load get_load() const;
   bool yields_to_commits(TimePoint now, const FeedStatus& feed);
   void update_status(TimePoint now, const ReplicaView& destination);
 
@@ -68,6 +75,10 @@ class Move {
   std::optional<TimePoint> copy_start_time_;
   TimePoint wake_time_ = kNoDeadline;
 
+  std::optional<Sequence> sequenced_;
+  bool is_idle_ = false;
+  // What the destination had applied when the latest probe was sent.
+  Sequence probe_start_{};
   FenceTimer fence_timer_;
   bool has_converged_ = false;
   std::optional<FeedId> probed_feed_;    // It has an unanswered probe.

@@ -19,7 +19,7 @@ void RoleExecutor::perform(const action::SendProbe& action) {
 
 Result<bool> RoleExecutor::send_probe(bool is_first) {
   const AccountRecord& record = machine_.get_record();
-  if (is_first) {
+  if (is_first && actor_.get_urgency(context_.now()) != Urgency::kIdle) {
     context_.route_publisher.announce_move(record);
   }
   TDB_ASSIGN(const auto transactions, get_account().get_transactions());

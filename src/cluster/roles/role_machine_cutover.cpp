@@ -28,9 +28,14 @@ void RoleMachine::advance_move() {
                                  }) != nullptr) {
     move_->fail("the source is stopping or degraded, and hands the account to its standby");
   }
+  move_->observe_account(input_.sequenced, input_.urgency == Urgency::kIdle);
+  const bool had_converged = move_->has_converged();
   const Move::Step step =
       move_->choose_step(input_.now, *destination, /*is_published=*/allows_handover(record_));
   wake_time_ = std::min(wake_time_, move_->get_wake_time());
+  if (move_->has_converged() && !had_converged) {
+    wake_time_ = input_.now;  // The destination's promotion may begin.
+  }
   if (move_->get_failure()) {
     write_record(cancel_move(record_));
   } else if (step == Move::Step::kSendFirstProbe || step == Move::Step::kSendProbe) {
