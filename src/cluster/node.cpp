@@ -761,6 +761,15 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
         "the server does not serve the account, or is moving it: account={} server={}",
         account_name, destination);
   }
+  // The link's handshakes overlap with the directory's requests.
+  TaskGroup tasks(node.runtime);
+  tasks.spawn("destination link", [&] {
+    if (node.routes.get_addresses()
+            .refresh_address(destination, node.writer.make_deadline())
+            .ok()) {
+      node.links.open_link(destination);
+    }
+  });
   TDB_ASSIGN(const ServerRecord server, node.retry_until(deadline, [&] {
     return node.registry.get_server(destination, node.writer.make_deadline());
   }));
@@ -768,8 +777,7 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
     return make_error(ErrorCode::kFailedPrecondition, "the destination is draining: server={}",
                       destination);
   }
-  std::ignore =
-      node.routes.get_addresses().refresh_address(destination, node.writer.make_deadline());
+  tasks.join();
   TDB_TRY(node.retry_until(deadline, [&] {
     return controller->run_command({Command::Kind::kStartMove, destination});
   }));

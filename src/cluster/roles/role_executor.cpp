@@ -286,6 +286,7 @@ Result<void> RoleExecutor::attach_feed(std::shared_ptr<IncomingFeed> feed,
     std::vector<std::string> servers = get_copy_servers(record);
     std::erase(servers, context_.get_server());
     feed_->set_future_replicas(std::move(servers));
+    context_.links.open_link(record.owner.server);  // The first probe waits for it.
   }
   feed_->accept(account, std::move(attach_reply));
   return {};
