@@ -135,8 +135,9 @@ void RoleMachine::advance_owner() {
   }
   const OwnerDecision decision = choose_owner_action(view);
   // Storing the hand-over first shows that the directory accepts writes, before commits come to
-  // depend on a third copy.
-  if (!record_.is_stored && decision.action != OwnerAction::kRemoveStandby) {
+  // depend on a third copy. They do not depend on a new candidate.
+  if (!record_.is_stored && decision.action != OwnerAction::kRemoveStandby &&
+      decision.action != OwnerAction::kAddCandidate) {
     write_record(record_);
   }
   update_unreplicated_sequence();
