@@ -1,5 +1,6 @@
 #include "simulator/environment/directory.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "base/probe.h"
@@ -18,6 +19,8 @@ class DirectoryClient final : public cluster::Directory {
 
   Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
                                                   TimePoint deadline) override {
+    service_.account_read_count_ += std::ranges::count_if(
+        keys, [](const std::string& key) { return key.starts_with(cluster::kAccountPrefix); });
     return send_request<std::vector<DirectoryEntry>>(
         false, deadline, [=](Directory& contents) { return contents.get_entries(keys, {}); });
   }

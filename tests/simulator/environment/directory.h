@@ -34,6 +34,8 @@ class DirectoryService {
   void end_data_loss() { has_lost_data_ = false; }
   bool has_lost_data() const { return has_lost_data_; }
   std::size_t get_request_count() const { return request_count_; }
+  // Of single account records.
+  std::size_t get_account_read_count() const { return account_read_count_; }
   std::size_t get_pending_commit_count() const { return pending_commit_count_; }
 
   // The probability that a request is delayed for seconds, sent twice or lost, or its reply lost.
@@ -67,6 +69,7 @@ class DirectoryService {
   Duration request_delay_{};
   bool is_full_ = false;
   std::size_t request_count_ = 0;
+  std::size_t account_read_count_ = 0;
   std::size_t pending_commit_count_ = 0;
 };
 

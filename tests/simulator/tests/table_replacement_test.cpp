@@ -34,7 +34,14 @@ struct Script {
   void fail_over() const {
     const std::string owner = get_owner();
     cluster.get_machine(owner).kill(std::nullopt);
-    ASSERT_TRUE(cluster.wait_until([&] { return get_owner() != owner; }));
+    // The directory names the successor before that has the answer to its write.
+    const auto get_status = [](cluster::Node& node, TimePoint) {
+      return node.get_copy_status("shop");
+    };
+    ASSERT_TRUE(cluster.wait_until([&] {
+      return get_owner() != owner &&
+             cluster.call_node(get_owner(), get_status)->role == cluster::CopyRole::kOwner;
+    }));
     cluster.get_machine(owner).start();
   }
 

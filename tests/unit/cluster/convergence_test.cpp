@@ -176,6 +176,21 @@ TEST(FenceTimerTest, OneSlowProbeDoesNotDelayTheNext) {
   EXPECT_EQ(timer.get_next_probe_time(), TimePoint(205ms));
 }
 
+TEST(FenceTimerTest, AcceptsASlowProbeOnlyWithoutABacklog) {
+  using enum FenceTimer::Load;
+  EXPECT_FALSE(FenceTimer().add_probe(TimePoint(30ms), 30ms, 100us, kBusy));
+  EXPECT_TRUE(FenceTimer().add_probe(TimePoint(30ms), 30ms, 100us, kLight));
+  EXPECT_FALSE(FenceTimer().add_probe(TimePoint(60ms), 60ms, 100us, kLight));
+  EXPECT_TRUE(FenceTimer().add_probe(TimePoint(60ms), 60ms, 100us, kIdle));
+  EXPECT_FALSE(FenceTimer().add_probe(TimePoint(400ms), 400ms, 100us, kIdle));
+}
+
+TEST(FenceTimerTest, OnlyAnIdleAccountDoesNotWaitForGateways) {
+  using enum FenceTimer::Load;
+  EXPECT_FALSE(FenceTimer().add_probe(TimePoint(1ms), 1ms, 100us, kLight));
+  EXPECT_TRUE(FenceTimer().add_probe(TimePoint(1ms), 1ms, 100us, kIdle));
+}
+
 TEST(FenceTimerTest, AcceptsALongerPauseOnlyAfterWaitingForAShorterOne) {
   EXPECT_GE(find_fence_time(1ms, 100us), 20ms);
   EXPECT_LT(find_fence_time(1ms, 100us), 40ms);

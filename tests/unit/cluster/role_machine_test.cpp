@@ -106,10 +106,7 @@ class ScriptedServer {
   std::string pass_probe() {
     EXPECT_EQ(advance(1s), "probe");
     observation.replicas.back().feed.probe_latency = 1ms;
-    if (std::string actions = advance(); !actions.empty() || std::exchange(has_probed_, true)) {
-      return actions;
-    }
-    return pass_probe();
+    return advance();
   }
 
   void send_handover() {
@@ -138,7 +135,6 @@ class ScriptedServer {
 
  private:
   std::map<std::size_t, Action> last_actions_;
-  bool has_probed_ = false;
 };
 
 const AccountRecord kBeforeHandover = ScriptedServer::make_stored_record("ab-b");
