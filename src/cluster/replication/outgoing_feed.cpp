@@ -25,7 +25,10 @@ OutgoingFeed::OutgoingFeed(ReplicationContext& context, OutgoingLinks& links, Pa
       parameters_(std::move(parameters)),
       account_(*parameters_.account),
       link_(links.open_link(parameters_.replica.server)),
-      streams_(context, parameters_.replica.server, link_->get_id(), get_id()) {}
+      streams_(context, parameters_.replica.server, link_->get_id(), get_id()) {
+  status_.round_trip = link_->round_trip;
+  status_.is_peer_draining = link_->is_peer_draining;
+}
 
 void OutgoingFeed::start() {
   share_ = std::make_shared<LinkWindow::Share>(link_->window, [reference = weak_from_this()] {

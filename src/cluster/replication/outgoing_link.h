@@ -49,6 +49,9 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
   const std::shared_ptr<LinkWindow> window;
   // Of the process at the other end, from its first heartbeat on.
   std::atomic<Incarnation> peer_incarnation{};
+  // Of the latest heartbeat. A new feed starts with these.
+  std::atomic<Duration> round_trip{};
+  std::atomic<bool> is_peer_draining = false;
 
  private:
   std::shared_ptr<ConfirmationChannel> make_channel(net::Lane lane) const;

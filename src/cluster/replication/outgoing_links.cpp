@@ -179,6 +179,8 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
     context_.peer_classifier.add_sample(
         server, {round_trip, Duration(reply.disk().latest_sync_time_ns()),
                  !reply.draining() && !reply.disk().is_degraded(), is_link_busy});
+    link.round_trip = round_trip;
+    link.is_peer_draining = reply.draining();
     answered.set();
     if (now >= update_time) {
       update_time = now + kFeedUpdateInterval - options.heartbeat_interval / 2;

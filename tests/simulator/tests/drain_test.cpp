@@ -70,13 +70,14 @@ class RequestCounter {
   int move_count_ = 0;
 };
 
-TEST(DrainTest, IdleAccountTakesFewWritesAndNoReadInSharedRequests) {
+TEST(DrainTest, IdleAccountTakesThreeWritesAndNoReadInSharedRequests) {
   ScriptedCluster::run(make_scripted_scenario(5, 2), [](ScriptedCluster& cluster) {
     create_idle_accounts(cluster, "s0", kAccountCount);
     const RequestCounter counter(cluster);
     start_drain(cluster, "s0");
     ASSERT_TRUE(wait_until_empty(cluster, "s0"));
-    EXPECT_LE(counter.write_count, 4 * kAccountCount);
+    // The first destinations may learn of the drain only after the hand-over.
+    EXPECT_LE(counter.write_count, 3 * kAccountCount + DepartureQueue::kMaxOutstandingCount);
     EXPECT_LT(counter.get_read_count(), kAccountCount / 10);
     EXPECT_LT(counter.get_request_count(), kAccountCount / 3);
   });
