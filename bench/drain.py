@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--round-trip-ms", type=float, default=3, help="added between servers, and to etcd")
     add("--etcd-cpus", type=int, default=1, help="CPUs to which etcd is confined")
     add("--visit-rate", type=float, default=20, help="logins per second to the sources' accounts")
-    add("--idle-seconds", type=float, default=70, help="time without clients before a drain or stop")
+    add("--idle-seconds", type=float, default=70, help="pause before a drain or a stop")
     add("--move-seconds", type=float, default=10, help="duration of the scenario `moves`")
     add("--directory", type=Path, default=Path("/var/tmp"), help="where the servers keep data")
     return parser.parse_args()
@@ -72,12 +72,13 @@ class Benchmark:
         wait_until(lambda: not self._api.run_command("status")["degraded_accounts"], "two copies")
 
     def _read_counters(self) -> "collections.Counter[str]":
+        counter_directory = self._cluster.directory.parent
         counters = count_etcd_operations(self._cluster)
         counters["etcd_cpu_ms"] = round(1000 * get_cpu_seconds(self._cluster.etcd_members[0].pid))
         for server in filter(lambda server: server.is_running(), self._cluster.servers):
             group = "source" if server in self._sources else "other"
             counters[f"{group}_cpu_ms"] += round(1000 * get_cpu_seconds(server.pid))
-            counters[f"{group}_syncs"] += read_sync_count(self._cluster.directory.parent, server.pid)
+            counters[f"{group}_syncs"] += read_sync_count(counter_directory, server.pid)
             metrics = server.read_metrics()
             counters.update({key: int(metrics[name]) for key, name in SERVER_COUNTERS.items()})
         return counters
