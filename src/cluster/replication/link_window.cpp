@@ -30,9 +30,9 @@ bool LinkWindow::has_room() const {
          backpressure_ != txn::Backpressure::kAllCommits;
 }
 
-// One flight at a time keeps the other feeds from starving.
-bool LinkWindow::admits_optional_records() const {
-  return backpressure_ == txn::Backpressure::kNone && (!is_full_ || optional_flight_count_ == 0);
+// Neither the waiting commits nor the background feeds starve.
+bool LinkWindow::has_background_room() const {
+  return !is_full_ || background_bytes_ < meter_.get_window_bytes() / 2;
 }
 
 LinkWindow::Shares LinkWindow::distribute_room() {
@@ -57,7 +57,9 @@ LinkWindow::Shares LinkWindow::distribute_room() {
   if (const bool is_full = !has_room(); std::exchange(is_full_, is_full) != is_full) {
     pressure_->count_full_window(is_full);
   }
-  return admits_optional_records() ? take_deferred_shares() : Shares();
+  // During backpressure, only heartbeats wake the feeds.
+  return has_background_room() && backpressure_ == txn::Backpressure::kNone ? take_deferred_shares()
+                                                                            : Shares();
 }
 
 LinkWindow::Shares LinkWindow::take_deferred_shares() {
@@ -174,10 +176,11 @@ void LinkWindow::Share::release_bytes(std::uint64_t byte_count, std::uint64_t ge
   wake_feed_();
 }
 
-void LinkWindow::Share::open(Sequence sent_sequence) {
+void LinkWindow::Share::open(Sequence sent_sequence, Sequence backlog_end) {
   const std::lock_guard guard(window_->lock_);
   is_open_ = !is_closed_;
   sent_sequence_ = sent_sequence;
+  backlog_end_ = backlog_end;
 }
 
 void LinkWindow::Share::close() {
@@ -194,12 +197,13 @@ void LinkWindow::Share::close() {
 
 // A feed completes a commit that it has begun, since only that leads to an acknowledgement.
 bool LinkWindow::Share::admit_records() {
-  if (is_required_.load(std::memory_order_relaxed)) {
+  if (!is_background()) {
     return true;
   }
   LinkWindow& window = *window_;
   const std::lock_guard guard(window.lock_);
-  if (window.admits_optional_records() || unsent_bytes_ > 0 ||
+  const bool is_held = !is_required_ && window.backpressure_ != txn::Backpressure::kNone;
+  if ((window.has_background_room() && !is_held) || unsent_bytes_ > 0 ||
       (!flights_.empty() && flights_.back().sequence > sent_sequence_)) {
     return true;
   }
@@ -218,6 +222,7 @@ void LinkWindow::Share::record_send(Sequence sequence, std::uint64_t byte_count,
         is_at_end ? unsent_bytes_ : std::min(unsent_bytes_, byte_count);
     unsent_bytes_ -= sent_bytes;
     window.unsent_bytes_ -= sent_bytes;
+    const bool was_background = is_background();
     const bool completes_commit = std::exchange(sent_sequence_, sequence) != sequence;
     if (byte_count == 0 || !is_open_) {
       return;
@@ -227,14 +232,14 @@ void LinkWindow::Share::record_send(Sequence sequence, std::uint64_t byte_count,
       flights_.push_back({.sequence = awaited,
                           .preceding_bytes = window.in_flight_bytes_,
                           .send_time = now,
-                          .is_optional = !is_required_});
-      window.optional_flight_count_ += flights_.back().is_optional ? 1 : 0;
+                          .is_background = was_background});
     }
     Flight& flight = flights_.back();
     const bool was_large = flight.byte_count >= kLargeFlightBytes;
     flight.byte_count += byte_count;
     flight.last_message = ++window.message_count_;
     window.in_flight_bytes_ += byte_count;
+    window.background_bytes_ += flight.is_background ? byte_count : 0;
     window.large_flight_count_ += !was_large && flight.byte_count >= kLargeFlightBytes ? 1 : 0;
   });
 }
@@ -257,7 +262,7 @@ void LinkWindow::Share::record_durable(Sequence sequence) {
 void LinkWindow::Share::remove_oldest_flight() TDB_NO_LOCK_ANALYSIS {
   const Flight& flight = flights_.front();
   window_->in_flight_bytes_ -= flight.byte_count;
-  window_->optional_flight_count_ -= flight.is_optional ? 1 : 0;
+  window_->background_bytes_ -= flight.is_background ? flight.byte_count : 0;
   window_->large_flight_count_ -= flight.byte_count >= kLargeFlightBytes ? 1 : 0;
   flights_.pop_front();
 }

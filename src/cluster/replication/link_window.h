@@ -20,7 +20,8 @@ namespace tenantdb::cluster {
 
 // Bounds the unacknowledged record bytes of one outgoing link. Commits wait for room before they
 // are sequenced, and the accounts that wait get equal shares of it. A feed whose acknowledgements
-// no commit needs delays its records instead. See journal/replication-window.md. Thread-safe.
+// no commit needs delays its records instead, and so does one that begins with a backlog. See
+// journal/replication-window.md. Thread-safe.
 class LinkWindow : public std::enable_shared_from_this<LinkWindow> {
  public:
   // While no window is full, a smaller commit needs no reservation.
@@ -40,8 +41,8 @@ class LinkWindow : public std::enable_shared_from_this<LinkWindow> {
   using Waiters = std::multimap<std::uint64_t, Waiter*>;
 
   bool has_room() const TDB_REQUIRES(lock_);
-  // Whether a feed that commits do not need may begin to send another commit.
-  bool admits_optional_records() const TDB_REQUIRES(lock_);
+  // Whether a feed may begin to send another commit that has not waited for this window.
+  bool has_background_room() const TDB_REQUIRES(lock_);
   Shares take_deferred_shares() TDB_REQUIRES(lock_);
   // Call it after each change. Admits waiting commits, and returns the feeds that may send again.
   Shares distribute_room() TDB_REQUIRES(lock_);
@@ -61,8 +62,8 @@ class LinkWindow : public std::enable_shared_from_this<LinkWindow> {
   std::uint64_t in_flight_bytes_ TDB_GUARDED_BY(lock_) = 0;
   // Only the reservations of the current generation count. The first is 1.
   std::uint64_t generation_ TDB_GUARDED_BY(lock_) = 1;
-  // Of the flights that were sent for feeds that commits do not need, and of the large ones.
-  std::size_t optional_flight_count_ TDB_GUARDED_BY(lock_) = 0;
+  // The part of `in_flight_bytes_` for which Share::is_background() held.
+  std::uint64_t background_bytes_ TDB_GUARDED_BY(lock_) = 0;
   std::size_t large_flight_count_ TDB_GUARDED_BY(lock_) = 0;
   std::uint64_t message_count_ TDB_GUARDED_BY(lock_) = 0;
   std::uint64_t acknowledged_message_ TDB_GUARDED_BY(lock_) = 0;  // The highest number.
@@ -109,7 +110,8 @@ class LinkWindow::Share : public std::enable_shared_from_this<Share> {
 
   // The feed's side. Commits wait for the window only between the first two calls.
 
-  void open(Sequence sent_sequence);
+  // The records through `backlog_end` were sequenced without this window.
+  void open(Sequence sent_sequence, Sequence backlog_end);
   void close();
   // If it returns false, the feed is woken once it may send records.
   bool admit_records();
@@ -132,11 +134,12 @@ class LinkWindow::Share : public std::enable_shared_from_this<Share> {
     std::uint64_t preceding_bytes = 0;
     std::uint64_t last_message = 0;
     TimePoint send_time;
-    bool is_optional = false;
+    bool is_background = false;
   };
 
   // These require the window's lock.
   bool delays_commits() const { return is_open_ && is_required_ && !has_cancelled_waits_; }
+  bool is_background() const { return !is_required_ || sent_sequence_ < backlog_end_; }
   bool is_overtaken() const;
   void release_waiters();
   void release_waiters(Waiters& waiters);
@@ -154,7 +157,9 @@ class LinkWindow::Share : public std::enable_shared_from_this<Share> {
   // Of large and of small commits, so that an import does not delay its account's other writes.
   std::array<std::uint64_t, 2> finish_times_{};
   std::uint64_t unsent_bytes_ = 0;
+  // Only the link's sending task changes it after open(), and so reads it without the lock.
   Sequence sent_sequence_{};
+  Sequence backlog_end_{};
   boost::container::deque<Flight> flights_;  // Unlike std::deque, it allocates nothing at first.
 };
 

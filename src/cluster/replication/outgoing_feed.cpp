@@ -471,8 +471,8 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::AttachReply& attach_repl
 
 void OutgoingFeed::start_following(std::unique_ptr<txn::CommitStream> records) {
   records_ = std::move(records);
-  share_->open(records_->get_sequence());
   const Sequence sequenced = account_.get_progress().sequenced.sequence;
+  share_->open(records_->get_sequence(), sequenced);
   {
     const std::lock_guard guard(lock_);
     unsent_follow_ = sequenced;

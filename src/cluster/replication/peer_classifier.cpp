@@ -86,8 +86,9 @@ std::string PeerClassifier::find_problem(const Peer& peer, Duration baseline) co
   }
   if (peer.slow_count >= kSlowIntervalCount) {
     return fmt::format(
-        "the server is slower than the other peers: delay_ms={:.1f} median_ms={:.1f}",
-        to_milliseconds(*peer.delay), to_milliseconds(baseline));
+        "the server is slower than the other peers: delay_ms={:.1f} disk_delay_ms={:.1f} "
+        "median_ms={:.1f}",
+        to_milliseconds(*peer.delay), to_milliseconds(peer.disk_delay), to_milliseconds(baseline));
   }
   return "";
 }

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/role_check.h"
@@ -21,7 +20,6 @@ std::vector<std::string> create_accounts_with_standby(ScriptedCluster& cluster, 
   return names;
 }
 
-// Expected to fail: journal/bugs/moves_on_full_link_fail_or_remove_standbys.md.
 TEST(FullLinkTest, MovesCompleteWhileANeighbourFillsTheLinkToTheirDestination) {
   Scenario scenario = make_scripted_scenario(3, 2);
   scenario.network.bytes_per_second = 4'000'000;
@@ -59,11 +57,10 @@ TEST(FullLinkTest, MovesCompleteWhileANeighbourFillsTheLinkToTheirDestination) {
     is_stopped = true;
     connections.join();
     EXPECT_EQ(role_check.describe_changes(), "");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_errors, ""), "waiting for a shorter pause");
+    EXPECT_EQ(move_errors, "");
   });
 }
 
-// Expected to fail: journal/bugs/witness_replacement_stalls_all_writes.md.
 TEST(FullLinkTest, ReplacementOfManyWitnessesStallsNoWriter) {
   Scenario scenario = witness_scripts::make_scenario(4);
   scenario.network.bytes_per_second = 4'000'000;
@@ -93,7 +90,7 @@ TEST(FullLinkTest, ReplacementOfManyWitnessesStallsNoWriter) {
       EXPECT_EQ(writers[index].get_error_count(), 0);
     }
     const double stall_seconds = to_seconds(writers.front().get_longest_stall());
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_seconds, 2), "stall_seconds");
+    EXPECT_LT(stall_seconds, 2);
   });
 }
 
