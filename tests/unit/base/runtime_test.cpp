@@ -87,6 +87,33 @@ TEST_F(RuntimeTest, WaitTimesOutAtItsOwnDeadlineAfterAnEarlierTimerWasArmed) {
   });
 }
 
+TEST_F(RuntimeTest, DeadlinesOfFinishedWaitsDoNotWakeTheLoop) {
+  constexpr int kFiberCount = 100;
+  const auto count_sleeps = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  tasks_.spawn("count", [&] {
+    Event first;
+    Event second;
+    TaskGroup waiters(runtime_);
+    for (int index = 0; index < kFiberCount; ++index) {
+      const auto wait_twice = [&, index] {
+        first.wait_until(runtime_.now() + 20ms + index * 1ms);
+        second.wait();
+      };
+      waiters.spawn("wait", wait_twice, Placement::kCurrentLoop);
+    }
+    get_current_task().yield();
+    first.set();
+    const auto initial_count = count_sleeps();
+    runtime_.sleep_for(150ms);
+    EXPECT_LT(count_sleeps() - initial_count, kFiberCount / 10);
+    second.set();
+  });
+}
+
 TEST_F(RuntimeTest, SemaphoreLimitsConcurrency) {
   Semaphore semaphore(3);
   std::atomic<int> holder_count = 0;
