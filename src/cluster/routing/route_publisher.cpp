@@ -29,8 +29,15 @@ RoutePublisher::RoutePublisher(Runtime& runtime, net::RpcNode& rpc, RouteTable& 
 }
 
 void RoutePublisher::announce_move(const AccountRecord& record) {
-  if (const auto address = routes_.get_addresses().find_address(record.move->destination)) {
-    rpc_.warm_up(*address, net::Lane::kSession);
+  const auto connect_to_server = [this](const std::string& server) {
+    if (const auto address = routes_.get_addresses().find_address(server)) {
+      rpc_.warm_up(*address, net::Lane::kSession);
+    }
+  };
+  connect_to_server(record.move->destination);
+  // This server's clients will be forwarded, and their reads confirmed with the standbys.
+  for (const CopyLocation& standby : record.standbys) {
+    connect_to_server(standby.server);
   }
   broadcast_event(record, /*is_announcement=*/true);
 }
