@@ -1,12 +1,8 @@
 #include "base/real_time.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
-#include <absl/time/time.h>
 #include <sched.h>
 
-#include <algorithm>
+#include <cstdint>
 #include <fstream>
 #include <mutex>
 #include <sstream>
@@ -23,11 +19,16 @@ constexpr int kThreadPriority = 1;
 constexpr int kGovernorPriority = 2;
 constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kIdleSampleInterval = 500ms;
-constexpr double kIdleSpareShare = 0.9;
-// A thread gains the policy only with this margin to both limits.
-constexpr double kMinSpareShare = 0.15;
+constexpr double kMaxIdleLoad = 0.05;
+// Shares of the process's CPUs, and of one CPU. The policy is gained only with a margin to both.
+constexpr double kMaxProcessShare = 0.8;
 constexpr double kMaxThreadShare = 0.9;
 constexpr double kPromotionMargin = 0.1;
+// A real-time thread queues only behind others. A long queue shows that another process has some on
+// these CPUs, and that their sum may starve the fair threads.
+constexpr double kMaxQueueLengthPerLoad = 0.5;
+constexpr double kMaxIgnoredQueueLength = 0.05;
+constexpr Duration kRetryDelay = 5s;
 
 struct Registry {
   std::mutex mutex;
@@ -47,19 +48,10 @@ bool set_thread_priority(pthread_t thread, int priority) {
   return pthread_setschedparam(thread, policy, &parameters) == 0;
 }
 
-Duration read_cpu_time(pthread_t thread) {
-  clockid_t clock{};
-  timespec time{};
-  if (pthread_getcpuclockid(thread, &clock) == 0) {
-    clock_gettime(clock, &time);
-  }
-  return absl::ToChronoNanoseconds(absl::DurationFromTimespec(time));
-}
-
-CpuTicks read_cpu_ticks() {
-  std::ostringstream text;
-  text << std::ifstream("/proc/stat").rdbuf();
-  return parse_cpu_ticks(text.str(), list_usable_cpus());
+std::optional<ThreadTimes> read_thread_times(pid_t thread_id) {
+  std::string statistics;
+  std::getline(std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread_id)), statistics);
+  return parse_thread_times(statistics);
 }
 
 }  // namespace
@@ -79,34 +71,28 @@ void RealTimeThread::set_policy(bool is_real_time) {
   is_real_time_ = is_real_time && is_set;
 }
 
-CpuTicks parse_cpu_ticks(std::string_view statistics, std::span<const int> cpus) {
-  // The columns after a CPU's number are user, nice, system, idle, iowait, irq and softirq.
-  constexpr std::size_t kColumnCount = 7;
-  CpuTicks ticks;
-  for (absl::string_view line :
-       absl::StrSplit(absl::string_view(statistics.data(), statistics.size()), '\n')) {
-    if (!absl::ConsumePrefix(&line, "cpu")) {
-      break;
-    }
-    const std::vector<absl::string_view> fields = absl::StrSplit(line, ' ');
-    int cpu = 0;
-    if (fields.size() <= kColumnCount || !absl::SimpleAtoi(fields[0], &cpu) ||
-        !std::ranges::binary_search(cpus, cpu)) {
-      continue;
-    }
-    for (std::size_t column = 1; column <= kColumnCount; ++column) {
-      if (std::uint64_t count = 0; absl::SimpleAtoi(fields[column], &count)) {
-        ticks.total += count;
-        ticks.spare += column == 2 || column == 4 || column == 5 ? count : 0;
-      }
-    }
+// A kernel that does not collect these times reports zeros.
+std::optional<ThreadTimes> parse_thread_times(std::string_view statistics) {
+  std::int64_t run_nanoseconds = 0;
+  std::int64_t queue_nanoseconds = 0;
+  if (!(std::istringstream(std::string(statistics)) >> run_nanoseconds >> queue_nanoseconds) ||
+      run_nanoseconds == 0) {
+    return std::nullopt;
   }
-  return ticks;
+  return ThreadTimes{Duration(run_nanoseconds), Duration(queue_nanoseconds)};
 }
 
-bool should_be_real_time(bool is_real_time, double spare_share, double thread_share) {
-  const double margin = is_real_time ? 0 : kPromotionMargin;
-  return spare_share >= kMinSpareShare + margin && thread_share <= kMaxThreadShare - margin;
+void RealTimePolicy::record_sample(const Sample& sample, TimePoint now) {
+  if (sample.real_time_queue_length >
+      kMaxIgnoredQueueLength + kMaxQueueLengthPerLoad * sample.real_time_load) {
+    retry_time_ = now + kRetryDelay;
+  }
+  is_allowed_ = now >= retry_time_ &&
+                sample.load / cpu_count_ <= kMaxProcessShare - (is_allowed_ ? 0 : kPromotionMargin);
+}
+
+bool RealTimePolicy::should_be_real_time(bool is_real_time, double thread_load) const {
+  return is_allowed_ && thread_load <= kMaxThreadShare - (is_real_time ? 0 : kPromotionMargin);
 }
 
 RealTimeGovernor::RealTimeGovernor() : thread_([this] { run_governor(); }) {}
@@ -123,35 +109,46 @@ void RealTimeGovernor::run_governor() {
              kGovernorPriority);
     return;
   }
-  CpuTicks previous = read_cpu_ticks();
+  RealTimePolicy policy(list_usable_cpus().size());
   TimePoint sample_time = std::chrono::steady_clock::now();
   for (Duration interval = kSampleInterval; !is_stopping_.wait_until(sample_time + interval);) {
-    const CpuTicks ticks = read_cpu_ticks();
     const TimePoint now = std::chrono::steady_clock::now();
-    // Without two samples, no CPU counts as spare. The kernel's iowait can run backwards.
-    const double spare_share =
-        previous.total > 0 && ticks.total > previous.total && ticks.spare > previous.spare
-            ? static_cast<double>(ticks.spare - previous.spare) /
-                  static_cast<double>(ticks.total - previous.total)
-            : 0;
-    previous = ticks;
-    update_policies(spare_share, now - std::exchange(sample_time, now));
-    interval = spare_share > kIdleSpareShare ? kIdleSampleInterval : kSampleInterval;
+    const double load = update_policies(policy, now, now - std::exchange(sample_time, now));
+    interval = load < kMaxIdleLoad ? kIdleSampleInterval : kSampleInterval;
   }
-  update_policies(/*spare_share=*/0, kSampleInterval);
-}
-
-void RealTimeGovernor::update_policies(double spare_share, Duration elapsed) {
   const std::lock_guard guard(get_registry().mutex);
   for (RealTimeThread* thread : get_registry().threads) {
-    const Duration cpu_time = read_cpu_time(thread->thread_);
-    const double thread_share =
-        to_seconds(cpu_time - std::exchange(thread->cpu_time_, cpu_time)) / to_seconds(elapsed);
+    thread->set_policy(/*is_real_time=*/false);
+  }
+}
+
+double RealTimeGovernor::update_policies(RealTimePolicy& policy, TimePoint now, Duration elapsed) {
+  const std::lock_guard guard(get_registry().mutex);
+  RealTimePolicy::Sample sample;
+  std::vector<std::pair<RealTimeThread*, double>> thread_loads;
+  for (RealTimeThread* thread : get_registry().threads) {
+    // A thread whose times are unknown counts as saturated.
+    const ThreadTimes previous = thread->times_;
+    thread->times_ = read_thread_times(thread->thread_id_)
+                         .value_or(ThreadTimes{previous.run_time + elapsed, previous.queue_time});
+    const double load =
+        to_seconds(thread->times_.run_time - previous.run_time) / to_seconds(elapsed);
+    thread_loads.emplace_back(thread, load);
+    sample.load += load;
+    if (thread->is_real_time_) {
+      sample.real_time_load += load;
+      sample.real_time_queue_length +=
+          to_seconds(thread->times_.queue_time - previous.queue_time) / to_seconds(elapsed);
+    }
+  }
+  policy.record_sample(sample, now);
+  for (const auto& [thread, load] : thread_loads) {
     const bool was_real_time = thread->is_real_time_;
-    if (should_be_real_time(was_real_time, spare_share, thread_share) != was_real_time) {
+    if (policy.should_be_real_time(was_real_time, load) != was_real_time) {
       thread->set_policy(!was_real_time);
     }
   }
+  return sample.load;
 }
 
 }  // namespace tenantdb

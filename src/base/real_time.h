@@ -1,20 +1,29 @@
 #pragma once
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <atomic>
-#include <cstdint>
-#include <span>
+#include <optional>
 #include <string_view>
 #include <thread>
 
 #include "base/sync.h"
 #include "base/time.h"
 
-// Under the kernel's fair policy, a thread that wakes can wait for milliseconds behind a copy or a
-// flush, whatever their nice values. Under SCHED_RR it preempts them, but could also starve them.
-// So threads have that policy only while CPUs are spare; see journal/move-stall.md.
+// Under the kernel's fair policy, a thread that wakes can wait for milliseconds behind a copy, a
+// flush or another program, whatever their nice values. Under SCHED_RR it preempts them, but could
+// also starve them. So threads have that policy only while they leave CPU time to the others; see
+// journal/cpu-shortage.md.
 namespace tenantdb {
+
+struct ThreadTimes {
+  Duration run_time{};
+  Duration queue_time{};  // Runnable, but waiting for a CPU.
+};
+
+// `statistics` is the text of a thread's /proc/PID/schedstat.
+std::optional<ThreadTimes> parse_thread_times(std::string_view statistics);
 
 // Offers the calling thread, on which commits wait, to the RealTimeGovernor until it is destroyed.
 class RealTimeThread {
@@ -39,22 +48,34 @@ class RealTimeThread {
   void set_policy(bool is_real_time);
 
   const pthread_t thread_ = pthread_self();
+  const pid_t thread_id_ = gettid();
   std::atomic<bool> is_real_time_ = false;
   TimePoint wake_time_;
-  Duration cpu_time_{};  // At the governor's last sample.
+  ThreadTimes times_;  // At the governor's last sample.
 };
 
-// Sums over some CPUs, in the kernel's ticks.
-struct CpuTicks {
-  std::uint64_t spare = 0;  // Idle, or in the user code of a thread with a positive nice value.
-  std::uint64_t total = 0;
+// Decides which RealTimeThreads have the real-time policy.
+class RealTimePolicy {
+ public:
+  // Sums over the threads, in CPUs, since the previous sample.
+  struct Sample {
+    double load = 0;
+    // Of the threads that had the real-time policy.
+    double real_time_load = 0;
+    double real_time_queue_length = 0;
+  };
+
+  explicit RealTimePolicy(std::size_t cpu_count) : cpu_count_(static_cast<double>(cpu_count)) {}
+
+  void record_sample(const Sample& sample, TimePoint now);
+  // `thread_load` is the thread's share of one CPU.
+  bool should_be_real_time(bool is_real_time, double thread_load) const;
+
+ private:
+  const double cpu_count_;
+  bool is_allowed_ = false;
+  TimePoint retry_time_;
 };
-
-// `statistics` is the text of /proc/stat, and `cpus` is ascending.
-CpuTicks parse_cpu_ticks(std::string_view statistics, std::span<const int> cpus);
-
-// `spare_share` is that of the process's CPUs, and `thread_share` the thread's share of one CPU.
-bool should_be_real_time(bool is_real_time, double spare_share, double thread_share);
 
 // Sets the policy of every RealTimeThread of the process while it exists. Without CAP_SYS_NICE or
 // an RLIMIT_RTPRIO of 2, it logs that and changes nothing.
@@ -65,7 +86,8 @@ class RealTimeGovernor {
 
  private:
   void run_governor();
-  static void update_policies(double spare_share, Duration elapsed);
+  // Returns the threads' load, in CPUs.
+  static double update_policies(RealTimePolicy& policy, TimePoint now, Duration elapsed);
 
   Event is_stopping_;
   std::thread thread_;

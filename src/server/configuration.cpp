@@ -30,8 +30,8 @@ void bind_process_settings(Settings& settings, Configuration& configuration) {
   settings.add_flag("pin_threads", configuration.pins_threads,
                     "Binds each event loop to its own CPU, if there is one loop for each CPU.");
   settings.add_flag("real_time_priority", configuration.uses_real_time_priority,
-                    "Lets a server with one event loop for each CPU run them with SCHED_RR while "
-                    "CPUs are spare.");
+                    "Lets a server with one event loop for each CPU run them with SCHED_RR, up "
+                    "to a load of 80%.");
   settings.add_duration(
       "busy_poll", configuration.busy_poll_time, 0s,
       "How long an event loop polls before it sleeps. \"1ms\" lowers latency, but uses idle CPUs.");

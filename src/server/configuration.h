@@ -33,9 +33,7 @@ struct Configuration {
   std::string zone;
   std::size_t thread_count = 0;
   bool pins_threads = true;
-  // Shortens a move's median stall by about a sixth, and lengthens the move. Off because busy loops
-  // can delay the host's other programs; turn it on for a dedicated host. journal/move-stall.md
-  bool uses_real_time_priority = false;
+  bool uses_real_time_priority = true;
   // Polling spares a request the wake-ups of event loops. It is off because it burns idle CPU time;
   // turn it on where the process has its CPUs to itself. See journal/request-path.md.
   Duration busy_poll_time{};

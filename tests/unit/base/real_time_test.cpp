@@ -2,29 +2,49 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
-
 namespace tenantdb {
 namespace {
 
-TEST(RealTimeTest, CountsIdleAndNiceTicksOfTheUsableCpusAsSpare) {
-  const CpuTicks ticks = parse_cpu_ticks(
-      "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 9 9 9 9 9 9 9 9 0 0\ncpu1 1 2 4 8 16 32 64 128 0 0\n"
-      "cpu10 100 0 0 100 0 0 0 0 0 0\nintr 1 1 1 1 1 1 1 1 1\n",
-      std::array{1, 10});
-  EXPECT_EQ(ticks.spare, 126);
-  EXPECT_EQ(ticks.total, 327);
-  EXPECT_EQ(parse_cpu_ticks("", std::array{1}).total, 0);
+constexpr TimePoint kStartTime = TimePoint() + 1h;
+
+TEST(RealTimeTest, ParsesRunAndQueueTime) {
+  const ThreadTimes times = parse_thread_times("5000 70 3\n").value();
+  EXPECT_EQ(times.run_time, 5us);
+  EXPECT_EQ(times.queue_time, 70ns);
+  EXPECT_FALSE(parse_thread_times(""));
+  EXPECT_FALSE(parse_thread_times("0 0 0\n"));
 }
 
-TEST(RealTimeTest, NeedsSpareCpusAndAThreadThatSleeps) {
-  EXPECT_TRUE(should_be_real_time(false, 0.5, 0.5));
-  EXPECT_FALSE(should_be_real_time(true, 0.1, 0.5));
-  EXPECT_FALSE(should_be_real_time(true, 0.9, 0.95));
-  // Between the limits and their margins, the policy stays.
-  EXPECT_TRUE(should_be_real_time(true, 0.2, 0.85));
-  EXPECT_FALSE(should_be_real_time(false, 0.2, 0.5));
-  EXPECT_FALSE(should_be_real_time(false, 0.5, 0.85));
+TEST(RealTimeTest, LeavesAFifthOfTheCpus) {
+  RealTimePolicy policy(10);
+  const auto is_allowed_at = [&](double load) {
+    policy.record_sample({.load = load}, kStartTime);
+    return policy.should_be_real_time(false, 0.5);
+  };
+  EXPECT_FALSE(is_allowed_at(7.5));
+  EXPECT_TRUE(is_allowed_at(6.5));
+  EXPECT_TRUE(is_allowed_at(7.5));
+  EXPECT_FALSE(is_allowed_at(8.5));
+}
+
+TEST(RealTimeTest, NeedsAThreadThatSleeps) {
+  RealTimePolicy policy(10);
+  policy.record_sample({.load = 1}, kStartTime);
+  EXPECT_FALSE(policy.should_be_real_time(true, 0.95));
+  EXPECT_TRUE(policy.should_be_real_time(true, 0.85));
+  EXPECT_FALSE(policy.should_be_real_time(false, 0.85));
+}
+
+TEST(RealTimeTest, BacksOffFromOtherRealTimeThreads) {
+  RealTimePolicy policy(10);
+  policy.record_sample({.load = 3, .real_time_load = 3, .real_time_queue_length = 1}, kStartTime);
+  EXPECT_TRUE(policy.should_be_real_time(true, 0.3));
+  policy.record_sample({.load = 3, .real_time_load = 3, .real_time_queue_length = 2}, kStartTime);
+  EXPECT_FALSE(policy.should_be_real_time(true, 0.3));
+  policy.record_sample({.load = 3}, kStartTime + 4s);
+  EXPECT_FALSE(policy.should_be_real_time(false, 0.3));
+  policy.record_sample({.load = 3}, kStartTime + 6s);
+  EXPECT_TRUE(policy.should_be_real_time(false, 0.3));
 }
 
 }  // namespace
