@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 #include "base/fiber.h"
 #include "base/resources/process_memory.h"
@@ -43,6 +44,18 @@ TEST_F(RpcTest, ConcurrentCallsOnEveryLaneGetTheirOwnReplies) {
     const auto lane = static_cast<Lane>(index / 100 % 4);
     EXPECT_TRUE(client_.call(address_, lane, "echo", request, get_deadline()).value() == request);
   });
+}
+
+TEST_F(RpcTest, FirstLoopsOfManyPeersReachAllLoops) {
+  server_.register_call_handler("loop", [this](std::string_view) -> Result<std::string> {
+    return std::to_string(runtime_.get_current_loop_index());
+  });
+  std::set<std::string> loop_indexes;
+  for (int count = 0; count < 200 && loop_indexes.size() < runtime_.get_loop_count(); ++count) {
+    RpcNode peer(runtime_, *network_);
+    loop_indexes.insert(peer.call(address_, Lane::kSession, "loop", "", get_deadline()).value());
+  }
+  EXPECT_EQ(loop_indexes.size(), runtime_.get_loop_count());
 }
 
 TEST_F(RpcTest, HandshakeCompletesWhileSystemCallsOccupyTheBlockingPool) {
