@@ -17,6 +17,7 @@ from driver.move_breakdown import TIMELINE_STEP_SECONDS, describe_moves, describ
 from driver.move_conditions import (
     evict_accounts, grow_history, list_account_ids, make_reader_groups, wait_for_archive,
 )
+from driver.network import sample_round_trips
 from driver.options import STANDARD_RATE, Figures, Options, get_quantile
 from driver.resources import measure_write_bandwidth, sample_cpu_seconds, sample_peak_memory
 from driver.systems import TenantDb
@@ -104,7 +105,8 @@ def measure_moves(options: Options) -> Figures:
         pids = {server.name: server.pid for server in system.cluster.servers}
         recording = nullcontext() if not options.breakdown_path else record_activity(
             pids, options.environment.cpu_plan, system.directory)
-        with recording as activity, sample_peak_memory(pids) as peaks:
+        sampling = sample_round_trips() if options.environment.network else nullcontext(None)
+        with recording as activity, sample_peak_memory(pids) as peaks, sampling as round_trips:
             figures = {f"{name}_initial_memory_mib": size for name, size in peaks.items()}
             with sample_cpu_seconds(system.list_pids()) as get_cpu_seconds_at:
                 with evict_accounts(system.cluster, cold_ids):
@@ -116,8 +118,11 @@ def measure_moves(options: Options) -> Figures:
         acknowledged = sum(database["acknowledged_commits"] for database in databases)
         assert logged == acknowledged, f"logged_commits={logged} acknowledged={acknowledged}"
         account.verify()
-        if delay_source := system.relay or options.environment.network:
-            figures["round_trip_ms"] = delay_source.measure_round_trip_ms()
+        if system.relay:
+            figures["round_trip_ms"] = system.relay.measure_round_trip_ms()
+        if round_trips:
+            figures["round_trip_ms"] = statistics.median(round_trips)
+            figures["round_trip_p99_ms"] = get_quantile(round_trips, 0.99)
         log = "".join(server.read_log() for server in system.cluster.servers)
     figures["disk_write_mb_per_second"] = measure_write_bandwidth(
         options.environment.directory.parent, options.scale_count(1 << 30)

@@ -7,14 +7,16 @@ its packets by half of the round trip. Requires: root, under `unshare --net`.
 
 import os
 import socket
-import statistics
+import struct
 import subprocess
-import time
+import threading
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Sequence
 
+from driver.cpus import ALL_CPUS, use_cpus
 from faults.partitions import FIRST_GROUP_ID, enable_private_loopback, run_nft
+from harness.background import run_in_background
 from harness.commands import get_build_directory
 
 SERVER_DEVICES = ["server0", "server1", "server2"]
@@ -23,6 +25,9 @@ DEVICES = [*SERVER_DEVICES, "others"]
 FIFO_BYTES = 1000 * 1514
 # The kernel splits a burst of segments that exceeds this.
 BURST_BYTES = 72 << 10
+SAMPLE_INTERVAL_SECONDS = 0.05
+# `tcpi_rtt` in struct tcp_info, in microseconds.
+TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 
 
 def run_batch(program: str, commands: list[str]) -> None:
@@ -30,15 +35,30 @@ def run_batch(program: str, commands: list[str]) -> None:
                    check=True)
 
 
+def start_delay_process(
+    round_trip_ms: float, devices: list[str], cpus: Sequence[int]
+) -> "subprocess.Popen[bytes]":
+    """With `cpus`, it polls on them. In this process's session, its nice value would give it nearly
+    all of the CPU share that the kernel's autogroups divide between it and the load generator.
+    """
+    with use_cpus(list(cpus) or ALL_CPUS):
+        return subprocess.Popen(
+            ["nice", "--adjustment=-20", get_build_directory() / "tenantdb-packet-delay",
+             *(["--poll"] if cpus else []), str(round(500 * round_trip_ms)), *devices],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
+
+
 class EmulatedNetwork:
-    def __init__(self, round_trip_ms: float, link_megabits: float, mtu: int = 1500) -> None:
+    def __init__(
+        self, round_trip_ms: float, link_megabits: float, mtu: int = 1500, cpus: Sequence[int] = ()
+    ) -> None:
+        """`cpus` are reserved for the emulation, which otherwise competes with the servers."""
         self.link_megabits = link_megabits
         enable_private_loopback()
-        # In the order of DEVICES. While one is stopped, its host sends nothing.
-        self.delay_processes = [subprocess.Popen(
-            ["nice", "--adjustment=-20", get_build_directory() / "tenantdb-packet-delay",
-             str(round(500 * round_trip_ms)), device],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE) for device in DEVICES]
+        # Without `cpus`, in the order of DEVICES. While one is stopped, its host sends nothing.
+        self.delay_processes = [
+            start_delay_process(round_trip_ms, devices, cpus)
+            for devices in ([DEVICES] if cpus else [[device] for device in DEVICES])]
         for process in self.delay_processes:
             assert process.stdout and process.stdout.readline()
         for device in ["all", *DEVICES]:
@@ -83,13 +103,19 @@ class EmulatedNetwork:
         for process in self.delay_processes:
             process.communicate()
 
-    def measure_round_trip_ms(self, sample_count: int = 101) -> float:
-        """Returns the median duration of a TCP handshake."""
-        samples = []
-        with socket.create_server(("127.0.0.1", 0), backlog=sample_count) as listener:
-            for _ in range(sample_count):
-                with socket.socket() as client:
-                    start_time = time.monotonic()
-                    client.connect(listener.getsockname())
-                    samples.append(1000 * (time.monotonic() - start_time))
-        return statistics.median(samples)
+
+@contextmanager
+def sample_round_trips() -> Iterator[list[float]]:
+    """Yields a growing list of TCP handshakes' durations in ms, as the kernel times them."""
+    def sample_until_stopped(stop_event: threading.Event) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+                with socket.create_connection(listener.getsockname()) as client:
+                    listener.accept()[0].close()
+                    info = client.getsockopt(
+                        socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_ROUND_TRIP.size)
+                    samples.append(TCP_INFO_ROUND_TRIP.unpack(info)[0] / 1000)
+
+    samples: list[float] = []
+    with run_in_background(sample_until_stopped):
+        yield samples
