@@ -18,7 +18,7 @@ constexpr double kTargetReplayShare = 0.45;
 // All those copies together get this share, which lengthens the transfer by half.
 constexpr double kTargetLinkShare = 1.0 / 3;
 constexpr double kLinkRateWeight = 0.25;
-constexpr double kSharedLinkSlowDownFactor = 0.5;
+constexpr double kTransferSlowDownFactor = 0.5;
 // A copy takes about this long to reach its rate.
 constexpr Duration kMinCopyTime = 250ms;
 constexpr double kMinRateLimit = 16 << 10;
@@ -116,8 +116,12 @@ double WriteThrottle::estimate_lag_bytes(Sequence sequence, const Sample& sample
 }
 
 bool WriteThrottle::is_behind(Sequence sequence, const Sample& sample, double write_rate) const {
-  // A longer lag than kMaxPauseLimit would prevent the fence.
-  const Duration acceptable_lag = std::min(kAcceptableLag + sample.link_round_trip, kMaxPauseLimit);
+  // A longer lag than kMaxPauseLimit would prevent the fence. A full link adds most of that at any
+  // write rate.
+  const Duration acceptable_lag =
+      sample.are_links_congested
+          ? kMaxPauseLimit
+          : std::min(kAcceptableLag + sample.link_round_trip, kMaxPauseLimit);
   return get_distance(sequence, sample.sequenced) > 1 &&
          estimate_lag_bytes(sequence, sample) > write_rate * to_seconds(acceptable_lag);
 }
@@ -135,12 +139,12 @@ WriteThrottle::Measurement WriteThrottle::measure_replay(const Sample& start, co
     catch_up_time_ = std::chrono::duration_cast<Duration>(
         std::chrono::duration<double>(lag / std::max(1.0, replay_rate - write_rate)));
   }
-  const bool is_transfer_bound =
-      end.transfer && estimate_lag_bytes(end.transfer->replica_durable, end) > lag / 2;
+  const bool is_transfer_bound = start.transfer && end.transfer &&
+                                 estimate_lag_bytes(end.transfer->replica_durable, end) > lag / 2;
   return {.write_rate = write_rate,
-          .replica_rate = replay_rate,
+          .replica_rate = is_transfer_bound ? get_send_rate(start, end) : replay_rate,
           .is_lagging = is_behind(*end.replica_applied, end, write_rate),
-          .competing_feed_count = is_transfer_bound ? end.transfer->competing_feed_count : 0};
+          .is_transfer_bound = is_transfer_bound};
 }
 
 // A limit starts only if the writer has outrun the whole copy so far, so a pause of the copy starts
@@ -159,13 +163,13 @@ WriteThrottle::Measurement WriteThrottle::measure_copy(const Sample& start,
       .replica_rate = get_send_rate(start, end),
       .is_lagging = rate_limit_ > 0 ||
                     (has_outrun_copy && is_behind(end.transfer->replica_durable, end, write_rate)),
-      .competing_feed_count = end.transfer->competing_feed_count};
+      .is_transfer_bound = true};
 }
 
 void WriteThrottle::adjust_limit(const Sample& start, const Sample& end) {
   catch_up_time_.reset();
   lag_bytes_.reset();
-  const auto [write_rate, replica_rate, is_lagging, competing_feed_count] =
+  const auto [write_rate, replica_rate, is_lagging, is_transfer_bound] =
       end.replica_applied ? measure_replay(start, end) : measure_copy(start, end);
   unlimited_rate_ = rate_limit_ > 0 ? unlimited_rate_ : write_rate;
   lag_time_ = is_lagging ? end.time : lag_time_;
@@ -175,24 +179,31 @@ void WriteThrottle::adjust_limit(const Sample& start, const Sample& end) {
                  : 0;
   outrun_time_ = deficit_bytes_ > 0 ? std::min(outrun_time_, start.time) : kNoDeadline;
 
-  const bool shares_link = competing_feed_count > 0;
-  const auto feed_count = static_cast<double>(competing_feed_count);
-  const double link_rate = replica_rate + feed_count * write_rate;
-  link_rate_ = rate_limit_ > 0 ? std::lerp(link_rate_, link_rate, kLinkRateWeight) : link_rate;
-  const double target_rate = end.must_stop_tail_growth ? 0
-                             : shares_link ? kTargetLinkShare * link_rate_ / (feed_count + 1)
-                                           : kTargetReplayShare * replica_rate;
-  const bool is_outrunning = is_lagging && (deficit_rate > 0 || (shares_link && rate_limit_ > 0));
+  double target_rate = kTargetReplayShare * replica_rate;
+  if (is_transfer_bound) {
+    const auto feed_count = static_cast<double>(end.transfer->competing_feed_count);
+    const double link_rate = replica_rate + feed_count * write_rate;
+    link_rate_ = rate_limit_ > 0 && link_rate_ > 0
+                     ? std::lerp(link_rate_, link_rate, kLinkRateWeight)
+                     : link_rate;
+    target_rate =
+        link_rate_ * (feed_count > 0 ? kTargetLinkShare / (feed_count + 1) : kTargetReplayShare);
+  }
+  // The limit then follows the link's rate, which the writer cannot change.
+  const bool is_outrunning =
+      is_lagging && (deficit_rate > 0 || (is_transfer_bound && rate_limit_ > 0));
   if (write_rate > 0 && (is_outrunning || end.must_stop_tail_growth)) {
     const bool allows_low_limit = end.must_stop_tail_growth ||
                                   end.time - outrun_time_ >= kLowLimitDelay ||
                                   (rate_limit_ > 0 && rate_limit_ < kLowRateLimit);
     // Large commits put one window's `write_rate` far above or below the writer's mean rate.
     const double writer_rate = rate_limit_ > 0 ? rate_limit_ : write_rate;
-    const double factor = shares_link ? kSharedLinkSlowDownFactor : kSlowDownFactor;
-    rate_limit_ = std::max({kMinRateLimit, writer_rate * factor, target_rate});
+    const double factor =
+        is_transfer_bound && is_outrunning ? kTransferSlowDownFactor : kSlowDownFactor;
+    rate_limit_ = std::max(
+        {kMinRateLimit, writer_rate * factor, end.must_stop_tail_growth ? 0 : target_rate});
     if (rate_limit_ < kLowRateLimit && !allows_low_limit) {
-      rate_limit_ = shares_link && writer_rate >= kLowRateLimit ? kLowRateLimit : 0;
+      rate_limit_ = is_transfer_bound && writer_rate >= kLowRateLimit ? kLowRateLimit : 0;
     }
   } else if (rate_limit_ > 0 && !end.must_stop_tail_growth) {
     // A limit that the writer no longer reaches is removed.

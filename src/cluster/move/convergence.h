@@ -33,6 +33,7 @@ class WriteThrottle {
     std::optional<Transfer> transfer;         // Empty once the replica follows.
     bool must_stop_tail_growth = false;       // The pinned-bytes budget is nearly exhausted.
     Duration link_round_trip{};
+    bool are_links_congested = false;
   };
 
   void add_sample(const Sample& sample);
@@ -52,8 +53,7 @@ class WriteThrottle {
     double write_rate = 0;
     double replica_rate = 0;
     bool is_lagging = false;
-    // Not 0 only if the lag is due to the transfer, and not to the replay.
-    std::size_t competing_feed_count = 0;
+    bool is_transfer_bound = false;  // The lag is due to the transfer, and not to the replay.
   };
 
   Measurement measure_replay(const Sample& start, const Sample& end);

@@ -199,7 +199,8 @@ void ReplicaTracker::sample_lag(TimePoint now) {
        .must_stop_tail_growth =
            tail_bytes_.get_size() > 0 &&
            context_.replication.transfers.get_disk_pressure() != DiskPressure::kNormal,
-       .link_round_trip = status_.round_trip});
+       .link_round_trip = status_.round_trip,
+       .are_links_congested = status_.are_links_congested});
   released_rate_.set_size(throttle_.get_rate_reduction() * transfer.competing_feed_count);
 }
 

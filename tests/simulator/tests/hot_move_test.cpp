@@ -1,11 +1,31 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "cluster/ownership.h"
 #include "simulator/role_check.h"
 #include "simulator/tests/scripted_cluster.h"
 
 namespace tenantdb::simulator {
 namespace {
+
+cluster::MoveStatus wait_for_move(ScriptedCluster& cluster, Duration timeout) {
+  return cluster
+      .call_node("s0",
+                 [&](cluster::Node& node, TimePoint deadline) {
+                   return node.wait_for_move("shop", deadline - 100s + timeout);
+                 })
+      .value();
+}
+
+std::string find_server_without_copy(ScriptedCluster& cluster) {
+  const cluster::AccountRecord record = cluster.get_record("shop");
+  return std::ranges::find_if(cluster.machines,
+                              [&](const Machine& machine) {
+                                return !cluster::find_copy_id(record, machine.get_name());
+                              })
+      ->get_name();
+}
 
 struct HotAccount {
   const char* name;
@@ -25,12 +45,6 @@ TEST_P(HotMoveTest, CompletesWithinTwiceTheSendTimeOfTheSnapshot) {
       make_scripted_scenario(hot.copy_count + 1, hot.copy_count), [&](ScriptedCluster& cluster) {
         cluster.create_account("shop", "s0", 25'000'000);
         cluster.create_account("neighbour", "s0");
-        std::string destination;
-        for (const Machine& machine : cluster.machines) {
-          if (!cluster::find_copy_id(cluster.get_record("shop"), machine.get_name())) {
-            destination = machine.get_name();
-          }
-        }
         cluster.fabric.set_link_rate(kLinkBytesPerSecond);
         const RoleCheck role_check;
         Writer neighbour(cluster, "neighbour", 20ms);
@@ -53,17 +67,9 @@ TEST_P(HotMoveTest, CompletesWithinTwiceTheSendTimeOfTheSnapshot) {
           });
         }
         cluster.root.sleep_for(1s);
-        const auto get_status = [&](Duration timeout) {
-          return cluster
-              .call_node("s0",
-                         [&](cluster::Node& node, TimePoint deadline) {
-                           return node.wait_for_move("shop", deadline - 100s + timeout);
-                         })
-              .value();
-        };
-        cluster.start_move("shop", destination).value();
-        const std::uint64_t snapshot_bytes = get_status(200ms).total_bytes;
-        const cluster::MoveStatus status = get_status(60s);
+        cluster.start_move("shop", find_server_without_copy(cluster)).value();
+        const std::uint64_t snapshot_bytes = wait_for_move(cluster, 200ms).total_bytes;
+        const cluster::MoveStatus status = wait_for_move(cluster, 60s);
         is_stopped = true;
         connections.join();
         EXPECT_EQ(status.phase, cluster::MovePhase::kCompleted) << status.detail;
@@ -82,6 +88,54 @@ INSTANTIATE_TEST_SUITE_P(Loads, HotMoveTest,
                                          HotAccount{"AllOfTheLink", 1.5, 100'000, 12},
                                          HotAccount{"ThreeCopies", 0.72, 50'000, 8, 3}),
                          [](const auto& test) { return test.param.name; });
+
+TEST(ThrottledMoveTest, AWriterOfFiveTimesTheLinkRateBuildsNoLongBacklog) {
+  Scenario scenario = make_scripted_scenario(2, 1);
+  scenario.network.bytes_per_second = 4'000'000;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    bool is_stopped = false;
+    TaskGroup connections(cluster.root);
+    connections.spawn("connection", [&] {
+      for (; !is_stopped; cluster.root.sleep_for(50ms)) {
+        EXPECT_TRUE(cluster.insert_key("shop", cluster.generate_bytes(8), 1'000'000).ok());
+      }
+    });
+    cluster.start_move("shop", "s1").value();
+    const cluster::MoveStatus status = wait_for_move(cluster, 60s);
+    is_stopped = true;
+    EXPECT_EQ(status.phase, cluster::MovePhase::kCompleted) << status.detail;
+    EXPECT_LT(status.copied_bytes, 60'000'000);
+  });
+}
+
+TEST(ThrottledMoveTest, TheQueueOfANeighboursCommitsStartsNoLimit) {
+  Scenario scenario = make_scripted_scenario(3, 2);
+  scenario.network.bytes_per_second = 4'000'000;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.create_account("neighbour", "s0");
+    bool is_stopped = false;
+    TaskGroup connections(cluster.root);
+    for (int index = 0; index < 8; ++index) {
+      connections.spawn("connection", [&] {
+        while (!is_stopped) {
+          EXPECT_TRUE(cluster.insert_key("neighbour", cluster.generate_bytes(8), 200'000).ok());
+        }
+      });
+    }
+    const Writer writer(cluster, "shop", 20ms, 1'000);
+    cluster.root.sleep_for(2s);
+    cluster::MoveStatus status =
+        cluster.start_move("shop", find_server_without_copy(cluster)).value();
+    while (status.phase < cluster::MovePhase::kCompleted && !status.write_rate_limit) {
+      status = wait_for_move(cluster, 100ms);
+    }
+    is_stopped = true;
+    EXPECT_EQ(status.write_rate_limit, std::nullopt);
+    EXPECT_EQ(status.phase, cluster::MovePhase::kCompleted) << status.detail;
+  });
+}
 
 }  // namespace
 }  // namespace tenantdb::simulator
