@@ -155,3 +155,14 @@ It has not recurred. These attempts, on a busy machine, had no error after a lin
 The last had 11 errors 1213 *during* a cut, which the docs allow. Some came 0.3 s after a move: a request was lost on the way to the former owner, whose ping then timed out after 250 ms, so the gateway replayed the transaction.
 That fits the failure if both the session's connection and the ping's were still in TCP's backoff. A second ping on a new connection would avoid the replay, but the session would then wait for its own
 retransmission, for up to 3.1 s. It was not built.
+
+`c4dc983` still opened streams on connections in backoff, which `84947d7b` ended, and all attempts above ran after that. So both behaviours were compared with one copy: four open transactions
+with named locks, a cut of 1.5 to 3.5 s in both directions between the gateway and the source or the destination, a move 0.2 s after it, and a statement 0.1 s later.
+
+| Build | Cuts | With a statement that waited for over 1 s | Errors |
+|---|---|---|---|
+| With streams on such connections | 28 | 8, for 1.1 to 3.1 s | 0 |
+| Without | 28 | 0 | 0 |
+
+So that commit had the wait which the explanation needs, and the present code lacks it. The error itself did not recur, so its cause is likely but not shown.
+[The stall after a healed link](bugs/healed_gateway_link_stalls_for_three_seconds.md) is the same backoff, on a stream that is already open.

@@ -33,9 +33,9 @@ class Stream {
   // While this is set, only shut_down() makes is_closed() true, and writes to a peer that has
   // closed the stream are discarded, for 2 s from the first.
   virtual void set_tolerates_peer_close(bool /*value*/) {}
-  // Whether sent data awaits a retransmission after repeated timeouts. Later data then waits too,
-  // for up to as long as the outage has lasted.
-  virtual bool is_in_backoff() const { return false; }
+  // How often the oldest unacknowledged data has timed out. Later data waits for its next
+  // retransmission too, for up to as long as the outage has lasted.
+  virtual int get_retransmission_count() const { return 0; }
   // Declares that no client waits for what this side writes. Its writes then keep to a rate that
   // builds no queue on the path; see RateController. Call it before any concurrent write.
   virtual void mark_as_bulk() {}

@@ -59,6 +59,8 @@ class RpcStream {
   virtual bool is_closed() const = 0;
   // Whether its connection has failed for another reason than the peer's silence.
   virtual bool is_connection_reset() const { return false; }
+  // Of its connection; see Stream. From the second on, new streams soon use another connection.
+  virtual int get_retransmission_count() const { return 0; }
   // The event loop that serves its connection, once that is open. A user that runs there too saves
   // two wake-ups for each round trip.
   virtual std::optional<std::size_t> get_loop_index() const { return std::nullopt; }

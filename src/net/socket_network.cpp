@@ -149,12 +149,12 @@ class SocketStream final : public Stream {
     return tolerates_peer_close_ ? socket_.is_shut_down() : socket_.is_closed();
   }
   void set_tolerates_peer_close(bool value) override { tolerates_peer_close_ = value; }
-  bool is_in_backoff() const override {
+  int get_retransmission_count() const override {
     tcp_info state{};
     socklen_t length = sizeof state;
     getsockopt(socket_.get_descriptor(), IPPROTO_TCP, TCP_INFO, &state, &length);
     // Probes are counted in place of retransmissions if a local rule drops the packets.
-    return std::max(state.tcpi_retransmits, state.tcpi_probes) >= 2;
+    return std::max(state.tcpi_retransmits, state.tcpi_probes);
   }
   std::string get_peer_address() const override { return peer_.to_string(); }
   bool has_reserved_descriptor() const override { return has_reserved_descriptor_; }

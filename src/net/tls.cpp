@@ -181,7 +181,7 @@ class TlsStream final : public Stream {
   void shut_down() override { transport_.shut_down(); }
   void interrupt_read() override { transport_.interrupt_read(); }
   bool is_closed() const override { return transport_.is_closed(); }
-  bool is_in_backoff() const override { return transport_.is_in_backoff(); }
+  int get_retransmission_count() const override { return transport_.get_retransmission_count(); }
   void mark_as_bulk() override { transport_.mark_as_bulk(); }
   std::string get_peer_address() const override { return transport_.get_peer_address(); }
 

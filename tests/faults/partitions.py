@@ -67,6 +67,9 @@ class Firewall:
             for name in receivers
         ))
 
+    def drop_connection_packets(self, source_port: int) -> None:
+        run_nft(f"add rule inet faults input tcp sport {source_port} drop\n")
+
     def drop_random_packets(self, percent: int) -> None:
         """Applies to the packets of every process, also those to its clients."""
         marks = ",".join(map(str, self.group_ids.values()))

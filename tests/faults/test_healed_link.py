@@ -17,12 +17,22 @@ from harness import Cluster, query_rows
 # Each ends just after TCP's third retransmission. The fourth follows after about 3 s.
 CUT_SECONDS = [1.5, 1.55, 1.6, 1.65]
 MAX_STALL_SECONDS = 2.5
+# By then the gateway has chosen a relay, and the session has not left for it.
+SHORT_CUT_SECONDS = 1.2
+STATEMENT_BYTES = 4000
+
+
+def list_blocked_ports():
+    """Returns the local ports of the connections that hold an unacknowledged statement."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return [int(row[1].split(":")[1], 16) for row in rows
+            if int(row[4].split(":")[0], 16) >= STATEMENT_BYTES]
 
 
 def measure_stall(connection, firewall, cut_seconds):
     def insert_row():
         start_time = time.monotonic()
-        query_rows(connection, "INSERT INTO t VALUES ()")
+        query_rows(connection, f"INSERT INTO t VALUES (LENGTH('{'x' * STATEMENT_BYTES}'))")
         return time.monotonic() - start_time
 
     insert_row()
@@ -30,8 +40,14 @@ def measure_stall(connection, firewall, cut_seconds):
         firewall.drop_packets(["g0"], ["s0"])
         stall = executor.submit(insert_row)
         time.sleep(cut_seconds)
+        # The session's connection then misses its retransmissions, whatever their timing.
+        ports = list_blocked_ports() if cut_seconds == SHORT_CUT_SECONDS else []
         firewall.heal_partitions()
-        return stall.result()
+        for port in ports:
+            firewall.drop_connection_packets(port)
+        seconds = stall.result()
+        firewall.heal_partitions()
+        return seconds
 
 
 def print_stalls(directory):
@@ -45,16 +61,13 @@ def print_stalls(directory):
         account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT)")
         with account.connect("d", server="g0") as connection:
             stalls = []
-            for cut_seconds in CUT_SECONDS:
+            for cut_seconds in CUT_SECONDS + 3 * [SHORT_CUT_SECONDS]:
                 time.sleep(1.5)  # The session returns from a relay to the direct link.
                 stalls.append(measure_stall(connection, firewall, cut_seconds))
     print(*stalls)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network faults require root")
-# Not strict: the link must return within about 0.3 s after a retransmission.
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/healed_gateway_link_stalls_for_three_seconds.md")
 def test_session_does_not_wait_for_the_next_retransmission(tmp_path):
     output = subprocess.check_output(
         ["unshare", "--net", sys.executable, "-m", __name__, tmp_path / "cluster"],

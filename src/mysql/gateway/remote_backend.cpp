@@ -16,6 +16,8 @@ constexpr Duration kCheckInterval = 50ms;
 // been idle for longer than this renews that first.
 constexpr Duration kMaxKnownSequenceAge = 2s;
 constexpr Duration kPathRecoveryTimeout = 600ms;
+// TCP's third retransmission follows the loss by about 1.5 s, and its fourth by over 3 s.
+constexpr int kMaxRetransmissionCount = 3;
 constexpr std::size_t kMaxDeferredBytes = 4 << 10;
 
 // Waits for the memory to buffer or copy a reply. Returns false if the session is evicted instead.
@@ -197,7 +199,9 @@ bool RemoteBackend::is_owner_lost() {
   const TimePoint now = context_.runtime.now();
   if (const auto route = account_.get_route(now); route && (*route)->server == route_->server) {
     if ((*route)->peer_address == route_->peer_address) {
-      return false;
+      // The path has recovered during this wait, but this connection may not notice that soon.
+      return now - kPathRecoveryTimeout >= path_change_time_ &&
+             stream_->get_retransmission_count() >= kMaxRetransmissionCount;
     }
     // The owner is now reached on another path. Leaving costs a session its locks and temporary
     // tables, so an established one first gives its own path time to recover.

@@ -28,9 +28,9 @@ struct FakeTransport final : Stream {
   void shut_down() override { is_shut_down = true; }
   void interrupt_read() override {}
   bool is_closed() const override { return is_shut_down; }
-  bool is_in_backoff() const override {
+  int get_retransmission_count() const override {
     ++check_count;
-    return is_retransmitting;
+    return is_retransmitting ? 2 : 0;
   }
   std::string get_peer_address() const override { return "peer"; }
 
