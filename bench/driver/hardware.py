@@ -12,7 +12,8 @@ from functools import partial
 from pathlib import Path
 from typing import Callable, Iterator
 
-from driver.options import Figures
+from driver.options import Figures, Options
+from driver.resources import measure_write_bandwidth
 
 STREAM_COUNT = 4
 STREAM_BYTES = 1 << 30
@@ -73,8 +74,9 @@ def measure_cipher_mb_per_second() -> float:
     return float(output.rpartition(":")[2]) / 1e6
 
 
-def measure_hardware(directory: Path) -> Figures:
+def measure_hardware(options: Options) -> Figures:
     """The CPU time per GB covers both ends of a TCP connection, and the cipher at each."""
+    directory = options.environment.directory.parent
     start_time, start_cpu_time = time.monotonic(), time.process_time()
     with ThreadPoolExecutor(STREAM_COUNT) as executor:
         list(executor.map(transfer_stream, [STREAM_BYTES] * STREAM_COUNT))
@@ -85,4 +87,6 @@ def measure_hardware(directory: Path) -> Figures:
         "cpu_seconds_per_gb": cpu_seconds / gigabytes + 2000 / measure_cipher_mb_per_second(),
         "round_trip_ms": measure_round_trip_ms(),
         "sync_ms": measure_sync_ms(directory),
+        "disk_mb_per_second": measure_write_bandwidth(directory, options.scale_count(1 << 30)),
+        "server_cpus": options.environment.cpu_plan.cpus_per_server,
     }

@@ -8,6 +8,7 @@ from itertools import accumulate
 from typing import Any, NamedTuple
 
 from driver.activity import ActivityLog
+from driver.options import Figures
 
 TIMELINE_STEP_SECONDS = 0.001
 # `command` precedes the servers' start of the move, and `after` follows their end of it.
@@ -123,3 +124,11 @@ def describe_requests(report: Any) -> dict[str, dict[str, float]]:
         for name, group in [("mover", "mover"), ("neighbour", "shop")]
         for suffix, field in [("", "event_latency_ms"), ("_no_move", "idle_latency_ms")]
     }
+
+
+def save_breakdown(
+    path: str, hardware: Figures, sizes: Figures, report: Any, moves: list[Any]
+) -> None:
+    run = sizes | {"hardware": hardware, "moves": moves, "requests": describe_requests(report)}
+    with open(path, "a") as file:
+        print(json.dumps(run), file=file)

@@ -13,7 +13,7 @@ from typing import Any, Callable
 
 from driver.activity import record_activity
 from driver.hardware import measure_hardware
-from driver.move_breakdown import TIMELINE_STEP_SECONDS, describe_moves, describe_requests
+from driver.move_breakdown import TIMELINE_STEP_SECONDS, describe_moves, save_breakdown
 from driver.move_conditions import (
     evict_accounts, grow_history, list_account_ids, make_reader_groups, wait_for_archive,
 )
@@ -90,6 +90,7 @@ def run_moves(options: Options, cluster_directory: Path, neighbours: Group, move
 
 def measure_moves(options: Options) -> Figures:
     """Repeats the standard move, then checks the data, the change log and every copy."""
+    hardware = measure_hardware(options) if options.breakdown_path else {}
     with closing(start_three_servers(options)) as system:
         neighbours = make_neighbour_group(options, system.port)
         mover = make_mover_group(options, system.port)
@@ -117,13 +118,16 @@ def measure_moves(options: Options) -> Figures:
         databases = report["groups"]["mover"]["databases"].values()
         acknowledged = sum(database["acknowledged_commits"] for database in databases)
         assert logged == acknowledged, f"logged_commits={logged} acknowledged={acknowledged}"
+        log = "".join(server.read_log() for server in system.cluster.servers)
+        if activity:  # Before the verification, which takes minutes for a large account.
+            save_breakdown(options.breakdown_path, hardware, summarize_sizes(statuses), report,
+                           describe_moves(report, log, activity, list(pids)))
         account.verify()
         if system.relay:
             figures["round_trip_ms"] = system.relay.measure_round_trip_ms()
         if round_trips:
             figures["round_trip_ms"] = statistics.median(round_trips)
             figures["round_trip_p99_ms"] = get_quantile(round_trips, 0.99)
-        log = "".join(server.read_log() for server in system.cluster.servers)
     figures["disk_write_mb_per_second"] = measure_write_bandwidth(
         options.environment.directory.parent, options.scale_count(1 << 30)
     )
@@ -134,19 +138,7 @@ def measure_moves(options: Options) -> Figures:
     figures["cpu_seconds_per_gb"] = compute_copy_cost(report, get_cpu_seconds_at)
     if network := options.environment.network:
         figures["link_percent"] = 800 * figures["copy_p50_mb_per_second"] / network.link_megabits
-    if activity:
-        save_breakdown(options, figures, report, describe_moves(report, log, activity, list(pids)))
     return figures
-
-
-def save_breakdown(options: Options, figures: Figures, report: Any, moves: list[Any]) -> None:
-    hardware = measure_hardware(options.environment.directory.parent) | {
-        "disk_mb_per_second": figures["disk_write_mb_per_second"],
-        "server_cpus": options.environment.cpu_plan.cpus_per_server,
-    }
-    with open(options.breakdown_path, "a") as file:
-        print(json.dumps({"hardware": hardware, "table_mb": figures["table_mb"], "moves": moves,
-                          "requests": describe_requests(report)}), file=file)
 
 
 def summarize_sizes(statuses: list[Any]) -> Figures:
