@@ -111,7 +111,8 @@ class CommitPipeline {
   // Delays the writer of an applied commit of `byte_count` bytes while a move limits the write
   // rate. The caller must have released its locks, or the delays of one row's writers would add up.
   // If `blocks_others` returns true, its session holds further locks, and the delay is deferred.
-  virtual void throttle_writer(std::uint64_t byte_count,
+  // The time since the commit's `start_time` counts towards the longest delay.
+  virtual void throttle_writer(std::uint64_t byte_count, TimePoint start_time,
                                absl::FunctionRef<bool()> blocks_others) = 0;
   // Call it before a session without locks takes one that outlasts its commits.
   virtual void wait_for_deferred_delay() = 0;

@@ -10,8 +10,13 @@ namespace {
 
 // However low the limit, no write stalls for longer than this, unless it is staged.
 constexpr Duration kMaxThrottleDelay = 1s;
-// The lock request that follows this delay may also wait for one kMaxThrottleDelay of the holder.
+// Many connections with large commits exceed the limit even so, and their move would fail. Once
+// they have been spared kMaxSparedDelay in all, the longer bound applies.
+constexpr Duration kMaxSparedDelay = 5s;
+constexpr Duration kExtendedThrottleDelay = 1700ms;
+// The lock request that follows this delay may also wait for one throttle delay of the holder.
 constexpr Duration kMaxDeferredDelay = 500ms;
+constexpr Duration kMaxCombinedDelay = 1850ms;
 // All staged commits of an account together get at least this rate.
 constexpr std::uint64_t kMinStagedBytesPerSecond = std::uint64_t{2} << 20;
 constexpr Duration kCommitBurstDuration = 1s;
@@ -28,12 +33,12 @@ constexpr int kMaxBacklogRateHalvings = 8;
 constexpr Duration kBacklogPollInterval = 10ms;
 
 // When a write of `byte_count` bytes that starts at `start_time` has used up its share.
-TimePoint get_next_turn(TimePoint now, TimePoint start_time, std::uint64_t byte_count,
+TimePoint get_next_turn(TimePoint start_time, std::uint64_t byte_count,
                         std::uint64_t bytes_per_second) {
   using Seconds = std::chrono::duration<double>;
   const Seconds cost(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
-  return now + std::chrono::duration_cast<Duration>(
-                   std::min<Seconds>(start_time - now + cost, kMaxThrottleDelay));
+  return start_time +
+         std::chrono::duration_cast<Duration>(std::min<Seconds>(cost, kMaxSparedDelay));
 }
 
 }  // namespace
@@ -63,6 +68,7 @@ void OwnerPolicy::set_write_rate_limit(std::uint64_t bytes_per_second) {
   if (bytes_per_second == 0) {
     const std::lock_guard guard(lock_);
     next_staged_commit_time_ = {};
+    spared_delay_ = {};
   }
   wake_waiters();
 }
@@ -72,7 +78,7 @@ void OwnerPolicy::wake_waiters() {
   changed_.notify_all();
 }
 
-void OwnerPolicy::throttle_commit(std::uint64_t byte_count, bool is_staged,
+void OwnerPolicy::throttle_commit(std::uint64_t byte_count, bool is_staged, TimePoint start_time,
                                   absl::FunctionRef<bool()> blocks_others, const Term& term) {
   const std::uint64_t bytes_per_second = bytes_per_second_.load(std::memory_order_relaxed);
   if (bytes_per_second == 0) {
@@ -81,9 +87,14 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, bool is_staged,
   const bool is_deferred = blocks_others();
   const TimePoint now = runtime_.now();
   std::unique_lock lock(lock_);
+  const Duration max_delay =
+      spared_delay_ > kMaxSparedDelay ? kExtendedThrottleDelay : kMaxThrottleDelay;
+  Duration spared_delay{};
   const auto take_turn = [&](TimePoint& next_time) {
     const TimePoint turn_time = std::max(now, next_time);
-    next_time = get_next_turn(now, turn_time, byte_count, bytes_per_second);
+    const TimePoint end_time = get_next_turn(turn_time, byte_count, bytes_per_second);
+    next_time = std::min(end_time, now + max_delay);
+    spared_delay = end_time - next_time;
     return turn_time;
   };
   // A small commit delays the large ones, but itself queues only behind other small ones.
@@ -95,9 +106,14 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, bool is_staged,
                                          std::max(bytes_per_second, kMinStagedBytesPerSecond));
     commit_time = next_staged_commit_time_ = std::max(now, next_staged_commit_time_) + cost;
   }
+  if (!is_staged && !is_deferred) {
+    commit_time = std::min(commit_time, start_time + max_delay);
+    spared_delay_ += spared_delay;
+  }
   if (is_deferred) {
     deferred_turn_time_ =
-        std::min(std::max(commit_time, next_commit_time_), now + kMaxDeferredDelay);
+        std::min(std::max(commit_time, next_commit_time_),
+                 now + std::min(kMaxDeferredDelay, kMaxCombinedDelay - max_delay));
   } else if (commit_time > now) {
     changed_.wait_until(lock, commit_time,
                         [&] { return bytes_per_second_ == 0 || !term.is_active; });
@@ -145,7 +161,8 @@ void OwnerPolicy::limit_large_commits(std::uint64_t byte_count, const Term& term
   }
   std::unique_lock lock(lock_);
   const TimePoint commit_time = std::max(now - kCommitBurstDuration, next_large_commit_time_);
-  next_large_commit_time_ = get_next_turn(now, commit_time, byte_count, bytes_per_second);
+  next_large_commit_time_ =
+      std::min(get_next_turn(commit_time, byte_count, bytes_per_second), now + kMaxThrottleDelay);
   if (commit_time > now) {
     TDB_PROBE("store.large_commit_delayed");
     context_.large_commit_pacer.record_delayed_commit(now);

@@ -31,7 +31,7 @@ class OwnerPolicy {
 
   // Waits for the commit's turn under the rate limit, or until the limit or the term ends.
   // If `blocks_others` returns true, wait_for_deferred_delay() waits instead.
-  void throttle_commit(std::uint64_t byte_count, bool is_staged,
+  void throttle_commit(std::uint64_t byte_count, bool is_staged, TimePoint start_time,
                        absl::FunctionRef<bool()> blocks_others, const Term& term);
   void wait_for_deferred_delay(const Term& term);
   // Waits for the commit's turn under CommitLimits::max_commits_per_second, or until the term ends.
@@ -58,6 +58,7 @@ class OwnerPolicy {
   TimePoint next_small_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint next_staged_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint next_commit_time_ TDB_GUARDED_BY(lock_);
+  Duration spared_delay_ TDB_GUARDED_BY(lock_){};  // By its upper bound, under the current limit.
   TimePoint deferred_turn_time_ TDB_GUARDED_BY(lock_);
   TimePoint last_turn_time_ TDB_GUARDED_BY(lock_);  // Of limit_commit_rate().
   TimePoint next_large_commit_time_ TDB_GUARDED_BY(lock_);

@@ -412,9 +412,10 @@ Result<void> Sequencer::wait_until_applied(Sequence sequence) {
   return {};
 }
 
-void Sequencer::throttle_writer(std::uint64_t byte_count, absl::FunctionRef<bool()> blocks_others) {
+void Sequencer::throttle_writer(std::uint64_t byte_count, TimePoint start_time,
+                                absl::FunctionRef<bool()> blocks_others) {
   policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, requires_staging(byte_count),
-                          blocks_others, *term_);
+                          start_time, blocks_others, *term_);
 }
 
 void Sequencer::report_read_error(const Error& error) {

@@ -57,7 +57,8 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
   }
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
   Result<void> wait_until_applied(Sequence sequence) override;
-  void throttle_writer(std::uint64_t byte_count, absl::FunctionRef<bool()> blocks_others) override;
+  void throttle_writer(std::uint64_t byte_count, TimePoint start_time,
+                       absl::FunctionRef<bool()> blocks_others) override;
   void wait_for_deferred_delay() override { policy_.wait_for_deferred_delay(*term_); }
   SpaceStatistics get_space_statistics(Space space) override;
   std::uint64_t get_stored_counter(Space space) override;

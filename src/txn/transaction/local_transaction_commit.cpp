@@ -11,11 +11,12 @@ namespace tenantdb::txn {
 
 Result<void> LocalTransaction::commit(const CommitLimits& limits, OptionalValue outcome) {
   const std::uint64_t byte_count = writes_.get_mark();
+  const TimePoint start_time = shared_.write_sets.runtime.now();
   leave_loop_if_large(byte_count);
   Result<void> status = commit_changes(limits, outcome);
   release_resources();
   if (commit_sequence_ != Sequence{}) {
-    shared_.pipeline.throttle_writer(byte_count, [this] {
+    shared_.pipeline.throttle_writer(byte_count, start_time, [this] {
       return options_.lock_group && shared_.locks.is_blocking(*options_.lock_group);
     });
   }

@@ -33,12 +33,14 @@ struct HotAccount {
   std::size_t commit_bytes;
   int connection_count;
   int copy_count = 2;
+  // Of the duration to the snapshot's send time.
+  double max_duration_ratio = 2;
 };
 
 class HotMoveTest : public testing::TestWithParam<HotAccount> {};
 
 // The account's commits cross the source's link to each standby, and again to the destination.
-TEST_P(HotMoveTest, CompletesWithinTwiceTheSendTimeOfTheSnapshot) {
+TEST_P(HotMoveTest, CompletesSoonAndDelaysNoCommitForTwoSeconds) {
   constexpr std::uint64_t kLinkBytesPerSecond = 12'500'000;
   const HotAccount& hot = GetParam();
   ScriptedCluster::run(
@@ -73,7 +75,8 @@ TEST_P(HotMoveTest, CompletesWithinTwiceTheSendTimeOfTheSnapshot) {
         is_stopped = true;
         connections.join();
         EXPECT_EQ(status.phase, cluster::MovePhase::kCompleted) << status.detail;
-        EXPECT_LT(to_seconds(status.duration) * kLinkBytesPerSecond, 2 * snapshot_bytes);
+        EXPECT_LT(to_seconds(status.duration) * kLinkBytesPerSecond,
+                  hot.max_duration_ratio * static_cast<double>(snapshot_bytes));
         EXPECT_LT(to_seconds(max_latency), 2);
         EXPECT_LT(to_seconds(neighbour.get_longest_stall()), 0.5);
         EXPECT_EQ(role_check.describe_changes(), "");
@@ -81,13 +84,16 @@ TEST_P(HotMoveTest, CompletesWithinTwiceTheSendTimeOfTheSnapshot) {
       });
 }
 
-INSTANTIATE_TEST_SUITE_P(Loads, HotMoveTest,
-                         testing::Values(HotAccount{"LargeCommits", 0.72, 200'000, 8},
-                                         HotAccount{"SmallCommits", 0.72, 7'000, 64},
-                                         HotAccount{"HalfOfTheLink", 0.5, 50'000, 8},
-                                         HotAccount{"AllOfTheLink", 1.5, 100'000, 12},
-                                         HotAccount{"ThreeCopies", 0.72, 50'000, 8, 3}),
-                         [](const auto& test) { return test.param.name; });
+INSTANTIATE_TEST_SUITE_P(
+    Loads, HotMoveTest,
+    testing::Values(HotAccount{"LargeCommits", 0.72, 200'000, 8},
+                    HotAccount{"SmallCommits", 0.72, 7'000, 64},
+                    HotAccount{"HalfOfTheLink", 0.5, 50'000, 8},
+                    HotAccount{"AllOfTheLink", 1.5, 100'000, 12},
+                    HotAccount{"ThreeCopies", 0.72, 50'000, 8, 3},
+                    // Each must commit within 2 s, so the account keeps a third of the link.
+                    HotAccount{"ManyConnections", 0.72, 200'000, 32, 2, 6}),
+    [](const auto& test) { return test.param.name; });
 
 TEST(ThrottledMoveTest, AWriterOfFiveTimesTheLinkRateBuildsNoLongBacklog) {
   Scenario scenario = make_scripted_scenario(2, 1);

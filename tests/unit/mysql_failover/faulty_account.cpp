@@ -37,7 +37,7 @@ class FaultyAccount::Owner final : public txn::CommitPipeline {
   Result<void> admit_commit(std::uint64_t, std::uint64_t) override {
     return wait_until_connected();
   }
-  void throttle_writer(std::uint64_t, absl::FunctionRef<bool()>) override {}
+  void throttle_writer(std::uint64_t, TimePoint, absl::FunctionRef<bool()>) override {}
   void wait_for_deferred_delay() override {}
   Result<std::unique_ptr<txn::StagedChanges>> stage_changes(const txn::CommitRequest&,
                                                             txn::Gate&) override {

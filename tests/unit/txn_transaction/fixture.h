@@ -34,7 +34,7 @@ class EnginePipeline final : public CommitPipeline {
   Result<void> wait_until_connected() override { return {}; }
   Result<void> confirm_ownership() override { return {}; }
   Result<void> admit_commit(std::uint64_t, std::uint64_t) override { return {}; }
-  void throttle_writer(std::uint64_t, absl::FunctionRef<bool()>) override {}
+  void throttle_writer(std::uint64_t, TimePoint, absl::FunctionRef<bool()>) override {}
   void wait_for_deferred_delay() override {}
   Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest&, Gate&) override {
     return nullptr;
