@@ -23,8 +23,8 @@ from typing import Any
 
 import pymysql
 
-from driver.network import BURST_BYTES, run_batch
-from faults.partitions import FIRST_GROUP_ID, enable_private_loopback, run_nft
+from driver.link_limits import limit_links, remove_link_limits, start_servers_in_groups
+from faults.partitions import enable_private_loopback
 from harness import Account, Cluster
 from harness.polling import wait_until
 from harness.sql import query_rows
@@ -90,31 +90,6 @@ class Writer(threading.Thread):
         return max(0, self.commit_count - int(rows[0][0]))
 
 
-def start_servers_in_groups(cluster: Cluster) -> None:
-    """A server's group ID identifies its packets."""
-    cluster.start()
-    group_ids = os.getresgid()
-    for index, server in enumerate(cluster.servers):
-        os.setresgid(*[FIRST_GROUP_ID + index] * 3)
-        server.terminate()
-        server.start()
-        os.setresgid(*group_ids)
-
-
-def limit_links(megabits: int, queue_bytes: int) -> None:
-    """Sends each server's packets through a FIFO of its own."""
-    commands = ["qdisc add dev lo root handle 1: htb"]
-    rules = ""
-    for index in range(SERVER_COUNT):
-        commands += [f"class add dev lo parent 1: classid 1:{index + 1} htb rate {megabits}mbit"
-                     f" burst {BURST_BYTES} cburst {BURST_BYTES} quantum 60000",
-                     f"qdisc add dev lo parent 1:{index + 1} bfifo limit {queue_bytes}"]
-        rules += f"meta skgid {FIRST_GROUP_ID + index} meta priority set 1:{index + 1}\n"
-    run_batch("tc", commands)
-    run_nft("table ip hosts {\nchain output { type filter hook output priority 0;\n"
-            f"{rules}}}\n}}\n")
-
-
 def create_account(cluster: Cluster, name: str, row_sizes: list[int]) -> Account:
     account = cluster.create_account(name, "s0")
     account.execute(
@@ -171,7 +146,7 @@ def run_case(cluster: Cluster, case: Case, arguments: argparse.Namespace) -> lis
     """Prints the figures, and returns the violations."""
     start_servers_in_groups(cluster)
     accounts = create_accounts(cluster, case, arguments.accounts)
-    limit_links(case.link_megabits,
+    limit_links(SERVER_COUNT, case.link_megabits,
                 1000 * arguments.queue_kilobytes or max(1250 * case.link_megabits, 150_000))
     log_lengths = [len(server.read_log()) for server in cluster.servers]
     rows = list(itertools.product(range(CONNECTIONS_PER_ACCOUNT), accounts))
@@ -223,7 +198,8 @@ def run_case(cluster: Cluster, case: Case, arguments: argparse.Namespace) -> lis
                 "commits_alone": sum("commits_alone=true" in line for line in reactions),
                 "client_errors": len(errors),
                 "max_commit_seconds": round(max(writer.max_latency for writer in writers), 1)}
-    print(*reactions[:3], *errors[:1], sep="\n", file=sys.stderr, end="")
+    for line in reactions[:3] + errors[:1]:
+        print(line, file=sys.stderr)
     print(case, *(f"{name}={value}" for name, value in figures.items()), flush=True)
     return violations + ["role changes"] * bool(reactions)
 
@@ -242,15 +218,13 @@ def main() -> int:
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the servers.
     enable_private_loopback()
-    run_batch("ip", ["link set lo mtu 1500"])
     failure_count = 0
     for megabits, percent in itertools.product(arguments.link_megabits, arguments.load_percent):
         with tempfile.TemporaryDirectory() as directory, closing(Cluster(
             Path(directory) / "cluster", SERVER_COUNT, gateway_count=1, settings=SETTINGS
         )) as cluster:
             violations = run_case(cluster, Case(megabits, percent, arguments.kill_owner), arguments)
-            run_batch("tc", ["qdisc del dev lo root"])
-            run_nft("delete table ip hosts\n")
+            remove_link_limits()
             if violations:
                 failure_count += 1
                 print("FAILED:", "; ".join(violations), flush=True)

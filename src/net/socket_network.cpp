@@ -14,6 +14,7 @@
 #include "net/bulk_pacer.h"
 #include "net/host_cache.h"
 #include "net/polled_socket.h"
+#include "net/segment_limiter.h"
 #include "net/socket_address.h"
 
 namespace tenantdb::net {
@@ -172,7 +173,12 @@ class SocketStream final : public Stream {
   Result<void> send_bytes(std::string_view data, TimePoint deadline) {
     while (!data.empty()) {
       const std::uint64_t edge_count = socket_.get_edge_count(PolledSocket::kWrite);
-      const ssize_t count = send(socket_.get_descriptor(), data.data(), data.size(), MSG_NOSIGNAL);
+      const std::size_t byte_count =
+          data.size() > SegmentLimiter::kMinBytes
+              ? limiter_.limit_write(socket_.get_descriptor(), data.size(), runtime_.now())
+              : data.size();
+      const ssize_t count = send(socket_.get_descriptor(), data.data(), byte_count,
+                                 MSG_NOSIGNAL | (byte_count < data.size() ? MSG_EOR : 0));
       if (count >= 0) {
         data.remove_prefix(count);
       } else if (socket_.is_shut_down()) {
@@ -203,6 +209,7 @@ class SocketStream final : public Stream {
   SystemRuntime& runtime_;
   BulkPacers& pacers_;
   BulkPacer* pacer_ = nullptr;
+  SegmentLimiter limiter_;
   RoundTripMeter round_trip_meter_;
   PolledSocket socket_;
   const SocketAddress peer_;
