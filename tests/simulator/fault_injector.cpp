@@ -41,6 +41,19 @@ void FaultInjector::run_overlapping_faults(TimePoint end) {
   if (scenario.has_moves) {
     tasks_.spawn("moves", [this, end] { run_moves(end); });
   }
+  Machine* const stopped_machine = scenario.has_long_outage ? &world_.pick_machine() : nullptr;
+  if (stopped_machine != nullptr) {
+    TDB_PROBE("fault.long_outage");
+    clients_.record_fault(Fault::kCrash);
+    stopped_machine->cut_power(std::nullopt);
+  }
+  const auto pick_target = [&]() -> Machine& {
+    Machine* target = stopped_machine;
+    while (target == stopped_machine) {
+      target = &world_.pick_machine();
+    }
+    return *target;
+  };
   while (world_.root.now() < end) {
     world_.root.sleep_for(Duration(random_.draw_below(2 * scenario.fault_interval.count())));
     Machine& machine = world_.pick_machine();
@@ -55,7 +68,7 @@ void FaultInjector::run_overlapping_faults(TimePoint end) {
       world_.root.sleep_for(random_.draw_duration(2ms, 30ms));
     }
     if (!scenario.faults.empty()) {
-      inject_fault(random_.pick(scenario.faults), world_.pick_machine());
+      inject_fault(random_.pick(scenario.faults), pick_target());
     }
   }
 }
@@ -122,7 +135,7 @@ void FaultInjector::step_wall_clock(Machine& machine) {
   };
   tasks_.spawn("step_wall_clock", [this, set_error] {
     set_error((random_.draw_chance(0.5) ? 10 : -10) * 24h);
-    world_.root.sleep_for(draw_outage());
+    world_.root.sleep_for(draw_condition_time());
     set_error(Duration::zero());
   });
 }
@@ -139,7 +152,7 @@ void FaultInjector::drain_machine(Machine& machine) {
   };
   tasks_.spawn("drain", [this, set_draining] {
     set_draining(true);
-    for (world_.root.sleep_for(draw_outage()); !set_draining(false);) {
+    for (world_.root.sleep_for(draw_condition_time()); !set_draining(false);) {
       world_.root.sleep_for(100ms);
     }
   });
@@ -152,6 +165,10 @@ Duration FaultInjector::draw_outage() {
   }
   return random_.draw_chance(0.3) ? random_.draw_duration(1ms, 300ms)
                                   : random_.draw_duration(300ms, 3s);
+}
+
+Duration FaultInjector::draw_condition_time() {
+  return draw_outage() * (world_.scenario.has_long_outage ? 6 : 1);
 }
 
 void FaultInjector::schedule_undo(Duration delay, std::function<void()> undo) {

@@ -37,6 +37,7 @@ class FaultInjector {
   void schedule_fault(Machine& machine, std::function<void()> fault);
   void schedule_undo(Duration delay, std::function<void()> undo);
   Duration draw_outage();
+  Duration draw_condition_time();  // Of a drain or a wrong clock, which further faults should meet.
 
   void crash_machine(Machine& machine);
   void cut_all_power();

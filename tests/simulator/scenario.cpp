@@ -135,6 +135,20 @@ void derive_witness_options(Scenario& scenario) {
     scenario.zone_count = 2;
     scenario.cluster.peer_count = 2;
   }
+  if (scenario.server_count == 3 && scenario.cluster.copy_count == 2 &&
+      scenario.store.account_queue_bytes % 2 == 0) {
+    scenario.has_long_outage = true;
+    scenario.server_count += scenario.store.account_flush_bytes % 3 == 0 ? 1 : 0;
+    scenario.cluster.rebuild_delay = 30s;
+    scenario.transaction_interval =
+        Duration(25s) / (scenario.duration / scenario.transaction_interval);
+    scenario.duration = 25s;
+    scenario.fault_interval = 2500ms;
+    scenario.faults = {Fault::kCrash, Fault::kRestart, Fault::kPause, Fault::kDrain};
+    if (scenario.has_object_store) {
+      scenario.faults.push_back(Fault::kArchiveFaults);
+    }
+  }
   if (scenario.store.engine.row_cache_bytes % 2 == 0) {
     scenario.cluster.max_witness_bytes = scenario.store.engine.sst_file_bytes / 16;
   }
@@ -181,7 +195,8 @@ Scenario Scenario::draw(Random& random, const Variation& variation) {
     draw_archive_options(random, scenario);
   }
   derive_witness_options(scenario);
-  scenario.has_moves = scenario.server_count > 1 && !variation.omits_moves;
+  scenario.has_moves =
+      scenario.server_count > 1 && !variation.omits_moves && !scenario.has_long_outage;
   scenario.transaction_interval *= variation.halves_load ? 2 : 1;
   for (int index = 0; index < variation.index; ++index) {
     random.draw();
@@ -203,7 +218,7 @@ std::string Scenario::describe() const {
   return description + (faults.empty() ? "none" : "") + (has_isolated_faults ? " isolated" : "") +
          (has_retention ? " retention" : "") + (has_archive_pins ? " archive_pins" : "") +
          (has_clock_steps ? " clock_steps" : "") + (has_object_store ? " object_store" : "") +
-         (zone_count > 0 ? " zones" : "");
+         (zone_count > 0 ? " zones" : "") + (has_long_outage ? " long_outage" : "");
 }
 
 }  // namespace tenantdb::simulator

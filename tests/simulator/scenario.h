@@ -66,6 +66,8 @@ struct Scenario {
   std::vector<Fault> faults;
   // One fault at a time hits a cluster with two copies, whose writes must resume within 2 s.
   bool has_isolated_faults = false;
+  // One server is down for the whole run, and no copy is rebuilt, so the faults hit witnesses.
+  bool has_long_outage = false;
   // Wall clocks step by days in both directions, which must remove no history.
   bool has_clock_steps = false;
   bool has_retention = false;  // Change logs lose their start.
