@@ -88,6 +88,9 @@ no commit is on one disk while a server has been able to hold it for 4 s.
 | Take the archiver's own position | Rejected. That shows an upload, and not that a restore has a snapshot and no gap. |
 | Replace it only while the archive advances, and release it afterwards | Chosen. An outage leaves at most one former log, and the predecessor can take over through it. The new state is only in the owner's memory, so no format changes. |
 
+The first version kept the full log, but a takeover from the archive did not use it: that demanded the start of the current log. The test on real processes, which destroys the owner
+just after a replacement, found the account stopped 77 commits short. The simulator's tests had always let the predecessor return. The takeover now accepts the start of any former log.
+
 ## Rebuilding the directory without a member
 
 | Absent | Verdict |

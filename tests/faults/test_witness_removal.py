@@ -2,7 +2,7 @@
 
 from faults.admin import wait_until_healthy
 from faults.test_second_failure import (SLOW_REPAIR, create_shop, destroy_server, find_missing_ids,
-                                        get_placement)
+                                        get_placement, record_inserts, wait_for_inserts)
 from harness import wait_until
 from harness.cluster import NO_ARCHIVE
 
@@ -103,3 +103,18 @@ def test_full_witness_log_outlives_the_owner(make_cluster):
     insert_rows(account, row_bytes=1_000_000)
     recover_without_owner(account, standby)
     assert not find_missing_ids(account, ROW_IDS)
+
+
+def test_archive_takes_the_place_of_full_witness_logs(make_cluster, tmp_path):
+    cluster = make_cluster(server_count=3, gateway_count=1, settings=SLOW_REPAIR | {
+        "archive.url": f"file://{tmp_path}", "archive.upload_interval": "500ms",
+        "replication.max_witness_bytes": "16KiB", "replication.restore_delay": "1s"})
+    account, owner = create_shop(cluster), cluster.get_server("s0")
+    with record_inserts(account) as acknowledged_ids:
+        destroy_server(cluster.get_server(get_placement(cluster)["standby"]))
+        # Each replacement follows the release of the log before.
+        wait_until(lambda: owner.read_log().count("the account has no standby") >= 3,
+                   "three witnesses have been replaced")
+        destroy_server(owner)
+        wait_for_inserts(acknowledged_ids)
+    assert not find_missing_ids(account, acknowledged_ids)

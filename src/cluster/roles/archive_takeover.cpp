@@ -66,10 +66,15 @@ Result<void> ArchiveTakeover::take_over(StoredWitness& witness) {
     TDB_TRY(replication.registration.check_disk_confirmation());
   }
   const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
+  // The check below finds out whether the former logs lead from there to the witness's.
+  Sequence min_sequence = record.witness->start;
+  for (const Witness& former : record.former_witnesses) {
+    min_sequence = std::min(min_sequence, former.start);
+  }
   const auto restore_copy = [&]() -> Result<std::shared_ptr<txn::Account>> {
     TDB_ASSIGN(auto copy, replication.options.history_archive->restore_copy(
                               key, encode_label({record.name, record}), get_copy_servers(record),
-                              record.witness->start, [&]() -> Result<void> {
+                              min_sequence, [&]() -> Result<void> {
                                 TDB_TRY(check_abandoned(witness));
                                 return {};
                               }));

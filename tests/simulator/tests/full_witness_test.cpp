@@ -61,28 +61,45 @@ TEST(FullWitnessTest, LogStaysWithoutAnArchive) {
   });
 }
 
-// The outage begins at each stage of a replacement, which takes about 4 s.
-TEST(FullWitnessTest, OutageOfTheArchiveLosesNoCommit) {
-  for (Duration delay = 0s; delay < 8s; delay += 250ms) {
-    SCOPED_TRACE(fmt::format("delay_ms={}", to_milliseconds(delay)));
-    const Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
-    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
-      Machine& standby = create_shop(cluster);
-      standby.cut_power(std::nullopt);
-      wait_for_witness(cluster);
-      Writer writer(cluster, "shop", 100ms, 16 << 10);
-      cluster.root.sleep_for(delay);
-      cluster.objects.set_fault("s0", ObjectService::HostFault::kOutage);
-      cluster.root.sleep_for(8s);
-      EXPECT_LE(cluster.get_record("shop").former_witnesses.size(), 1);
-      cluster.get_machine("s0").cut_power(std::nullopt);
+// The outage begins `delay` after the replacement of a full witness.
+void lose_owner_during_archive_outage(Duration delay, bool returns_standby) {
+  SCOPED_TRACE(
+      fmt::format("delay_ms={} returns_standby={}", to_milliseconds(delay), returns_standby));
+  Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
+  scenario.archive.upload_interval = 730ms;  // Not in step with the owner's checks.
+  ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    wait_for_witness(cluster);
+    Writer writer(cluster, "shop", 50ms, 8 << 10);
+    for (const TimePoint deadline = cluster.root.now() + 10s;
+         cluster.get_record("shop").former_witnesses.empty();) {
+      ASSERT_LT(cluster.root.now(), deadline);
+      cluster.root.sleep_for(1ms);
+    }
+    cluster.root.sleep_for(delay);
+    cluster.objects.set_fault("s0", ObjectService::HostFault::kOutage);
+    cluster.root.sleep_for(8s);
+    EXPECT_LE(cluster.get_record("shop").former_witnesses.size(), 1);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    if (returns_standby) {
       standby.start();
-      const bool is_writable = wait_until_writable(cluster);
-      writer.stop();
-      ASSERT_TRUE(is_writable);
-      EXPECT_EQ(writer.count_missing_keys(), 0);
-    });
+    }
+    const bool is_writable = wait_until_writable(cluster);
+    writer.stop();
+    ASSERT_TRUE(is_writable);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(FullWitnessTest, OutageOfTheArchiveLosesNoCommit) {
+  for (Duration delay = 0s; delay < 5s; delay += 500ms) {
+    lose_owner_during_archive_outage(delay, /*returns_standby=*/true);
   }
+}
+
+TEST(FullWitnessTest, TakeoverFromTheArchiveUsesTheFormerLog) {
+  lose_owner_during_archive_outage(0s, /*returns_standby=*/false);
 }
 
 TEST(FullWitnessTest, LogBeyondTheLimitLeavesTheHeadroomToOtherAccounts) {
