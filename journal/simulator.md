@@ -217,3 +217,35 @@ owner's log. Its server cannot rule out a divergence and keeps it, so the operat
 
 Seed 23001409 found [the cause of the slow staged commits](bugs/small_fragments_take_a_sync_each.md). With that fix and the
 simulator of `422161a`, seeds 26,000,001 to 26,010,000 all passed, and none was excused as overloaded.
+
+## The checks of P6
+
+`Reachability` already judged commits on one disk by the simulated hardware, and `CommitHolders` already checked each write of a record. But the seeds hardly reached the code that had lost commits:
+
+| Gap | Added |
+|---|---|
+| At most four servers, all of them peers, and no zones | 6 to 12 servers in two zones, with two peers each, and the power loss of a zone |
+| Outages ended within 3 s, before a second fault met the witness | One server stays down for 25 s, and drains and clock steps last six times as long |
+| No log reached `max_witness_bytes` | Limits of 1 to 64 KiB. A write that leaves a log to the archive is checked against a copy of the objects from that moment. |
+| A draining server never counted as reachable | It counts while the record names a former witness's log on it |
+
+All are derived from earlier draws, so the other seeds keep their scenarios. Each old behaviour was then put back, by the substitutions of `run_defects.py`.
+The first group ran up to 600 seeds before the long outages. Those missed all of the second group, which then ran the long outages among 6,000 seeds.
+
+| Old behaviour | Seed | Check that failed |
+|---|---|---|
+| Commit without a second disk (`commit_without_second_disk`) | 93 | A commit is on one disk, which the record does not allow |
+| Search only among the peers (`seek_witness_only_among_peers`) | 296 | An owner commits alone, although another server is reachable |
+| Search only in other zones (`seek_witness_only_in_other_zones`) | 97 | The same |
+| Forget a replaced witness (`forget_replaced_witness`) | 13 | A record drops the last holder of a commit |
+| Forget the predecessor with a cancelled move (`forget_predecessor_of_cancelled_move`) | 296 | The same |
+| Delete a full log (`delete_full_witness_log`) | 221 | The same |
+| **With long outages** | | |
+| Exclude old registrations (`exclude_witness_by_registration_age`) | 277 | An owner commits alone, although another server is reachable |
+| Remove a draining witness without a successor (`take_draining_witness_for_failed`) | 45 | The same |
+| Never name a draining witness again (`exclude_draining_former_witness`) | 277 | The same |
+| Release a log without asking the archive (`release_log_that_the_archive_lacks`) | 53 | A record drops a witness's log that the archive lacks |
+| Search only while there is a candidate (`seek_witness_only_with_candidate`) | None | Only `WitnessTest.CancelledDrainEndsCommitsAlone` fails |
+
+Without a defect, seeds 1 to 400 passed, as did the 566 with zones among the first 10,000, and the 1,366 with a long outage among the first 40,000.
+They missed that [a takeover from the archive ignored the former log](witnesses.md#full-logs), since every lost server returns in a seed.
