@@ -87,7 +87,7 @@ class FenceTimer {
  public:
   enum class Load : std::uint8_t {
     kBusy,
-    kLight,  // The account has made too few commits for a backlog to explain the latency.
+    kLight,  // The account has made too few commits during the probe to leave a backlog.
     kIdle,   // No client has used it lately, so no gateway has to connect to the destination.
   };
 

@@ -17,7 +17,7 @@ constexpr int kMaxBackoffPerPause = 100;
 constexpr std::uint64_t kLagProgressDivisor = 256;
 // Fewer losses of the feed may be restarts of the destination.
 constexpr int kMaxLostFeedCount = 3;
-// A probe that covers at most this many commits has met no backlog.
+// A probe during which the account makes at most this many commits leaves no backlog.
 constexpr std::uint64_t kMaxLightLoadCommits = 8;
 // A tail below this size is not what exhausts the pinned-bytes budget.
 constexpr std::uint64_t kMinAbortedTailBytes = std::uint64_t{1} << 20;
@@ -161,7 +161,7 @@ Move::Step Move::choose_probe_step(TimePoint now, FeedId feed_id, const FeedStat
   }
   status_.phase = MovePhase::kSwitching;
   probed_feed_ = feed_id;
-  probe_start_ = feed.applied;
+  probe_start_ = sequenced_.value_or(Sequence{});
   return std::exchange(exported_feed_, feed_id) == feed_id ? Step::kSendProbe
                                                            : Step::kSendFirstProbe;
 }

@@ -77,8 +77,7 @@ class Move {
 
   std::optional<Sequence> sequenced_;
   bool is_idle_ = false;
-  // What the destination had applied when the latest probe was sent.
-  Sequence probe_start_{};
+  Sequence probe_start_{};  // `sequenced_` when the latest probe was sent.
   FenceTimer fence_timer_;
   bool has_converged_ = false;
   std::optional<FeedId> probed_feed_;    // It has an unanswered probe.
