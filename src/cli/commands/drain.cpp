@@ -8,6 +8,8 @@ namespace tenantdb::cli {
 namespace {
 
 constexpr Duration kDrainPollInterval = 100ms;
+// A poll makes the server list all its copies, which cannot leave faster than this.
+constexpr Duration kPollDelayPerCopy = 100us;
 constexpr Duration kSilenceTimeout = 60s;
 
 struct ServerOptions {
@@ -83,6 +85,7 @@ Result<std::uint64_t> wait_until_drained(const ClusterClient& cluster, const std
     if (const auto server = cluster.get_server(name); server && !server->draining) {
       return make_error(ErrorCode::kCancelled, "the drain of server={} was cancelled", name);
     }
+    runtime.sleep_for(kPollDelayPerCopy * static_cast<std::int64_t>(progress->remaining_count));
   }
 }
 
