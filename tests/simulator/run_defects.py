@@ -145,6 +145,12 @@ DEFECTS = [
     Defect(
         "hand_over_before_sync", EXECUTOR_CUTOVER,
         "TDB_TRY(get_account().wait_until_durable(sequence, deadline));", ""),
+    Defect(
+        "follow_forgotten_record", EXECUTOR,
+        "std::max(registration_revision, context.forgotten_revision.load())", "kAbsent"),
+    Defect(
+        "publish_replaced_process", EXECUTOR,
+        "  if (link) {\n    options.peer_condition", "  if (false) {\n    options.peer_condition"),
     Defect("accept_handover_without_log", MACHINE_CUTOVER, " || !has_whole_log", ""),
     Defect("accept_voided_handover", MACHINE_CUTOVER, "!is_newer(record, record_)", "false"),
     Defect(
