@@ -36,6 +36,12 @@ void RoleMachine::advance_move() {
   if (move_->has_converged() && !had_converged) {
     wake_time_ = input_.now;  // The destination's promotion may begin.
   }
+  // Servers that are drained together may choose each other before they have learned of that.
+  if (destination->feed.is_peer_draining && can_write()) {
+    emit(action::AvoidServer{destination->location.server});
+    ownership_->choice_time =
+        std::min(ownership_->choice_time, input_.now + options_.retry_interval);
+  }
   if (move_->get_failure()) {
     write_record(cancel_move(record_));
   } else if (step == Move::Step::kSendFirstProbe || step == Move::Step::kSendProbe) {

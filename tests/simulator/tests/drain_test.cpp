@@ -131,6 +131,22 @@ TEST(DrainTest, CancelledDrainLeavesItsWaitingAccountsAndCanBeRepeated) {
   });
 }
 
+TEST(DrainTest, MoveToAServerThatBeginsToDrainIsRepeatedAtOnce) {
+  const Scenario scenario = make_scripted_scenario(4, 2);
+  ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const std::string standby = cluster.get_record("shop").standbys.at(0).server;
+    start_drain(cluster, "s0");
+    start_drain(cluster, standby);
+    EXPECT_TRUE(cluster.wait_until(
+        [&] {
+          const std::string owner = cluster.get_record("shop").owner.server;
+          return owner != "s0" && owner != standby;
+        },
+        scenario.cluster.placement_interval / 2));
+  });
+}
+
 TEST(DrainTest, IdleAccountsSurviveAPowerLossAtAnyWriteOfAnyServer) {
   constexpr std::size_t kCount = 6;
   for (const char* server : {"s0", "s1", "s2"}) {
