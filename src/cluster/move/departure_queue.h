@@ -25,11 +25,12 @@ class DepartureQueue {
   static constexpr std::size_t kGroupSize = 63;
   // Two groups, and room for the stragglers of earlier ones.
   static constexpr std::size_t kMaxOutstandingCount = 160;
-  // A move that lasts longer is copying or failing, and no longer counts as outstanding.
+  // A move that lasts longer, and longer than a directory request may, is copying or failing. It no
+  // longer counts as outstanding.
   static constexpr Duration kSlotTimeout = 1s;
 
   // The turn of an account that is not in use. It is outstanding from its admission until its
-  // destruction, which must follow within kSlotTimeout.
+  // destruction.
   class Ticket {
    public:
     // `notify` runs at the admission. It must not suspend.
