@@ -117,4 +117,9 @@ The runs' median stalls were 96, 64 and 54. The stall fell in `send` in 27 moves
 
 **These stalls are backlogs.** In the four longest, of 188 to 254 ms, no transaction took over 35 ms from its actual start, and no neighbour waited over 11 ms.
 A connection has 10.7 ms for each transaction; once five round trips take longer than that, its queue grows. Three of the four were moves to s0, when s0
-forwards the account's statements and receives its copy at once. s0 still had idle CPUs while 4.6 threads waited, since its event loops are pinned.
+forwards the account's statements and receives its copy at once. Its CPUs were still 13% idle while 4.6 threads waited, probably because its event loops are pinned.
+
+### The largest account
+
+The disk had 79 GB free. With `--mover-megabytes 9000`, the copies, their history and the archive left 13 GB of it; with 7000 they left 27.
+Two runs of six moves gave no figures, because a timeout of 540 s ended the first during its moves, and the second during the final `verify`.
