@@ -292,6 +292,14 @@ void RoleMachine::remove_failed_standby(const ReplicaView& standby) {
 }
 
 void RoleMachine::publish_standby(const std::string& server, const OwnerView& view) {
+  // After a hand-over, the owner can serve before each standby has reported what it supports.
+  if (view.copy_count > 2 && find_standby([](const ReplicaView& standby) {
+                               return !standby.supports_member_lists &&
+                                      !standby.feed.supports_member_lists.has_value();
+                             }) != nullptr) {
+    check_timer(input_.now + options_.retry_interval);
+    return;
+  }
   // A server that does not know of a second standby would neither wait for it nor remove it.
   const bool are_all_aware =
       find_replica(server)->supports_member_lists && find_standby([](const ReplicaView& standby) {

@@ -201,6 +201,23 @@ TEST(RoleMachineTest, DestinationIsPublishedBeforeTheFenceAndAfterCommitsWaitFor
   EXPECT_EQ(source.pass_probe(), "fence");
 }
 
+TEST(RoleMachineTest, ThirdCopyIsPublishedOnlyOnceEachStandbyHasAnswered) {
+  ScriptedServer owner("a", "abc-");
+  AccountRecord record = ScriptedServer::store_record(owner.machine.get_record());
+  record.copy_count = 3;
+  owner.start_serving("bc");
+  owner.handle(&RoleMachine::handle_record, std::optional(record));
+  owner.observation.replicas.front().supports_member_lists = false;
+  owner.observation.replicas.back().has_earlier_commits = true;
+  EXPECT_EQ(owner.advance(), "read");
+  owner.answer_read();
+  EXPECT_EQ(owner.advance(), "set_quorum");
+  EXPECT_EQ(owner.advance(), "");
+  owner.observation.replicas.front().supports_member_lists = true;
+  EXPECT_EQ(owner.advance(), "write");
+  EXPECT_EQ(owner.get_last<action::WriteRecord>().after->standbys.size(), 2);
+}
+
 TEST(RoleMachineTest, NoFenceStartsWhileAWriteIsUnanswered) {
   ScriptedServer source("a", "ab-b");
   source.start_serving("b");
