@@ -28,10 +28,21 @@ void add_generation(std::vector<DirectoryEntry>& entries, Generation generation)
 
 Result<std::vector<DirectoryEntry>> CheckedDirectory::get_entries(
     const std::vector<std::string>& keys, TimePoint deadline) {
-  std::vector<std::string> store_keys = keys;
-  store_keys.emplace_back(kGenerationKey);
+  return read_entries(keys, Priority::kNormal, deadline);
+}
+
+Result<std::vector<DirectoryEntry>> CheckedDirectory::get_urgent_entries(
+    const std::vector<std::string>& keys, TimePoint deadline) {
+  return read_entries(keys, Priority::kUrgent, deadline);
+}
+
+Result<std::vector<DirectoryEntry>> CheckedDirectory::read_entries(std::vector<std::string> keys,
+                                                                   Priority priority,
+                                                                   TimePoint deadline) {
+  keys.emplace_back(kGenerationKey);
   const Revision known_revision = get_known_revision();
-  auto entries = store_.get_entries(store_keys, deadline);
+  auto entries = priority == Priority::kUrgent ? store_.get_urgent_entries(keys, deadline)
+                                               : store_.get_entries(keys, deadline);
   if (!entries.ok()) {
     return record_failure(entries.error());
   }

@@ -29,11 +29,14 @@ class CheckedDirectory final : public Directory {
 
   Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
                                                   TimePoint deadline) override;
+  Result<std::vector<DirectoryEntry>> get_urgent_entries(const std::vector<std::string>& keys,
+                                                         TimePoint deadline) override;
   Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
                                   std::size_t limit, TimePoint deadline) override;
   Result<DirectoryOutcome> commit(const DirectoryTransaction& transaction,
                                   TimePoint deadline) override;
   Duration get_timeout(Duration minimum) const override { return store_.get_timeout(minimum); }
+  Duration get_queueing_delay() const override { return store_.get_queueing_delay(); }
   std::uint64_t get_term() const override { return store_.get_term(); }
 
   // Sends one read, which updates get_health().
@@ -52,6 +55,8 @@ class CheckedDirectory final : public Directory {
     std::optional<std::string> generation_value;
   };
 
+  Result<std::vector<DirectoryEntry>> read_entries(std::vector<std::string> keys, Priority priority,
+                                                   TimePoint deadline);
   Position get_position() const;
   // Makes every process refuse the store, unless it has been rebuilt since `generation`.
   Result<void> mark_for_rebuild(Generation generation, TimePoint deadline);

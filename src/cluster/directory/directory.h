@@ -109,6 +109,11 @@ class Directory {
   // kAbsent. Fails with kUnavailable or kTimeout.
   virtual Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
                                                           TimePoint deadline) = 0;
+  // The same for a read that a client waits for. It does not queue behind get_entries().
+  virtual Result<std::vector<DirectoryEntry>> get_urgent_entries(
+      const std::vector<std::string>& keys, TimePoint deadline) {
+    return get_entries(keys, deadline);
+  }
   // Returns at most `limit` entries with `begin_key` <= key < `end_key`. Separate pages are read at
   // separate points in time. Fails with kUnavailable or kTimeout.
   virtual Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
@@ -126,6 +131,8 @@ class Directory {
   // The timeout for a request that is repeated on failure: `minimum`, or more while the directory
   // answers slowly. With a fixed timeout, an overloaded directory would complete none of them.
   virtual Duration get_timeout(Duration minimum) const { return minimum; }
+  // How much longer than usual the latest commit() took, which estimates the store's queue.
+  virtual Duration get_queueing_delay() const { return Duration::zero(); }
 };
 
 }  // namespace tenantdb::cluster

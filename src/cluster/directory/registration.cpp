@@ -347,6 +347,11 @@ Result<TermCondition> Registration::make_term_condition() {
   return term_condition_;
 }
 
+TermCondition Registration::get_term_condition() {
+  const std::lock_guard guard(mutex_);
+  return term_condition_;
+}
+
 TimePoint Registration::get_write_time() {
   const std::lock_guard guard(mutex_);
   return write_time_;

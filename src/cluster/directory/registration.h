@@ -55,6 +55,8 @@ class Registration {
   Result<Revision> rewrite_record();
   // Rewrites the record first, unless that was done in the directory's current term.
   Result<TermCondition> make_term_condition();
+  // The same without a write, so it may belong to an earlier term.
+  TermCondition get_term_condition();
   // When the record, and so its WAL watermark, was last written, or a few seconds earlier.
   TimePoint get_write_time();
   // Returns the highest generation that this process or its disk has seen. It first notes the next

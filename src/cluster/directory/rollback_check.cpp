@@ -61,13 +61,35 @@ void RollbackCheck::start(TaskGroup& tasks, Event& stopped,
     return;
   }
   tasks.spawn("rollback check", [this, &stopped, list_peers = std::move(list_peers)] {
-    while (!stopped.wait_until(runtime_.now() + options_.standby_timeout)) {
-      for (const std::string& server : list_peers()) {
-        std::ignore =
-            verify_server(server, /*requires_answer=*/true);  // The next round repeats it.
+    do {
+      // The next round repeats what fails.
+      const std::vector<std::string> servers = list_peers();
+      for (const std::string& server : servers) {
+        std::ignore = verify_server(server, /*requires_answer=*/true);
       }
-    }
+      std::ignore = prepare_writes();
+    } while (!stopped.wait_until(runtime_.now() + options_.standby_timeout));
   });
+}
+
+// The store checks a condition once for each connection, so an empty transaction saves the first
+// displacing write that round trip.
+Result<void> RollbackCheck::prepare_writes() {
+  if (prepared_condition_ && is_current(*prepared_condition_)) {
+    return {};
+  }
+  if (const TermCondition condition = membership_.get_registration().get_term_condition();
+      is_current(condition)) {
+    TDB_TRY(
+        directory_.commit({.term_condition = condition}, membership_.get_writer().make_deadline()));
+    prepared_condition_ = condition;
+  }
+  return {};
+}
+
+bool RollbackCheck::is_current(const TermCondition& condition) const {
+  return condition.term == directory_.get_term() &&
+         get_generation(condition.min_revision) == get_generation(directory_.get_known_revision());
 }
 
 RollbackCheck::Entry& RollbackCheck::get_entry(const std::string& server) {
@@ -79,9 +101,7 @@ Result<TermCondition> RollbackCheck::verify_server(const std::string& server,
                                                    bool requires_answer) {
   Entry& entry = get_entry(server);
   const std::lock_guard guard(entry.mutex);
-  if (entry.condition && entry.condition->term == directory_.get_term() &&
-      get_generation(entry.condition->min_revision) ==
-          get_generation(directory_.get_known_revision())) {
+  if (entry.condition && is_current(*entry.condition)) {
     return *entry.condition;
   }
   // This comes first, so a restore during the steps below fails the condition.

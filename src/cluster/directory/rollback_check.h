@@ -51,6 +51,8 @@ class RollbackCheck {
     kComplete,
   };
 
+  Result<void> prepare_writes();
+  bool is_current(const TermCondition& condition) const;
   Entry& get_entry(const std::string& server);
   Result<TermCondition> verify_server(const std::string& server, bool requires_answer);
   // Returns the best answer.
@@ -64,6 +66,7 @@ class RollbackCheck {
   net::RpcNode& rpc_;
   const std::string server_;
   const ClusterOptions& options_;
+  std::optional<TermCondition> prepared_condition_;  // Only the task of start() uses it.
   ThreadMutex mutex_;
   std::map<std::string, Entry> entries_ TDB_GUARDED_BY(mutex_);  // Entries are never removed.
 };

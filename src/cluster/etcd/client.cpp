@@ -15,9 +15,8 @@ namespace {
 constexpr Duration kConnectTimeout = 2s;
 // Just above etcd's own request timeout.
 constexpr Duration kAttemptTimeout = 8s;
-// The first attempt may fail only because its pooled connection was stale.
+// The first attempt may fail only because its connection was stale.
 constexpr std::size_t kFailedAttemptsPerMember = 2;
-constexpr std::size_t kMaxIdleConnections = 8;
 
 Result<std::string> call_member(net::GrpcConnection& connection, const std::string& address,
                                 const Request& request, TimePoint deadline) {
@@ -138,6 +137,14 @@ Result<std::string> Client::send_to_member(std::size_t member_index, const Reque
   return run_attempt(members_.at(member_index), request, deadline, deadline);
 }
 
+Result<void> Client::check_member(std::size_t member_index,
+                                  const std::vector<ConnectionCheck>& checks, TimePoint deadline) {
+  Member& member = members_.at(member_index);
+  TDB_ASSIGN(const std::shared_ptr<Connection> connection, acquire_connection(member, deadline));
+  const absl::Cleanup release = [&] { release_connection(*connection); };
+  return run_checks(member, *connection, checks, deadline);
+}
+
 // Attempts run on the control loop, so that a busy event loop does not delay a cutover.
 void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index) {
   attempts_.spawn(
@@ -171,65 +178,68 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
 
 Result<std::string> Client::run_attempt(Member& member, const Request& request,
                                         TimePoint send_deadline, TimePoint answer_deadline) {
-  TDB_ASSIGN(Connection connection, acquire_connection(member, send_deadline));
-  const absl::Cleanup release = [&] { release_connection(member, std::move(connection)); };
-  for (const ConnectionCheck& check : request.connection_checks) {
-    if (!check.run || connection.passed_checks.contains(check.name)) {
-      continue;
-    }
-    const Result<void> result = check.run([&](const char* method, const std::string& message) {
-      return call_member(*connection.grpc, member.address, {method, message}, answer_deadline);
-    });
-    if (!result.ok()) {
-      return Error{ErrorCode::kUnavailable, result.error().message};
-    }
-    connection.passed_checks.insert(check.name);
-  }
+  TDB_ASSIGN(const std::shared_ptr<Connection> connection,
+             acquire_connection(member, send_deadline));
+  const absl::Cleanup release = [&] { release_connection(*connection); };
+  TDB_TRY(run_checks(member, *connection, request.connection_checks, answer_deadline));
   if (runtime_.now() >= send_deadline) {
     return make_error(ErrorCode::kTimeout, "timed out while connecting: endpoint={}",
                       member.address);
   }
-  return call_member(*connection.grpc, member.address, request, answer_deadline);
+  return call_member(*connection->grpc, member.address, request, answer_deadline);
+}
+
+Result<void> Client::run_checks(const Member& member, Connection& connection,
+                                const std::vector<ConnectionCheck>& checks, TimePoint deadline) {
+  for (const ConnectionCheck& check : checks) {
+    if (const std::lock_guard lock(mutex_);
+        !check.run || connection.passed_checks.contains(check.name)) {
+      continue;
+    }
+    const Result<void> result = check.run([&](const char* method, const std::string& message) {
+      return call_member(*connection.grpc, member.address, {method, message}, deadline);
+    });
+    if (!result.ok()) {
+      return Error{ErrorCode::kUnavailable, result.error().message};
+    }
+    const std::lock_guard lock(mutex_);
+    connection.passed_checks.insert(check.name);
+  }
+  return {};
 }
 
 // One handshake at a time for each member bounds the load that a whole fleet adds to a slow etcd.
-Result<Client::Connection> Client::acquire_connection(Member& member, TimePoint deadline) {
-  Connection connection;
+Result<std::shared_ptr<Client::Connection>> Client::acquire_connection(Member& member,
+                                                                       TimePoint deadline) {
   std::unique_lock lock(mutex_);
   if (!connections_changed_.wait_until(lock, deadline, [&]() TDB_REQUIRES(mutex_) {
-        std::erase_if(member.idle_connections,
-                      [](auto& idle) { return !idle.grpc->is_reusable(); });
-        return is_stopped_ || !member.is_connecting || !member.idle_connections.empty();
+        return is_stopped_ || !member.is_connecting;
       })) {
-    return make_error(ErrorCode::kTimeout, "no free connection: endpoint={}", member.address);
+    return make_error(ErrorCode::kTimeout, "timed out while connecting: endpoint={}",
+                      member.address);
   }
-  if (!member.idle_connections.empty()) {
-    connection = std::move(member.idle_connections.back());
-    member.idle_connections.pop_back();
-  } else if (!is_stopped_) {
+  if (!is_stopped_ && !(member.connection && member.connection->grpc->is_reusable())) {
+    member.connection.reset();
     member.is_connecting = true;
     lock.unlock();
     auto opened = connector_(member.address, runtime_.now() + kConnectTimeout);
     lock.lock();
     member.is_connecting = false;
     connections_changed_.notify_all();
-    TDB_ASSIGN(connection.grpc, std::move(opened));
+    TDB_TRY(opened);
+    member.connection = std::make_shared<Connection>(Connection{std::move(*opened)});
     ++opened_connection_count_;
   }
   if (is_stopped_) {
     return make_error(ErrorCode::kCancelled, "the etcd client has stopped");
   }
-  busy_connections_.push_back(connection.grpc.get());
-  return connection;
+  busy_connections_.push_back(member.connection->grpc.get());
+  return member.connection;
 }
 
-void Client::release_connection(Member& member, Connection connection) {
+void Client::release_connection(const Connection& connection) {
   const std::lock_guard lock(mutex_);
-  std::erase(busy_connections_, connection.grpc.get());
-  if (connection.grpc->is_reusable() && member.idle_connections.size() < kMaxIdleConnections) {
-    member.idle_connections.push_back(std::move(connection));
-    connections_changed_.notify_all();
-  }
+  busy_connections_.erase(std::ranges::find(busy_connections_, connection.grpc.get()));
 }
 
 }  // namespace tenantdb::cluster::etcd

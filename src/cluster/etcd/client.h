@@ -47,7 +47,8 @@ struct Request {
 using Connector = std::function<Result<std::unique_ptr<net::GrpcConnection>>(
     const std::string& address, TimePoint deadline)>;
 
-// Sends requests to an etcd cluster over pooled connections. Thread-safe.
+// Sends requests to an etcd cluster over one connection to each member, so that a rise of the
+// latency causes no handshakes and no repeated ConnectionChecks. Thread-safe.
 //
 // A member that is paused, or that forwarded a proposal to a leader that has died, stays silent for
 // seconds. So a request without a prompt answer is sent to the next member as well, and the first
@@ -63,6 +64,9 @@ class Client {
   // As a read, but from one member only.
   Result<std::string> send_to_member(std::size_t member_index, const Request& request,
                                      TimePoint deadline);
+  // Runs those of `checks` that the member's connection has not passed.
+  Result<void> check_member(std::size_t member_index, const std::vector<ConnectionCheck>& checks,
+                            TimePoint deadline);
   void prefer_member(std::size_t member_index) { preferred_index_ = member_index; }
   std::uint64_t get_opened_connection_count() const { return opened_connection_count_; }
   Duration get_latency() const { return admission_.get_latency(); }
@@ -72,12 +76,12 @@ class Client {
  private:
   struct Connection {
     std::unique_ptr<net::GrpcConnection> grpc;
-    std::set<std::string> passed_checks;
+    std::set<std::string> passed_checks;  // Guarded by `mutex_`.
   };
   struct Member {
     std::string address;
-    std::vector<Connection> idle_connections;  // Guarded by `mutex_`.
-    bool is_connecting = false;                // Guarded by `mutex_`.
+    std::shared_ptr<Connection> connection;  // Guarded by `mutex_`.
+    bool is_connecting = false;              // Guarded by `mutex_`.
     // Whether an attempt is running that may outlive its call.
     std::atomic<bool> has_probe = false;
   };
@@ -85,8 +89,10 @@ class Client {
 
   Result<std::string> run_call(const Request& request, Delivery delivery, TimePoint deadline);
   void start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index);
-  Result<Connection> acquire_connection(Member& member, TimePoint deadline);
-  void release_connection(Member& member, Connection connection);
+  Result<std::shared_ptr<Connection>> acquire_connection(Member& member, TimePoint deadline);
+  void release_connection(const Connection& connection);
+  Result<void> run_checks(const Member& member, Connection& connection,
+                          const std::vector<ConnectionCheck>& checks, TimePoint deadline);
   // Errors are kOutcomeUnknown if the member may have acted on the request.
   Result<std::string> run_attempt(Member& member, const Request& request, TimePoint send_deadline,
                                   TimePoint answer_deadline);
@@ -99,6 +105,7 @@ class Client {
   std::atomic<std::uint64_t> opened_connection_count_ = 0;
   Mutex mutex_;
   ConditionVariable connections_changed_;
+  // One element for each running attempt.
   std::vector<net::GrpcConnection*> busy_connections_ TDB_GUARDED_BY(mutex_);
   bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
   TaskGroup attempts_;

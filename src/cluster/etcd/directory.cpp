@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "cluster/etcd/access_control.h"
 #include "cluster/etcd/api.pb.h"
+#include "cluster/etcd/delay_estimator.h"
 #include "cluster/etcd/methods.h"
 #include "cluster/etcd/read_coalescer.h"
 #include "cluster/etcd/restore_detection.h"
@@ -91,9 +92,12 @@ class EtcdDirectory final : public Store {
 
   Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
                                                   TimePoint deadline) override {
-    // Two large reads cannot share a request, and small ones should not queue behind them.
-    return keys.size() > kMaxStoreOperations / 2 ? read_entries(keys, deadline)
-                                                 : reads_.get_entries(keys, deadline);
+    return merge_read(keys, deadline, Priority::kNormal);
+  }
+
+  Result<std::vector<DirectoryEntry>> get_urgent_entries(const std::vector<std::string>& keys,
+                                                         TimePoint deadline) override {
+    return merge_read(keys, deadline, Priority::kUrgent);
   }
 
   Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
@@ -123,6 +127,8 @@ class EtcdDirectory final : public Store {
         transaction.conditions.empty() ? Delivery::kAtMostOnceWrite : Delivery::kRepeatedWrite;
     const TxnRequest request = encode_transaction(transaction);
     TxnResponse response;
+    remember_checks(transaction);
+    const TimePoint start_time = runtime_.now();
     const auto is_restored = std::make_shared<std::atomic<bool>>(false);
     const Result<void> result = send_request(
         {.method = kTransactionMethod,
@@ -131,6 +137,10 @@ class EtcdDirectory final : public Store {
          .connection_checks = {make_restore_check(transaction.restore_check_key, is_restored),
                                make_term_check(transaction.term_condition, term_)}},
         response, delivery, deadline);
+    // etcd answers a transaction without writes from memory.
+    if (!transaction.writes.empty()) {
+      delays_.record_latency(runtime_.now(), runtime_.now() - start_time);
+    }
     if (*is_restored) {
       return DirectoryOutcome{.is_store_restored = true};
     }
@@ -150,6 +160,8 @@ class EtcdDirectory final : public Store {
     return std::max(minimum, kTimeoutLatencyFactor * client_.get_latency());
   }
 
+  Duration get_queueing_delay() const override { return delays_.get_queueing_delay(); }
+
   Result<void> enable_access_control(TimePoint deadline) override {
     const std::uint64_t connection_count = client_.get_opened_connection_count();
     if (connection_count == 0 || connection_count != protected_connection_count_) {
@@ -160,6 +172,13 @@ class EtcdDirectory final : public Store {
   }
 
  private:
+  Result<std::vector<DirectoryEntry>> merge_read(const std::vector<std::string>& keys,
+                                                 TimePoint deadline, Priority priority) {
+    // Two large reads cannot share a request, and small ones should not queue behind them.
+    return keys.size() > kMaxStoreOperations / 2 ? read_entries(keys, deadline)
+                                                 : reads_.get_entries(keys, deadline, priority);
+  }
+
   // Urgent, because failovers and logins wait for reads, of which only a few run at a time.
   Result<std::vector<DirectoryEntry>> read_entries(const std::vector<std::string>& keys,
                                                    TimePoint deadline) {
@@ -184,6 +203,20 @@ class EtcdDirectory final : public Store {
     return {};
   }
 
+  void remember_checks(const DirectoryTransaction& transaction) {
+    const std::lock_guard guard(checks_mutex_);
+    restore_check_key_ = transaction.restore_check_key;
+    if (transaction.term_condition) {
+      term_condition_ = transaction.term_condition;
+    }
+  }
+
+  std::vector<ConnectionCheck> make_latest_checks() {
+    const std::lock_guard guard(checks_mutex_);
+    return {make_restore_check(restore_check_key_, std::make_shared<std::atomic<bool>>(false)),
+            make_term_check(term_condition_, term_)};
+  }
+
   void keep_member_warm(std::size_t member_index) {
     do {
       const Result<std::string> body =
@@ -191,6 +224,11 @@ class EtcdDirectory final : public Store {
       StatusResponse status;
       if (body && status.ParseFromString(*body) && status.leader() == status.header().member_id()) {
         client_.prefer_member(member_index);
+      }
+      if (body) {
+        // A write repeats a check that fails here, and acts on the result.
+        std::ignore =
+            client_.check_member(member_index, make_latest_checks(), runtime_.now() + kWarmTimeout);
       }
     } while (!stopped_.wait_until(runtime_.now() + draw_warm_interval()));
   }
@@ -202,6 +240,11 @@ class EtcdDirectory final : public Store {
 
   Runtime& runtime_;
   std::atomic<std::uint64_t> term_ = 0;
+  DelayEstimator delays_;
+  ThreadMutex checks_mutex_;
+  // Of the latest writes. The next ones will probably need the same ConnectionChecks.
+  std::string restore_check_key_ TDB_GUARDED_BY(checks_mutex_);
+  std::optional<TermCondition> term_condition_ TDB_GUARDED_BY(checks_mutex_);
   Client client_;
   std::atomic<std::uint64_t> protected_connection_count_ = 0;
   ReadCoalescer reads_;

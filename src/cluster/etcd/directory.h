@@ -14,7 +14,7 @@ namespace tenantdb::cluster::etcd {
 struct DirectoryOptions {
   std::vector<std::string> endpoints;  // "host:port" of each member; at least one.
   // For long-lived processes: keeps a connection to every member open and sends requests to the
-  // leader, so that a compare-and-swap needs no handshake and no forwarding.
+  // leader, so that a compare-and-swap needs no handshake, no ConnectionCheck and no forwarding.
   bool keep_warm = false;
 };
 

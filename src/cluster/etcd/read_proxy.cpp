@@ -1,5 +1,7 @@
 #include "cluster/etcd/read_proxy.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "cluster/etcd/api.pb.h"
 #include "cluster/etcd/methods.h"
 
@@ -31,7 +33,7 @@ Result<std::string> read_keys(Directory& store, const TxnRequest& request, TimeP
   if (!request.compare().empty() || keys.empty() || keys.size() > kMaxStoreOperations) {
     return make_read_only_error();
   }
-  TDB_ASSIGN(const auto entries, store.get_entries(keys, deadline));
+  TDB_ASSIGN(const auto entries, store.get_urgent_entries(keys, deadline));
   TxnResponse response;
   response.mutable_header()->set_revision(to_number(entries.front().read_revision));
   for (const DirectoryEntry& entry : entries) {
@@ -71,29 +73,50 @@ Result<std::string> answer_request(Directory& store, const std::string& message,
   return make_read_only_error();
 }
 
+// Each call has a stream of its own.
 class ProxyConnection final : public net::GrpcConnection {
  public:
-  explicit ProxyConnection(std::unique_ptr<net::RpcStream> stream) : stream_(std::move(stream)) {}
+  ProxyConnection(net::RpcNode& rpc, std::string address)
+      : rpc_(rpc), address_(std::move(address)) {}
 
   Result<net::GrpcResponse> call(std::string_view method, std::string_view message,
                                  TimePoint deadline) override {
+    const auto stream = rpc_.open_stream(address_, net::Lane::kControl, kProxyMethod);
+    {
+      const std::lock_guard guard(mutex_);
+      if (is_shut_down_) {
+        return Error{ErrorCode::kCancelled, "the connection has been shut down"};
+      }
+      streams_.push_back(stream.get());
+    }
+    const absl::Cleanup remove_stream = [&] {
+      const std::lock_guard guard(mutex_);
+      std::erase(streams_, stream.get());
+    };
     ProxyRequest request;
     request.set_method(std::string(method));
     request.set_message(std::string(message));
-    TDB_TRY(stream_->send(request.SerializeAsString(), deadline));
-    Result<std::string> response = stream_->receive(deadline);
-    if (!response) {
-      stream_->close();  // A late response would answer the next call.
-      return response.error();
-    }
-    return net::GrpcResponse{.message = std::move(*response)};
+    TDB_TRY(stream->send(request.SerializeAsString(), deadline));
+    TDB_ASSIGN(std::string response, stream->receive(deadline));
+    return net::GrpcResponse{.message = std::move(response)};
   }
 
-  bool is_reusable() const override { return !stream_->is_closed(); }
-  void shut_down() override { stream_->close(); }
+  bool is_reusable() const override { return true; }
+
+  void shut_down() override {
+    const std::lock_guard guard(mutex_);
+    is_shut_down_ = true;
+    for (net::RpcStream* stream : streams_) {
+      stream->close();
+    }
+  }
 
  private:
-  const std::unique_ptr<net::RpcStream> stream_;
+  net::RpcNode& rpc_;
+  const std::string address_;
+  Mutex mutex_;
+  std::vector<net::RpcStream*> streams_ TDB_GUARDED_BY(mutex_);
+  bool is_shut_down_ TDB_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace
@@ -115,8 +138,7 @@ void register_read_proxy(Runtime& runtime, net::RpcNode& rpc, Directory& store) 
 Connector make_proxy_connector(net::RpcNode& rpc) {
   return [&rpc](const std::string& address,
                 TimePoint /*deadline*/) -> Result<std::unique_ptr<net::GrpcConnection>> {
-    return std::unique_ptr<net::GrpcConnection>(std::make_unique<ProxyConnection>(
-        rpc.open_stream(address, net::Lane::kControl, kProxyMethod)));
+    return std::unique_ptr<net::GrpcConnection>(std::make_unique<ProxyConnection>(rpc, address));
   };
 }
 

@@ -4,9 +4,11 @@
 
 #include <array>
 #include <charconv>
+#include <map>
 #include <optional>
 
 #include "base/coding.h"
+#include "base/sync.h"
 
 namespace tenantdb::net {
 namespace {
@@ -14,8 +16,11 @@ namespace {
 // A message follows a compression flag and its big-endian size.
 constexpr std::size_t kMessagePrefixBytes = 5;
 constexpr std::int32_t kReceiveWindowBytes = 16 << 20;
-// After this many timeouts without a received byte, the connection is presumed broken.
+// After this many calls in sequence have timed out without a received byte, the connection is
+// presumed broken.
 constexpr int kMaxSilentCalls = 4;
+// So it is after a timeout with this many, since TCP would delay calls long after the outage.
+constexpr int kMaxRetransmissions = 2;
 
 std::string_view to_text(const std::uint8_t* data, std::size_t size) {
   return {reinterpret_cast<const char*>(data), size};
@@ -28,6 +33,7 @@ nghttp2_nv make_header(std::string_view name, std::string_view value) {
   return {to_bytes(name), to_bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
 }
 
+// It has no task of its own: one of the waiting callers reads for all.
 class Http2Connection final : public GrpcConnection {
  public:
   Http2Connection(std::unique_ptr<Stream> stream, std::string address)
@@ -48,29 +54,30 @@ class Http2Connection final : public GrpcConnection {
 
   Result<GrpcResponse> call(std::string_view method, std::string_view message,
                             TimePoint deadline) override {
-    is_intact_ = false;
-    TDB_TRY(submit_request(method, message));
-    TDB_TRY(send_frames(deadline));
-    while (!call_.has_ended) {
-      const Result<void> received = receive_frames(deadline);
-      if (received.has_error(ErrorCode::kTimeout)) {
-        cancel_call(deadline);
-      }
-      TDB_TRY(received);
-      TDB_TRY(send_frames(deadline));
+    Call call;
+    Lock lock(mutex_);
+    const std::uint64_t silence_number = silence_number_;
+    TDB_TRY(submit_request(call, method, message));
+    calls_[call.stream_id] = &call;
+    const Result<void> result = await_response(lock, call, deadline);
+    calls_.erase(call.stream_id);
+    if (result.has_error(ErrorCode::kTimeout) && !error_) {
+      cancel_call(lock, call, silence_number, deadline);
     }
-    is_intact_ = true;
-    return take_response();
+    TDB_TRY(result);
+    return make_response(std::move(call));
   }
 
   bool is_reusable() const override {
-    return is_intact_ && nghttp2_session_check_request_allowed(session_) != 0 &&
+    const Lock lock(mutex_);
+    return !error_ && !is_silent_ && nghttp2_session_check_request_allowed(session_) != 0 &&
            !stream_->is_closed();
   }
 
   void shut_down() override { stream_->shut_down(); }
 
  private:
+  using Lock = std::unique_lock<Mutex>;
   struct Call {
     std::int32_t stream_id = -1;
     std::string request;
@@ -83,8 +90,9 @@ class Http2Connection final : public GrpcConnection {
 
   // Returns nullptr for the stream of a call that was cancelled.
   static Call* find_call(void* connection, std::int32_t stream_id) {
-    Call& call = static_cast<Http2Connection*>(connection)->call_;
-    return call.stream_id == stream_id ? &call : nullptr;
+    const auto& calls = static_cast<Http2Connection*>(connection)->calls_;
+    const auto entry = calls.find(stream_id);
+    return entry == calls.end() ? nullptr : entry->second;
   }
 
   static ssize_t read_request(nghttp2_session*, std::int32_t stream_id, std::uint8_t* buffer,
@@ -137,11 +145,41 @@ class Http2Connection final : public GrpcConnection {
     return 0;
   }
 
+  Result<void> await_response(Lock& lock, const Call& call, TimePoint deadline) {
+    send_frames(lock, deadline);
+    while (!call.has_ended) {
+      if (error_) {
+        return *error_;
+      }
+      if (!is_reading_) {
+        TDB_TRY(receive_frames(lock, deadline));
+        send_frames(lock, deadline);
+      } else if (!changed_.wait_until(lock, deadline) && !call.has_ended) {
+        return make_error(ErrorCode::kTimeout, "no gRPC response in time: address={}", address_);
+      }
+    }
+    return {};
+  }
+
   // Keeps the connection, so that a slow server is not burdened with a handshake for each timeout.
-  void cancel_call(TimePoint deadline) {
-    nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, call_.stream_id, NGHTTP2_CANCEL);
-    call_ = Call();
-    is_intact_ = ++silent_call_count_ < kMaxSilentCalls && send_frames(deadline).ok();
+  // `silence_number` dates from the start of the call.
+  void cancel_call(Lock& lock, const Call& call, std::uint64_t silence_number, TimePoint deadline) {
+    if (silence_number == silence_number_) {
+      ++silence_number_;
+      is_silent_ |= ++silent_call_count_ >= kMaxSilentCalls ||
+                    stream_->get_retransmission_count() >= kMaxRetransmissions;
+    }
+    nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, call.stream_id, NGHTTP2_CANCEL);
+    send_frames(lock, deadline);
+  }
+
+  // Fails all calls unless `result` is ok.
+  void record_result(const Result<void>& result) {
+    if (!result.ok() && !error_) {
+      error_ = result.error();
+      stream_->shut_down();
+      changed_.notify_all();
+    }
   }
 
   Result<void> check_result(ssize_t result) const {
@@ -152,10 +190,10 @@ class Http2Connection final : public GrpcConnection {
     return {};
   }
 
-  Result<void> submit_request(std::string_view method, std::string_view message) {
-    call_ = {.request = std::string(1, '\0')};
-    append_big_endian(call_.request, static_cast<std::uint32_t>(message.size()));
-    call_.request += message;
+  Result<void> submit_request(Call& call, std::string_view method, std::string_view message) {
+    call.request.assign(1, '\0');
+    append_big_endian(call.request, static_cast<std::uint32_t>(message.size()));
+    call.request += message;
     const std::array headers = {make_header(":method", "POST"),
                                 make_header(":scheme", "https"),
                                 make_header(":authority", address_),
@@ -163,35 +201,55 @@ class Http2Connection final : public GrpcConnection {
                                 make_header("content-type", "application/grpc"),
                                 make_header("te", "trailers")};
     const nghttp2_data_provider body{.read_callback = read_request};
-    call_.stream_id =
+    call.stream_id =
         nghttp2_submit_request(session_, nullptr, headers.data(), headers.size(), &body, nullptr);
-    return check_result(call_.stream_id);
+    return check_result(call.stream_id);
   }
 
-  // Uses one write for all frames that are ready.
-  Result<void> send_frames(TimePoint deadline) {
-    std::string frames;
-    while (true) {
+  // Uses one write for all frames that are ready. A caller that is writing already sends them.
+  void send_frames(Lock& lock, TimePoint deadline) TDB_NO_LOCK_ANALYSIS {
+    while (!is_writing_ && !error_) {
+      std::string frames;
       const std::uint8_t* data = nullptr;
-      const ssize_t size = nghttp2_session_mem_send(session_, &data);
-      TDB_TRY(check_result(size));
-      if (size == 0) {
-        return frames.empty() ? Result<void>() : stream_->write_all(frames, deadline);
+      ssize_t size = 0;
+      while ((size = nghttp2_session_mem_send(session_, &data)) > 0) {
+        frames += to_text(data, size);
       }
-      frames += to_text(data, size);
+      record_result(check_result(size));
+      if (frames.empty()) {
+        return;
+      }
+      is_writing_ = true;
+      lock.unlock();
+      const Result<void> result = stream_->write_all(frames, deadline);
+      lock.lock();
+      is_writing_ = false;
+      record_result(result);
     }
   }
 
-  Result<void> receive_frames(TimePoint deadline) {
+  // Fails only with kTimeout.
+  Result<void> receive_frames(Lock& lock, TimePoint deadline) TDB_NO_LOCK_ANALYSIS {
     std::array<char, 16 << 10> buffer;
-    TDB_ASSIGN(const std::size_t size, stream_->read_some(buffer, deadline));
+    is_reading_ = true;
+    lock.unlock();
+    const Result<std::size_t> size = stream_->read_some(buffer, deadline);
+    lock.lock();
+    is_reading_ = false;
+    changed_.notify_all();
+    if (size.has_error(ErrorCode::kTimeout)) {
+      return size.error();
+    }
+    ++silence_number_;
     silent_call_count_ = 0;
-    return check_result(nghttp2_session_mem_recv(
-        session_, reinterpret_cast<const std::uint8_t*>(buffer.data()), size));
+    record_result(size.ok()
+                      ? check_result(nghttp2_session_mem_recv(
+                            session_, reinterpret_cast<const std::uint8_t*>(buffer.data()), *size))
+                      : size.error());
+    return {};
   }
 
-  Result<GrpcResponse> take_response() {
-    Call call = std::exchange(call_, Call());
+  Result<GrpcResponse> make_response(Call call) const {
     if (call.status && GrpcStatus{*call.status} != GrpcStatus::kOk) {
       return GrpcResponse{GrpcStatus{*call.status}, std::move(call.error_text)};
     }
@@ -205,10 +263,17 @@ class Http2Connection final : public GrpcConnection {
 
   const std::unique_ptr<Stream> stream_;
   const std::string address_;
+  mutable Mutex mutex_;  // Guards the members below, and the calls.
+  ConditionVariable changed_;
   nghttp2_session* session_ = nullptr;
-  Call call_;
-  bool is_intact_ = true;
+  std::map<std::int32_t, Call*> calls_;  // By stream.
+  std::optional<Error> error_;
+  bool is_reading_ = false;
+  bool is_writing_ = false;
+  // Rises with each read and each counted timeout, so that concurrent calls count as one.
+  std::uint64_t silence_number_ = 0;
   int silent_call_count_ = 0;
+  bool is_silent_ = false;
 };
 
 }  // namespace

@@ -19,7 +19,7 @@ struct GrpcResponse {
   std::string message;  // Serialized, or with another status than kOk the error's text.
 };
 
-// A connection for unary gRPC calls, one at a time.
+// A connection for concurrent unary gRPC calls. Thread-safe.
 class GrpcConnection {
  public:
   virtual ~GrpcConnection() = default;
@@ -29,7 +29,7 @@ class GrpcConnection {
                                     TimePoint deadline) = 0;
   // Whether another call may follow. A timeout cancels only its own call.
   virtual bool is_reusable() const = 0;
-  // Makes current and later calls fail. Callable from any task.
+  // Makes current and later calls fail.
   virtual void shut_down() = 0;
 };
 

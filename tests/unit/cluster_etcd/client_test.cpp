@@ -34,7 +34,9 @@ class FakeConnection final : public net::GrpcConnection {
     return Error{ErrorCode::kUnavailable, "no answer"};
   }
 
-  bool is_reusable() const override { return behaviour_ == Behaviour::kAnswers; }
+  bool is_reusable() const override {
+    return behaviour_ == Behaviour::kAnswers || behaviour_ == Behaviour::kSlow;
+  }
   void shut_down() override { closed_.set(); }
 
  private:
@@ -101,6 +103,24 @@ TEST_F(EtcdClientTest, MeasuresALatencyAboveTheTimeout) {
     runtime_.sleep_for(10ms);
   }
   EXPECT_GT(client_->get_latency(), Duration::zero());
+}
+
+TEST_F(EtcdClientTest, ConcurrentRequestsShareOneConnectionAndItsChecks) {
+  start_members({Behaviour::kSlow});
+  std::atomic<int> check_count = 0;
+  const ConnectionCheck check{"check", [&](ConnectionCall) -> Result<void> {
+                                ++check_count;
+                                return {};
+                              }};
+  ASSERT_TRUE(client_->check_member(0, {check}, kNoDeadline).ok());
+  run_in_parallel(runtime_, 20, 20, [&](std::size_t) {
+    const Request request{
+        .method = "/method", .priority = Priority::kUrgent, .connection_checks = {check}};
+    EXPECT_TRUE(
+        client_->send_request(request, Delivery::kRepeatedWrite, runtime_.now() + 60s).ok());
+  });
+  EXPECT_EQ(client_->get_opened_connection_count(), 1);
+  EXPECT_EQ(check_count, 1);
 }
 
 TEST_F(EtcdClientTest, AWriteThatNoMemberAcceptedNeverApplies) {
