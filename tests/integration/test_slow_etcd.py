@@ -39,8 +39,6 @@ def get_login_error(account):
     return None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/first_logins_fail_behind_slow_etcd.md")
 def test_concurrent_first_logins_succeed(make_cluster):
     """At 8 logins in two round trips, the last would exceed the lookup's timeout of 5 s."""
     cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
@@ -51,8 +49,6 @@ def test_concurrent_first_logins_succeed(make_cluster):
         assert set(executor.map(get_login_error, accounts)) == {None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/address_lookup_never_completes_behind_slow_etcd.md")
 def test_login_reaches_an_owner_with_an_unknown_address(make_cluster):
     cluster = make_cluster(
         server_count=2, copies=1, settings=SETTINGS | {"sql.routing_timeout": "5s"})

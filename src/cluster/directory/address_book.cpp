@@ -46,13 +46,13 @@ Result<std::string> AddressBook::resolve_address(const std::string& server, Time
   if (std::optional<std::string> address = find_address(server)) {
     return std::move(*address);
   }
-  return refresh_address(server, deadline);
+  return read_address(server, Priority::kUrgent, deadline);
 }
 
 Result<std::string> AddressBook::resolve_verified_address(const std::string& server,
                                                           TimePoint deadline) {
   return is_verified(server) ? resolve_address(server, deadline)
-                             : refresh_address(server, deadline);
+                             : read_address(server, Priority::kUrgent, deadline);
 }
 
 bool AddressBook::is_verified(const std::string& server) const {
@@ -62,8 +62,14 @@ bool AddressBook::is_verified(const std::string& server) const {
 }
 
 Result<std::string> AddressBook::refresh_address(const std::string& server, TimePoint deadline) {
-  const auto entries =
-      directory_.get_entries({make_server_key(server), make_incarnation_key(server)}, deadline);
+  return read_address(server, Priority::kNormal, deadline);
+}
+
+Result<std::string> AddressBook::read_address(const std::string& server, Priority priority,
+                                              TimePoint deadline) {
+  const std::vector keys{make_server_key(server), make_incarnation_key(server)};
+  const auto entries = priority == Priority::kUrgent ? directory_.get_urgent_entries(keys, deadline)
+                                                     : directory_.get_entries(keys, deadline);
   Result<std::string> address =
       entries.ok() ? apply_entries(server, entries->front(), entries->back()) : entries.error();
   if (!address.ok()) {

@@ -43,6 +43,8 @@ class AddressBook {
     bool is_verified = false;
   };
 
+  Result<std::string> read_address(const std::string& server, Priority priority,
+                                   TimePoint deadline);
   // Returns the registered address.
   Result<std::string> apply_entries(const std::string& server, const DirectoryEntry& registration,
                                     const DirectoryEntry& holder);

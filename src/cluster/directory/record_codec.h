@@ -23,6 +23,8 @@ inline constexpr std::string_view kLoginPrefix = "logins/";
 inline constexpr std::string_view kNamePrefix = "names/";
 inline constexpr std::string_view kCopyIndexPrefix = "copies/";
 inline constexpr std::string_view kCreationPrefix = "creations/";
+// No name hashes to this creation key, so writing it voids no creation.
+inline constexpr std::string_view kInitializationKey = "creations/first";
 inline constexpr std::string_view kTombstonePrefix = "dropped/";
 inline constexpr std::string_view kArchivePrefix = "archives/";
 // A purged account has such a key until the archive has its tombstone.

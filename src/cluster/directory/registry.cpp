@@ -11,11 +11,6 @@ namespace {
 constexpr std::size_t kPageSize = 5000;
 constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
 
-// No name hashes to this creation key, so writing it voids no creation.
-std::string make_initialization_key() {
-  return fmt::format("{}first", kCreationPrefix);
-}
-
 // Appends entries of the range until `entries` has `limit` elements.
 //
 // For each page, etcd 3.4 walks its index to the end of the requested range, which would make a
@@ -48,8 +43,11 @@ Result<void> read_range(Directory& directory, std::string begin_key, const std::
 
 Result<DirectoryEntry> read_existing_entry(Directory& directory, const std::string& key,
                                            std::string_view kind, const std::string& name,
-                                           TimePoint deadline) {
-  TDB_ASSIGN(auto entries, directory.get_entries({key}, deadline));
+                                           TimePoint deadline,
+                                           Priority priority = Priority::kNormal) {
+  TDB_ASSIGN(auto entries, priority == Priority::kUrgent
+                               ? directory.get_urgent_entries({key}, deadline)
+                               : directory.get_entries({key}, deadline));
   if (entries.front().revision == kAbsent) {
     return make_error(ErrorCode::kNotFound, "no such {}: name={}", kind, name);
   }
@@ -66,9 +64,10 @@ Result<std::vector<ServerRecord>> decode_servers(const std::vector<DirectoryEntr
 
 }  // namespace
 
-Result<AccountRecord> Registry::get_account(const std::string& name, TimePoint deadline) const {
-  TDB_ASSIGN(const auto entry,
-             read_existing_entry(directory_, make_account_key(name), "account", name, deadline));
+Result<AccountRecord> Registry::get_account(const std::string& name, TimePoint deadline,
+                                            Priority priority) const {
+  TDB_ASSIGN(const auto entry, read_existing_entry(directory_, make_account_key(name), "account",
+                                                   name, deadline, priority));
   return decode_account(entry);
 }
 
@@ -76,6 +75,20 @@ Result<LoginRecord> Registry::get_login(const std::string& login, TimePoint dead
   TDB_ASSIGN(const auto entry,
              read_existing_entry(directory_, make_login_key(login), "login", login, deadline));
   return decode_login(entry);
+}
+
+Result<LoginHolder> Registry::get_login_holder(const std::string& login, TimePoint deadline) const {
+  TDB_ASSIGN(const auto entries, directory_.get_urgent_entries(
+                                     {make_login_key(login), make_account_key(login)}, deadline));
+  if (entries.front().revision == kAbsent) {
+    return make_error(ErrorCode::kNotFound, "no such login: name={}", login);
+  }
+  LoginHolder holder;
+  TDB_ASSIGN(holder.login, decode_login(entries.front()));
+  if (holder.login.account_name == login) {
+    TDB_ASSIGN(holder.account, decode_optional_account(entries.back()));
+  }
+  return holder;
 }
 
 Result<ServerRecord> Registry::get_server(const std::string& name, TimePoint deadline) const {
@@ -213,13 +226,15 @@ Result<bool> Registry::has_all_accounts(TimePoint deadline) const {
 }
 
 Result<void> Registry::initialize_directory(TimePoint deadline) const {
-  TDB_TRY(directory_.commit({.writes = {{make_initialization_key(), std::string()}}}, deadline));
+  TDB_TRY(
+      directory_.commit({.writes = {{std::string(kInitializationKey), std::string()}}}, deadline));
   return {};
 }
 
 Result<bool> Registry::is_initialized(TimePoint deadline) const {
   // For the range, etcd 3.4 visits all 4,096 keys, whatever the limit.
-  TDB_ASSIGN(const auto entries, directory_.get_entries({make_initialization_key()}, deadline));
+  TDB_ASSIGN(const auto entries,
+             directory_.get_entries({std::string(kInitializationKey)}, deadline));
   if (entries.front().revision != kAbsent) {
     return true;
   }

@@ -18,6 +18,11 @@ struct AccountPage {
   std::optional<std::string> next_start_after;
 };
 
+struct LoginHolder {
+  LoginRecord login;
+  std::optional<AccountRecord> account;  // Set if the login has the name of its account.
+};
+
 // Typed reads of the directory, for servers, gateways and the command line. Thread-safe. A result
 // is a hint for routing and display, and never grants ownership.
 class Registry {
@@ -27,8 +32,11 @@ class Registry {
   Duration get_timeout(Duration minimum) const { return directory_.get_timeout(minimum); }
 
   // These fail with kNotFound if there is no such record.
-  Result<AccountRecord> get_account(const std::string& name, TimePoint deadline) const;
+  Result<AccountRecord> get_account(const std::string& name, TimePoint deadline,
+                                    Priority priority = Priority::kNormal) const;
   Result<LoginRecord> get_login(const std::string& login, TimePoint deadline) const;
+  // Takes one urgent read.
+  Result<LoginHolder> get_login_holder(const std::string& login, TimePoint deadline) const;
   Result<ServerRecord> get_server(const std::string& name, TimePoint deadline) const;
 
   // The record of an account that is missing under a name it once had, if it has been renamed.

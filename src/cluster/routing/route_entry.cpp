@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "base/wake_batch.h"
+#include "cluster/routing/route_lookup.h"
 #include "cluster/routing/route_watcher.h"
 #include "net/rpc_relay.h"
 
@@ -38,12 +39,11 @@ std::vector<std::string> list_possible_owners(const AccountRecord& record) {
 Result<std::string> RoutingContext::resolve_address(const std::string& server,
                                                     const std::string& relay,
                                                     TimePoint deadline) const {
-  TDB_ASSIGN(std::string address, addresses.resolve_address(server, get_read_deadline(deadline)));
+  TDB_ASSIGN(std::string address, lookup.resolve_address(server, deadline));
   if (relay.empty()) {
     return address;
   }
-  TDB_ASSIGN(const std::string relay_address,
-             addresses.resolve_address(relay, get_read_deadline(deadline)));
+  TDB_ASSIGN(const std::string relay_address, lookup.resolve_address(relay, deadline));
   return net::make_relayed_address(address, relay_address);
 }
 

@@ -45,6 +45,37 @@ void RouteLookup::read_directory(const std::shared_ptr<RouteEntry>& entry) {
   queue_lookup({}, entry);
 }
 
+Result<std::string> RouteLookup::resolve_address(const std::string& server, TimePoint deadline) {
+  if (std::optional<std::string> address = context_.addresses.find_address(server)) {
+    return std::move(*address);
+  }
+  const std::shared_ptr<AddressRead> read = start_address_read(server);
+  if (!read || !read->done.wait_until(deadline)) {
+    return make_error(ErrorCode::kUnavailable, "the address is not known yet: server={}", server);
+  }
+  return *read->result;
+}
+
+std::shared_ptr<RouteLookup::AddressRead> RouteLookup::start_address_read(
+    const std::string& server) {
+  const std::lock_guard guard(mutex_);
+  if (is_stopped_) {
+    return nullptr;
+  }
+  std::shared_ptr<AddressRead>& read = address_reads_[server];
+  if (!read) {
+    read = std::make_shared<AddressRead>();
+    const auto run_read = [this, server, read] {
+      read->result = context_.addresses.resolve_address(server, context_.get_read_deadline());
+      const std::lock_guard read_guard(mutex_);
+      address_reads_.erase(server);
+      read->done.set();
+    };
+    tasks_.spawn("address lookup", run_read, Placement::kControlLoop);
+  }
+  return read;
+}
+
 void RouteLookup::stop() {
   {
     const std::lock_guard guard(mutex_);
@@ -159,9 +190,8 @@ Result<void> RouteLookup::query_directory(const Entries& entries) {
       owners.insert(record->owner.server);
     }
   }
-  for (const std::string& owner : owners) {
-    std::ignore = context_.addresses.refresh_address(owner, context_.get_read_deadline());
-  }
+  std::ignore = context_.addresses.refresh_addresses({owners.begin(), owners.end()},
+                                                     context_.get_read_deadline());
   for (const auto& [account_id, entry] : entries) {
     entry->check_address();
   }

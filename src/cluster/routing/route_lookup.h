@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/sync.h"
@@ -20,7 +21,7 @@ void remember_addresses(RoutingContext& context, const wire::RouteEvent& event);
 
 // Fetches records in the background and shows them to their entries, so that a silent source delays
 // no session. Each source has one request at a time, for all entries that are waiting for it.
-// Thread-safe. Only stop() suspends.
+// Thread-safe. Only resolve_address() and stop() suspend.
 class RouteLookup {
  public:
   RouteLookup(RoutingContext& context, net::RpcNode& rpc)
@@ -34,6 +35,8 @@ class RouteLookup {
   void find_relay(const std::string& owner, const std::shared_ptr<RouteEntry>& entry);
   // Reads the account's record and its owner's address.
   void read_directory(const std::shared_ptr<RouteEntry>& entry);
+  // As in AddressBook, but the read continues after `deadline`, and later calls share it.
+  Result<std::string> resolve_address(const std::string& server, TimePoint deadline);
   void stop();
 
  private:
@@ -50,6 +53,13 @@ class RouteLookup {
     TimePoint expiry_time = TimePoint::min();
   };
 
+  struct AddressRead {
+    std::optional<Result<std::string>> result;  // Valid once `done` is set.
+    Event done;
+  };
+
+  // Returns the running read of the address of `server`, or nullptr after stop().
+  std::shared_ptr<AddressRead> start_address_read(const std::string& server);
   void queue_lookup(const Source& source, const std::shared_ptr<RouteEntry>& entry);
   // Returns no entries, and removes the queue, if it is empty.
   Entries take_batch(const Source& source);
@@ -62,6 +72,7 @@ class RouteLookup {
   ThreadMutex mutex_;
   std::map<Source, Entries> queues_ TDB_GUARDED_BY(mutex_);              // Each has a task.
   std::map<std::string, Successors> successors_ TDB_GUARDED_BY(mutex_);  // By owner.
+  std::map<std::string, std::shared_ptr<AddressRead>> address_reads_ TDB_GUARDED_BY(mutex_);
   bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
   TaskGroup tasks_;
 };

@@ -7,8 +7,10 @@
 namespace tenantdb::cluster {
 namespace {
 
+// Enough to fill the directory's urgent requests, at two keys for each lookup.
+constexpr std::size_t kMaxConcurrentReads = 256;
 // Bounds the directory load that a storm of unknown logins or wrong passwords can cause.
-constexpr std::size_t kMaxConcurrentReads = 8;
+constexpr std::size_t kMaxConcurrentRechecks = 8;
 // From this many accounts and logins on, those that nothing uses are forgotten.
 constexpr std::size_t kMinEvictionSize = 250'000;
 // An unknown login outlasts several etcd elections. In a longer outage, its connection must not
@@ -24,6 +26,13 @@ Error make_stop_error() {
 Error make_not_owner_error(AccountId account_id) {
   return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}",
                     to_number(account_id));
+}
+
+Result<void> acquire_permit(Semaphore& permits, TimePoint deadline) {
+  if (!permits.acquire_until(deadline)) {
+    return Error{ErrorCode::kTimeout, "too many concurrent lookups of logins"};
+  }
+  return {};
 }
 
 Error make_unavailable(const Error& error) {
@@ -49,6 +58,7 @@ RouteTable::RouteTable(Runtime& runtime, Directory& directory, net::RpcNode& rpc
       lookup_(context_, rpc),
       watcher_(context_, rpc, lookup_),
       read_permits_(kMaxConcurrentReads),
+      recheck_permits_(kMaxConcurrentRechecks),
       eviction_size_(kMinEvictionSize) {}
 
 Result<std::shared_ptr<AccountRoute>> RouteTable::resolve_login(const std::string& login,
@@ -111,40 +121,56 @@ std::shared_ptr<RouteEntry> RouteTable::find_login_locally(const std::string& lo
 
 Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& login,
                                                            LoginLookup lookup, TimePoint deadline) {
-  if (!read_permits_.acquire_until(context_.get_read_deadline(deadline))) {
-    return make_error(ErrorCode::kTimeout, "too many lookups: limit={}", kMaxConcurrentReads);
-  }
-  const absl::Cleanup release_permit = [&] { read_permits_.release(); };
+  // A refresh follows a refused password.
+  Semaphore& permits = lookup == LoginLookup::kCached ? read_permits_ : recheck_permits_;
+  TDB_TRY(acquire_permit(permits, context_.get_read_deadline(deadline)));
+  const absl::Cleanup release_permit = [&] { permits.release(); };
   if (auto entry = find_entry(&RouteTable::accounts_by_login_, login);
       entry && lookup == LoginLookup::kCached) {
     return entry;
   }
-  Result<LoginRecord> login_record =
-      context_.registry.get_login(login, context_.get_read_deadline(deadline));
-  if (login_record.has_error(ErrorCode::kNotFound)) {
-    TDB_ASSIGN(const bool has_all_accounts,
-               context_.registry.has_all_accounts(context_.get_read_deadline(deadline)));
-    if (!has_all_accounts) {
-      return Error{ErrorCode::kFailedPrecondition, "the directory may lack accounts"};
+  Result<LoginHolder> result =
+      context_.registry.get_login_holder(login, context_.get_read_deadline(deadline));
+  if (result.has_error(ErrorCode::kNotFound)) {
+    result = recheck_login(login, /*has_permit=*/&permits == &recheck_permits_, deadline);
+  }
+  TDB_ASSIGN(LoginHolder holder, std::move(result));
+  const std::string& account_name = holder.login.account_name;
+  const AccountId account_id = holder.login.account_id;
+  std::shared_ptr<RouteEntry> entry = find_entry(&RouteTable::accounts_by_name_, account_name);
+  if (!entry || entry->get_account_id() != account_id) {
+    if (!holder.account) {
+      TDB_ASSIGN(holder.account,
+                 context_.registry.get_account(account_name, context_.get_read_deadline(deadline),
+                                               Priority::kUrgent));
     }
-    // A rebuild may have ended between the two reads.
-    login_record = context_.registry.get_login(login, context_.get_read_deadline(deadline));
+    entry = observe_record(*holder.account);
   }
-  TDB_ASSIGN(const LoginRecord holder, std::move(login_record));
-  std::shared_ptr<RouteEntry> entry =
-      find_entry(&RouteTable::accounts_by_name_, holder.account_name);
-  if (!entry || entry->get_account_id() != holder.account_id) {
-    TDB_ASSIGN(
-        const AccountRecord record,
-        context_.registry.get_account(holder.account_name, context_.get_read_deadline(deadline)));
-    entry = observe_record(record);
-  }
-  if (entry->get_account_id() != holder.account_id) {
+  if (entry->get_account_id() != account_id) {
     return make_error(ErrorCode::kNotFound, "no such login: name={}", login);
   }
   const std::lock_guard guard(mutex_);
-  accounts_by_login_[login] = holder.account_id;
+  accounts_by_login_[login] = account_id;
   return entry;
+}
+
+Result<LoginHolder> RouteTable::recheck_login(const std::string& login, bool has_permit,
+                                              TimePoint deadline) {
+  if (!has_permit) {
+    TDB_TRY(acquire_permit(recheck_permits_, context_.get_read_deadline(deadline)));
+  }
+  const absl::Cleanup release_permit = [&] {
+    if (!has_permit) {
+      recheck_permits_.release();
+    }
+  };
+  TDB_ASSIGN(const bool has_all_accounts,
+             context_.registry.has_all_accounts(context_.get_read_deadline(deadline)));
+  if (!has_all_accounts) {
+    return Error{ErrorCode::kFailedPrecondition, "the directory may lack accounts"};
+  }
+  // A rebuild may have ended between the two reads.
+  return context_.registry.get_login_holder(login, context_.get_read_deadline(deadline));
 }
 
 Result<std::shared_ptr<txn::Account>> RouteTable::get_local_account(AccountId account_id,

@@ -65,6 +65,8 @@ class RouteTable final : public Router {
                                                           LoginLookup lookup, TimePoint deadline);
   Result<std::shared_ptr<RouteEntry>> read_login(const std::string& login, LoginLookup lookup,
                                                  TimePoint deadline);
+  // For a login that a read has not found. `has_permit` refers to `recheck_permits_`.
+  Result<LoginHolder> recheck_login(const std::string& login, bool has_permit, TimePoint deadline);
   // Without the directory. nullptr if the login is unknown.
   std::shared_ptr<RouteEntry> find_login_locally(const std::string& login);
   void evict_unused_entries() TDB_REQUIRES(mutex_);
@@ -77,6 +79,7 @@ class RouteTable final : public Router {
   // After a failed read, logins that are known locally do not wait for the directory until then.
   std::atomic<TimePoint> directory_retry_time_ = TimePoint::min();
   Semaphore read_permits_;
+  Semaphore recheck_permits_;
   mutable ThreadMutex mutex_;
   std::map<AccountId, std::shared_ptr<RouteEntry>> entries_ TDB_GUARDED_BY(mutex_);
   NameIndex accounts_by_name_ TDB_GUARDED_BY(mutex_);
