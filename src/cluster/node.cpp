@@ -513,13 +513,14 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
                         seed.drop_time ? name.substr(0, name.find(kDroppedNameSeparator)) : name));
   TDB_TRY(replication.check_admission());
   TDB_TRY(registration.check_disk_confirmation());
+  const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
+  std::vector<DirectoryEntry> name_entries;
   TDB_TRY(retry_until(deadline, [&]() -> Result<void> {
-    TDB_TRY(membership.verify_directory());
-    TDB_TRY(check_account_name(writer, name));
+    TDB_ASSIGN(name_entries, membership.read_verified_entries(list_name_keys(name, key.account)));
+    TDB_TRY(check_account_name(writer, name, name_entries));
     TDB_TRY(pauses.compare_terms());
     return registration.check_silent_servers();
   }));
-  const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
   AccountRecord draft{
       .name = name,
       .id = key.account,
@@ -542,9 +543,15 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
     std::ignore = replication.store.delete_copy(key);  // Otherwise the next start deletes it.
     return result.error();
   }
+  // This saves the owner its first write. Without a result, it searches again by itself.
+  if (get_copy_count(draft, options.copy_count) > 1) {
+    if (const auto peer = peers.choose_peer(replication.list_unfit_peers(), false); peer.ok()) {
+      draft = add_candidate(std::move(draft), {*peer, context.generate_id<CopyId>()});
+    }
+  }
   // No deadline applies: the copy can be neither used nor deleted until the outcome is known.
-  const Result<AccountRecord> record =
-      retry_until(kNoDeadline, [&] { return claim_account(writer, draft); });
+  const Result<AccountRecord> record = retry_until(
+      kNoDeadline, [&] { return claim_account(writer, draft, std::exchange(name_entries, {})); });
   if (record.has_error(ErrorCode::kAlreadyExists)) {
     std::ignore = replication.store.delete_copy(key);
   }

@@ -205,10 +205,23 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
   for (const DirectoryEntry* entry : entries) {
     keys.push_back(entry->key);
   }
+  TDB_ASSIGN(auto current_entries, read_keys(std::move(keys)));
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    *entries[index] = std::move(current_entries[index]);
+  }
+  return {};
+}
+
+Result<std::vector<DirectoryEntry>> DirectoryWriter::read_keys(std::vector<std::string> keys,
+                                                               Priority priority) {
+  const std::size_t key_count = keys.size();
   keys.emplace_back(kHeadReportVersionKey);
   keys.push_back(make_incarnation_key(server_));
   const TimePoint start_time = runtime_.now();
-  TDB_ASSIGN(auto current_entries, record_answer(directory_.get_entries(keys, make_deadline())));
+  TDB_ASSIGN(auto current_entries,
+             record_answer(priority == Priority::kUrgent
+                               ? directory_.get_urgent_entries(keys, make_deadline())
+                               : directory_.get_entries(keys, make_deadline())));
   if (!check_replacement(current_entries.back()).ok()) {
     return make_unregistered_error(ErrorCode::kUnavailable);
   }
@@ -221,11 +234,9 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
       key_revision_ != kAbsent && current_entries.back().revision == key_revision_) {
     verification_time_ = std::max(verification_time_.load(), start_time);
   }
-  head_report_revision_ = current_entries[entries.size()].revision;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    *entries[index] = std::move(current_entries[index]);
-  }
-  return {};
+  head_report_revision_ = current_entries[key_count].revision;
+  current_entries.resize(key_count);
+  return current_entries;
 }
 
 Result<void> DirectoryWriter::write_accounts(Priority priority,

@@ -79,6 +79,9 @@ class DirectoryWriter {
   // The errors of these are those of Directory.
   Result<DirectoryOutcome> commit(DirectoryTransaction transaction);
   Result<DirectoryEntry> read_entry(const std::string& key);
+  // From one point in time. Requires: fewer than kMaxDirectoryOperations - 1 `keys`.
+  Result<std::vector<DirectoryEntry>> read_keys(std::vector<std::string> keys,
+                                                Priority priority = Priority::kNormal);
   // As in Registry.
   Result<std::optional<AccountRecord>> find_renamed_account(AccountId id);
   // Returns whether the account was dropped.

@@ -55,11 +55,33 @@ Result<void> Membership::join_cluster() {
 }
 
 Result<void> Membership::verify_directory() {
+  TDB_TRY(read_verified_entries({}));
+  return {};
+}
+
+Result<std::vector<DirectoryEntry>> Membership::read_verified_entries(
+    std::vector<std::string> keys) {
   if (!has_joined_) {
     return make_error(ErrorCode::kUnavailable, "the server is starting: server={}", server_);
   }
-  TDB_TRY(registration_.verify_directory());
-  return verify_newest_record();
+  const std::size_t key_count = keys.size();
+  const AccountRecord record = local_records_.get_newest_record();
+  const Revision registration_revision = registration_.get_revision();
+  const bool is_record_verified = record.revision <= verified_revision_;
+  keys.push_back(make_server_key(server_));
+  if (!is_record_verified) {
+    keys.push_back(make_account_key(record.name));
+  }
+  TDB_ASSIGN(std::vector<DirectoryEntry> entries, writer_.read_keys(std::move(keys)));
+  if (entries[key_count].revision < registration_revision) {
+    return registration_.request_rebuild("the registration is outdated");
+  }
+  if (!is_record_verified) {
+    TDB_TRY(compare_record(record, entries.back()));
+    verified_revision_ = std::min(record.revision, registration_revision);
+  }
+  entries.resize(key_count);
+  return entries;
 }
 
 Result<void> Membership::verify_newest_record() {
@@ -75,6 +97,10 @@ Result<void> Membership::verify_newest_record() {
 
 Result<void> Membership::verify_record(const AccountRecord& record) {
   TDB_ASSIGN(const DirectoryEntry entry, writer_.read_entry(make_account_key(record.name)));
+  return compare_record(record, entry);
+}
+
+Result<void> Membership::compare_record(const AccountRecord& record, const DirectoryEntry& entry) {
   // A stale read, or one of another generation, proves nothing.
   if (entry.revision < record.revision && entry.read_revision >= record.revision &&
       get_generation(entry.read_revision) == get_generation(record.revision)) {

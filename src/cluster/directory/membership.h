@@ -53,6 +53,8 @@ class Membership {
   // Fails unless the directory is as new as this server's disk and its latest writes. That is
   // unknown before the first join_cluster().
   Result<void> verify_directory();
+  // The same, in one request with the read of `keys`.
+  Result<std::vector<DirectoryEntry>> read_verified_entries(std::vector<std::string> keys);
   // Fails, and requests a rebuild, if the directory lacks this version of an account's record.
   Result<void> verify_record(const AccountRecord& record);
   bool has_joined() const { return has_joined_; }
@@ -74,6 +76,8 @@ class Membership {
   // Detects a backup that has the latest registration, and whose revision was raised at the
   // restore.
   Result<void> verify_newest_record();
+  // `entry` has the record's key, and was read after `record` was known.
+  Result<void> compare_record(const AccountRecord& record, const DirectoryEntry& entry);
   bool is_in_use(const std::string& name, AccountId id) const;
   // Returns the accounts of Host::list_confirmed_records().
   std::set<AccountId> observe_confirmed_records();

@@ -5,25 +5,53 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Returns the entry of `login`, if `account_id` may replace it.
-Result<DirectoryEntry> find_free_login(DirectoryWriter& directory, AccountId account_id,
-                                       const std::string& login) {
-  TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(make_login_key(login)));
-  if (entry.revision != kAbsent) {
-    TDB_ASSIGN(const LoginRecord holder, decode_login(entry));
-    if (holder.account_id != account_id) {
-      TDB_ASSIGN(const auto account, find_account(directory, holder.account_name));
-      if (account && account->id == holder.account_id) {
-        return make_error(ErrorCode::kAlreadyExists,
-                          "the name is taken by a login: login={} holder_account={}", login,
-                          holder.account_name);
-      }
+// The positions in list_name_keys().
+enum NameKey : std::uint8_t {
+  kAccount,
+  kLogin,
+  kCreation,
+  kTombstone,
+  kCurrentName,
+  kInitialization,
+  kGeneration,
+};
+
+// Succeeds if `account_id` may replace `entry`, which is that of `login`.
+Result<void> check_login(DirectoryWriter& directory, AccountId account_id, const std::string& login,
+                         const DirectoryEntry& entry) {
+  if (entry.revision == kAbsent) {
+    return {};
+  }
+  TDB_ASSIGN(const LoginRecord holder, decode_login(entry));
+  if (holder.account_id != account_id) {
+    TDB_ASSIGN(const auto account, find_account(directory, holder.account_name));
+    if (account && account->id == holder.account_id) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "the name is taken by a login: login={} holder_account={}", login,
+                        holder.account_name);
     }
   }
-  return entry;
+  return {};
 }
 
-// The longest prefix that names an account decides, so account "a_b" may create "a_b_c" beside "a".
+// As check_account_name(), but the account `account_id` may hold the login.
+Result<void> check_free_name(DirectoryWriter& directory, AccountId account_id,
+                             const std::string& name, const std::vector<DirectoryEntry>& entries) {
+  if (entries[kAccount].revision != kAbsent) {
+    return make_error(ErrorCode::kAlreadyExists, "the account exists: name={}", name);
+  }
+  return check_login(directory, account_id, name, entries[kLogin]);
+}
+
+std::vector<DirectoryTransaction::Condition> make_conditions(
+    const std::vector<DirectoryEntry>& entries, std::initializer_list<NameKey> keys) {
+  std::vector<DirectoryTransaction::Condition> conditions;
+  for (const NameKey key : keys) {
+    conditions.push_back({entries[key].key, entries[key].revision});
+  }
+  return conditions;
+}
+
 // Returns the revision of the writes.
 Result<Revision> commit_or_abort(DirectoryWriter& directory,
                                  const DirectoryTransaction& transaction) {
@@ -33,10 +61,6 @@ Result<Revision> commit_or_abort(DirectoryWriter& directory,
                       transaction.conditions.front().key);
   }
   return outcome.revision;
-}
-
-Error make_account_exists_error(const std::string& name) {
-  return make_error(ErrorCode::kAlreadyExists, "the account exists: name={}", name);
 }
 
 }  // namespace
@@ -55,14 +79,16 @@ Result<void> replace_account(DirectoryWriter& directory, const AccountRecord& be
   return {};
 }
 
-Result<void> check_account_name(DirectoryWriter& directory, const std::string& name) {
-  TDB_ASSIGN(const auto existing, find_account(directory, name));
-  if (existing) {
-    return make_account_exists_error(name);
-  }
-  TDB_TRY(find_free_login(directory, AccountId{}, name));
-  TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(std::string(kGenerationKey)));
-  TDB_ASSIGN(const GenerationRecord generation, decode_generation(entry));
+std::vector<std::string> list_name_keys(const std::string& name, AccountId id) {
+  return {make_account_key(name),     make_login_key(name), make_creation_key(name),
+          make_tombstone_key(id),     make_name_key(id),    std::string(kInitializationKey),
+          std::string(kGenerationKey)};
+}
+
+Result<void> check_account_name(DirectoryWriter& directory, const std::string& name,
+                                const std::vector<DirectoryEntry>& entries) {
+  TDB_TRY(check_free_name(directory, AccountId{}, name, entries));
+  TDB_ASSIGN(const GenerationRecord generation, decode_generation(entries[kGeneration]));
   if (generation.may_lack_accounts) {
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -73,32 +99,42 @@ Result<void> check_account_name(DirectoryWriter& directory, const std::string& n
   return {};
 }
 
-Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord record) {
-  TDB_ASSIGN(const DirectoryEntry creation, directory.read_entry(make_creation_key(record.name)));
-  TDB_ASSIGN(auto existing, find_account(directory, record.name));
+// A delayed copy of a request must not apply once the name is free again. If the request has
+// applied, the drop has written one of the account's own two keys. If it was refused, the refusal
+// has written the creation key.
+Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord record,
+                                    std::vector<DirectoryEntry> entries) {
+  if (entries.empty()) {
+    TDB_ASSIGN(entries, directory.read_keys(list_name_keys(record.name, record.id)));
+  }
+  TDB_ASSIGN(auto existing, decode_optional_account(entries[kAccount]));
   if (existing && existing->id == record.id) {
     return std::move(*existing);
   }
-  DirectoryTransaction transaction{.conditions = {{creation.key, creation.revision}}};
-  const auto login = existing ? make_account_exists_error(record.name)
-                              : find_free_login(directory, record.id, record.name);
-  if (login.ok()) {
-    transaction.conditions.push_back({login->key, login->revision});
+  DirectoryTransaction transaction{
+      .conditions =
+          make_conditions(entries, {kAccount, kLogin, kCreation, kTombstone, kCurrentName})};
+  const Result<void> check = check_free_name(directory, record.id, record.name, entries);
+  if (check.ok()) {
     transaction.writes = make_account_writes(nullptr, &record);
     if (!record.drop) {
       transaction.writes.push_back(
-          {login->key, encode_record(LoginRecord{record.name, record.id})});
+          {entries[kLogin].key, encode_record(LoginRecord{record.name, record.id})});
     }
-  } else if (!login.has_error(ErrorCode::kAlreadyExists)) {
-    return login.error();
+    if (entries[kInitialization].revision == kAbsent) {
+      transaction.writes.push_back({entries[kInitialization].key, std::string()});
+    }
+  } else if (check.has_error(ErrorCode::kAlreadyExists)) {
+    transaction.writes.push_back({entries[kCreation].key, std::string()});
+  } else {
+    return check.error();
   }
-  // Written for a refusal too, which voids the earlier attempts.
-  transaction.writes.push_back({creation.key, std::string()});
   TDB_ASSIGN(record.revision, commit_or_abort(directory, transaction));
-  TDB_TRY(login);
+  TDB_TRY(check);
   return record;
 }
 
+// The longest prefix that names an account decides, so account "a_b" may create "a_b_c" beside "a".
 Result<void> check_login_prefix(const std::string& account_name, const std::string& login,
                                 absl::FunctionRef<Result<bool>(const std::string&)> has_account) {
   for (std::string prefix = login; prefix.find('_') != std::string::npos;) {
@@ -120,18 +156,18 @@ Result<void> check_login_prefix(const std::string& account_name, const std::stri
 
 Result<DirectoryTransaction> prepare_name_claim(DirectoryWriter& directory,
                                                 const AccountRecord& record) {
-  TDB_ASSIGN(const DirectoryEntry creation, directory.read_entry(make_creation_key(record.name)));
-  TDB_TRY(check_account_name(directory, record.name));
-  TDB_ASSIGN(const DirectoryEntry login, find_free_login(directory, record.id, record.name));
+  TDB_ASSIGN(const auto entries, directory.read_keys(list_name_keys(record.name, record.id)));
+  TDB_TRY(check_account_name(directory, record.name, entries));
   return DirectoryTransaction{
-      .conditions = {{creation.key, creation.revision}, {login.key, login.revision}},
-      .writes = {{creation.key, std::string()},
-                 {login.key, encode_record(LoginRecord{record.name, record.id})}}};
+      .conditions = make_conditions(entries, {kAccount, kLogin, kCreation}),
+      .writes = {{entries[kCreation].key, std::string()},
+                 {entries[kLogin].key, encode_record(LoginRecord{record.name, record.id})}}};
 }
 
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
                          const std::string& login, LoginOrigin origin) {
-  TDB_ASSIGN(const DirectoryEntry entry, find_free_login(directory, holder.account_id, login));
+  TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(make_login_key(login)));
+  TDB_TRY(check_login(directory, holder.account_id, login, entry));
   const Result<LoginRecord> current = decode_login(entry);
   const bool is_unchanged = current.ok() && current->account_id == holder.account_id &&
                             current->account_name == holder.account_name;

@@ -43,8 +43,8 @@ std::string make_server_key(std::string_view name);
 // Rewritten by each start of the server. Every write by that server is conditional on its revision.
 // Its value is the Incarnation that holds the name.
 std::string make_incarnation_key(std::string_view server);
-// One of 4,096 keys. Creating the account `name` rewrites it and is conditional on its revision:
-// the absence of the account's own key would let a delayed request apply after a later drop.
+// One of 4,096 keys. Creating the account `name` is conditional on its revision, and a refused
+// creation rewrites it, so that no delayed request of that creation applies after a later drop.
 std::string make_creation_key(std::string_view name);
 // Followed by an account's name, it is a key with an empty value for each copy on `server`.
 std::string make_copy_index_prefix(std::string_view server);

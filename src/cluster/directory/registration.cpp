@@ -217,15 +217,6 @@ bool Registration::has_expired() {
          get_generation(directory_.get_known_revision()) != get_generation(revision_);
 }
 
-Result<void> Registration::verify_directory() {
-  std::unique_lock lock(mutex_);
-  const Revision revision = revision_;
-  lock.unlock();
-  TDB_ASSIGN(const DirectoryEntry entry, writer_.read_entry(key_));
-  return entry.revision < revision ? request_rebuild("the registration is outdated")
-                                   : Result<void>();
-}
-
 Result<void> Registration::check_silent_servers() {
   const std::uint64_t term = unverified_term_;
   if (term == 0) {

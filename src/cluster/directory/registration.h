@@ -31,8 +31,6 @@ class Registration {
   // Returns whether register_server() is due again, because the directory has lost data or has been
   // rebuilt. Reads the directory every few seconds, which also detects a replacement.
   bool has_expired();
-  // Fails if the directory holds an older version of the registration than this process wrote.
-  Result<void> verify_directory();
   // Fails with kFailedPrecondition while a server has been silent since before the directory's term
   // in which this process started. It may know a state that an old copy of etcd's files lacks.
   Result<void> check_silent_servers();
