@@ -81,8 +81,9 @@ class Node::Implementation final : public Membership::Host {
   ServerLease lease;
   PauseMonitor pauses;
   RollbackCheck rollback_check;
-  PeerSelector peers;
+  WritePacer write_pacer;
   RouteTable routes;
+  PeerSelector peers;
   RoutePublisher route_publisher;
   MoveTable moves;
   TransferScheduler transfers;
@@ -120,6 +121,7 @@ class Node::Implementation final : public Membership::Host {
                      wire::Attach attach);
   Result<void> handle_hint(void (AccountController::*handler)(AccountRecord),
                            net::RpcStream& stream);
+  void handle_lost_peer();
   void run_housekeeping();
   void run_membership();
   void run_peer_classification();
@@ -143,10 +145,14 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       lease(runtime, directory, writer, rpc, identity.name, !identity.lock_id.empty()),
       pauses(runtime, directory,
              std::bind_front(&Registration::require_server_check, &registration)),
-      rollback_check(runtime, directory, membership, rpc, identity.name, this->options),
-      peers(runtime, directory, identity, options),
+      rollback_check(runtime, directory, membership, rpc, identity.name, this->options,
+                     [this](const std::string& server) {
+                       return detector.is_peer_lost(server, CopyRole::kStandby);
+                     }),
+      write_pacer(runtime, directory),
       routes(runtime, directory, rpc, identity.name,
              [this](const AccountRecord& record) { route_publisher.publish_owner(record); }),
+      peers(runtime, directory, routes.get_addresses(), identity, options),
       route_publisher(runtime, rpc, routes, [this] { return membership.verify_directory(); }),
       moves(runtime),
       transfers(runtime, store, options),
@@ -165,17 +171,13 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
                   .tasks = tasks,
                   .identity = this->identity,
                   .options = this->options},
-      detector(replication, {.on_peer_lost = [this] { wake_controllers(); },
+      detector(replication, {.on_peer_lost = [this] { handle_lost_peer(); },
                              .on_isolation = [this] { route_publisher.report_isolation(); }}),
       links(replication, detector),
       witness_servers(replication, peers, links),
-      context{replication,  directory,
-              registration, lease,
-              pauses,       rollback_check,
-              detector,     links,
-              peers,        witness_servers,
-              routes,       route_publisher,
-              moves,        membership.get_local_records()},
+      context{replication,     directory,   registration,    lease, pauses,
+              rollback_check,  write_pacer, detector,        links, peers,
+              witness_servers, routes,      route_publisher, moves, membership.get_local_records()},
       controllers(context),
       history_fetcher(replication),
       copy_check_service(replication),
@@ -213,6 +215,7 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   });
   TDB_TRY(retry_until(deadline, [&] { return membership.join_cluster(); }));
   tasks.spawn("server lease", [this] { lease.run_renewals(context.stopped); });
+  tasks.spawn("successor refresh", [this] { peers.run_refreshes(context.stopped); });
   pauses.start(tasks, context.stopped);
   detector.start();
   witness_service.start();
@@ -413,6 +416,7 @@ void Node::Implementation::stop_roles() {
   moves.stop();
   replication.store.set_damage_handler([](txn::CopyKey) {});
   detector.stop();
+  write_pacer.stop();
   replica_service.stop();
   history_fetcher.stop();
   wake_controllers();
@@ -453,6 +457,14 @@ void Node::Implementation::wake_controllers() {
   for (const auto& controller : controllers.list_controllers()) {
     controller->wake();
   }
+}
+
+void Node::Implementation::handle_lost_peer() {
+  // The other peers of a dense server are about to write as many records as this one.
+  if (controllers.list_controllers().size() > options.idle_request_count) {
+    write_pacer.postpone_writes();
+  }
+  wake_controllers();
 }
 
 void Node::Implementation::run_housekeeping() {

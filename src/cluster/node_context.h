@@ -9,6 +9,7 @@
 #include "cluster/directory/registration.h"
 #include "cluster/directory/rollback_check.h"
 #include "cluster/directory/server_lease.h"
+#include "cluster/directory/write_pacer.h"
 #include "cluster/move/departure_queue.h"
 #include "cluster/move/move_table.h"
 #include "cluster/peer_selector.h"
@@ -29,6 +30,7 @@ struct NodeContext {
   const ServerLease& lease;
   PauseMonitor& pauses;
   RollbackCheck& rollback_check;
+  WritePacer& write_pacer;
   FailureDetector& detector;
   OutgoingLinks& links;
   PeerSelector& peers;

@@ -10,19 +10,25 @@ namespace {
 // Moves bring standbys on arbitrary servers, which are kept up to this many links per peer.
 constexpr std::size_t kMaxLinksPerPeer = 4;
 constexpr Duration kAvoidanceDuration = 30s;
+constexpr Duration kCacheDuration = 1s;
+constexpr Duration kCacheDurationPerServer = 80ms;
 
 }  // namespace
 
-PeerSelector::PeerSelector(Runtime& runtime, Directory& directory, ServerIdentity identity,
-                           ClusterOptions options)
-    : runtime_(runtime), registry_(directory), identity_(std::move(identity)), options_(options) {}
+PeerSelector::PeerSelector(Runtime& runtime, Directory& directory, AddressBook& addresses,
+                           ServerIdentity identity, ClusterOptions options)
+    : runtime_(runtime),
+      registry_(directory),
+      identity_(std::move(identity)),
+      options_(options),
+      successors_(runtime, directory, addresses, identity_.name, options_) {}
 
 Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& excluded_servers,
                                               bool requires_other_zone,
                                               bool requires_member_lists) {
+  TDB_ASSIGN(const auto listing, successors_.get_listing(get_placement_cache_duration()));
   const std::lock_guard guard(mutex_);
-  TDB_TRY(refresh_successors());
-  if (std::ranges::all_of(successors_, &ServerRecord::draining)) {
+  if (std::ranges::all_of(listing->servers, &ServerRecord::draining)) {
     return make_error(ErrorCode::kNotFound, "no other server is available: server={}",
                       identity_.name);
   }
@@ -31,7 +37,7 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
                 [&](const auto& entry) { return entry.second + kAvoidanceDuration <= now; });
   const WallTime wall_time = runtime_.get_wall_time();
   for (const Duration avoidance_duration : {kAvoidanceDuration, options_.placement_interval}) {
-    std::vector<ServerRecord> servers = successors_;
+    std::vector<ServerRecord> servers = listing->servers;
     std::erase_if(servers, [&](const ServerRecord& server) TDB_REQUIRES(mutex_) {
       const auto failure = failure_times_.find(server.identity.name);
       return (failure != failure_times_.end() && now < failure->second + avoidance_duration) ||
@@ -60,32 +66,33 @@ void PeerSelector::avoid_server(const std::string& server) {
 }
 
 Result<std::vector<ServerRecord>> PeerSelector::list_peers() {
-  const std::lock_guard guard(mutex_);
-  TDB_TRY(refresh_successors());
-  return select_peers(identity_.zone, successors_, options_.peer_count, runtime_.get_wall_time());
+  TDB_ASSIGN(const auto listing, successors_.get_listing(get_placement_cache_duration()));
+  return select_peers(identity_.zone, listing->servers, options_.peer_count,
+                      runtime_.get_wall_time());
 }
 
 std::vector<ServerRecord> PeerSelector::list_witness_peers(
     const std::vector<std::string>& excluded_servers) {
-  const std::lock_guard guard(mutex_);
-  std::ignore = refresh_successors();  // Commits are waiting, so an earlier list will do.
+  const auto listing = successors_.get_any_listing(kCacheDuration);
   std::vector<ServerRecord> servers;
-  std::ranges::copy_if(successors_, std::back_inserter(servers), [&](const ServerRecord& server) {
-    return server.supports_member_lists &&
-           std::ranges::count(excluded_servers, server.identity.name) == 0;
-  });
-  return select_peers(identity_.zone, servers, options_.peer_count, runtime_.get_wall_time());
+  std::ranges::copy_if(listing->servers, std::back_inserter(servers),
+                       [&](const ServerRecord& server) {
+                         return server.supports_member_lists &&
+                                std::ranges::count(excluded_servers, server.identity.name) == 0;
+                       });
+  return select_peers(identity_.zone, servers, options_.peer_count, listing->read_time);
 }
 
 Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(
     bool is_urgent, const std::vector<std::string>& log_servers) {
-  const std::lock_guard guard(mutex_);
-  TDB_TRY(refresh_successors(is_urgent ? options_.retry_interval : kCacheDuration));
+  TDB_ASSIGN(const auto listing,
+             successors_.get_listing(is_urgent ? options_.retry_interval : kCacheDuration));
   std::vector<ServerRecord> servers;
-  std::ranges::copy_if(successors_, std::back_inserter(servers), [&](const ServerRecord& server) {
-    return server.supports_member_lists && has_disk_space(server) &&
-           (!server.draining || std::ranges::count(log_servers, server.identity.name) != 0);
-  });
+  std::ranges::copy_if(
+      listing->servers, std::back_inserter(servers), [&](const ServerRecord& server) {
+        return server.supports_member_lists && has_disk_space(server) &&
+               (!server.draining || std::ranges::count(log_servers, server.identity.name) != 0);
+      });
   return servers;
 }
 
@@ -110,41 +117,13 @@ Result<StandbyPlacement> PeerSelector::review_standby(const std::string& server,
                                                 : StandbyPlacement::kFinal;
 }
 
-Result<void> PeerSelector::refresh_successors(Duration max_age) {
-  if (runtime_.now() < read_time_ + max_age) {
-    return read_result_;
-  }
-  const TimePoint request_time = runtime_.now();
-  auto successors = registry_.list_ring_successors(
-      identity_.name, options_.get_successor_count(),
-      runtime_.now() + registry_.get_timeout(options_.directory_timeout));
-  read_time_ = runtime_.now();
-  if (!successors.ok()) {
-    return read_result_ = successors.error();
-  }
-  correct_update_times(*successors, request_time);
-  successors_ = std::move(*successors);
-  return read_result_ = {};
-}
-
-void PeerSelector::correct_update_times(std::vector<ServerRecord>& servers,
-                                        TimePoint request_time) {
-  const std::map<std::string, ObservedUpdate> previous_updates = std::exchange(updates_, {});
-  for (ServerRecord& server : servers) {
-    ObservedUpdate& update = updates_[server.identity.name] = {server.update_time, request_time};
-    if (const auto entry = previous_updates.find(server.identity.name);
-        entry != previous_updates.end()) {
-      const ObservedUpdate& previous = entry->second;
-      update.min_change_time = previous.update_time != server.update_time
-                                   ? previous.read_time
-                                   : previous.min_change_time;
-    }
-    if (update.min_change_time) {
-      const auto max_age =
-          std::chrono::ceil<WallTime::duration>(runtime_.now() - *update.min_change_time);
-      server.update_time = std::max(server.update_time, runtime_.get_wall_time() - max_age);
-    }
-  }
+// A long listing is costly for the directory. An outdated one costs a candidate that its server
+// refuses, which ends the longer duration.
+Duration PeerSelector::get_placement_cache_duration() {
+  const auto server_count = static_cast<int>(successors_.get_server_count());
+  const std::lock_guard guard(mutex_);
+  return failure_times_.empty() ? std::max(kCacheDuration, server_count * kCacheDurationPerServer)
+                                : kCacheDuration;
 }
 
 }  // namespace tenantdb::cluster

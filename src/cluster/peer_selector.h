@@ -11,16 +11,17 @@
 #include "cluster/directory/placement.h"
 #include "cluster/directory/records.h"
 #include "cluster/directory/registry.h"
+#include "cluster/directory/successor_cache.h"
 #include "cluster/options.h"
 
 namespace tenantdb::cluster {
 
 // Chooses the servers for this server's standbys, among its successors on the hash ring. It reads a
-// bounded number of registrations, and only when asked. Thread-safe.
+// bounded number of registrations. Thread-safe.
 class PeerSelector {
  public:
-  PeerSelector(Runtime& runtime, Directory& directory, ServerIdentity identity,
-               ClusterOptions options);
+  PeerSelector(Runtime& runtime, Directory& directory, AddressBook& addresses,
+               ServerIdentity identity, ClusterOptions options);
 
   // Fails with kNotFound if every other server is draining or there is none, with
   // kResourceExhausted if no other server can take a copy now, or with a directory error.
@@ -28,7 +29,8 @@ class PeerSelector {
                                   bool requires_other_zone, bool requires_member_lists = false);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
-  // The same, among those that can hold a witness and are not excluded.
+  // The same, among those that can hold a witness and are not excluded. Commits wait for it, so it
+  // uses earlier registrations while the directory is slow.
   std::vector<ServerRecord> list_witness_peers(const std::vector<std::string>& excluded_servers);
   // Every successor that can hold a witness, in any zone, and those of `log_servers` also while
   // they drain. With `is_urgent`, the registrations are at most ClusterOptions::retry_interval old,
@@ -41,34 +43,18 @@ class PeerSelector {
   // Whether a standby on `server` should be replaced by one on a peer: for a better zone, or
   // because this server replicates to too many servers (`link_count`).
   Result<StandbyPlacement> review_standby(const std::string& server, std::size_t link_count);
+  // See SuccessorCache.
+  void run_refreshes(Event& stopped) { successors_.run_refreshes(stopped); }
 
  private:
-  static constexpr Duration kCacheDuration = 1s;
-
-  struct ObservedUpdate {
-    WallTime update_time;  // As its server has written it.
-    TimePoint read_time;
-    std::optional<TimePoint> min_change_time;  // Set once a read has seen it change.
-  };
-
-  // Reads the registrations, unless the last read has ended within `max_age`.
-  Result<void> refresh_successors(Duration max_age = kCacheDuration) TDB_REQUIRES(mutex_);
-
-  // Dates the registrations that have changed since the last read by this server's own clock, so
-  // that a wrong clock on either side excludes no running server.
-  void correct_update_times(std::vector<ServerRecord>& servers, TimePoint request_time)
-      TDB_REQUIRES(mutex_);
+  Duration get_placement_cache_duration();
 
   Runtime& runtime_;
   const Registry registry_;
   const ServerIdentity identity_;
   const ClusterOptions options_;
-  Mutex mutex_;  // Held during a read, which its waiters then share.
-  // In ring order. After a failed read, those of an earlier one.
-  std::vector<ServerRecord> successors_ TDB_GUARDED_BY(mutex_);
-  std::map<std::string, ObservedUpdate> updates_ TDB_GUARDED_BY(mutex_);
-  Result<void> read_result_ TDB_GUARDED_BY(mutex_);
-  TimePoint read_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
+  SuccessorCache successors_;
+  ThreadMutex mutex_;
   std::map<std::string, TimePoint> failure_times_ TDB_GUARDED_BY(mutex_);
 };
 

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import pymysql
-import pytest
 
 from harness import NO_ARCHIVE, query_rows
 from harness.delay_relay import DelayRelay
@@ -57,8 +56,6 @@ def test_login_reaches_an_owner_with_an_unknown_address(make_cluster):
         assert get_login_error(account) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/lost_standby_stalls_writes_behind_slow_etcd.md")
 def test_removal_of_a_standby_takes_few_round_trips(make_cluster):
     """The stall is a multiple of the round trip, so load on the machine cannot hide it."""
     cluster = make_cluster(server_count=3, settings=SETTINGS)

@@ -32,13 +32,15 @@ std::vector<std::string> list_displaced_servers(const AccountRecord& before,
 }
 
 RollbackCheck::RollbackCheck(Runtime& runtime, CheckedDirectory& directory, Membership& membership,
-                             net::RpcNode& rpc, std::string server, const ClusterOptions& options)
+                             net::RpcNode& rpc, std::string server, const ClusterOptions& options,
+                             std::function<bool(const std::string&)> is_peer_lost)
     : runtime_(runtime),
       directory_(directory),
       membership_(membership),
       rpc_(rpc),
       server_(std::move(server)),
-      options_(options) {
+      options_(options),
+      is_peer_lost_(std::move(is_peer_lost)) {
   rpc.register_call_handler(kSeenStateMethod,
                             std::bind_front(&RollbackCheck::describe_seen_state, this));
 }
@@ -108,11 +110,15 @@ Result<TermCondition> RollbackCheck::verify_server(const std::string& server,
   TDB_ASSIGN(TermCondition condition, membership_.get_registration().make_term_condition());
   const Registry registry(directory_);
   DirectoryWriter& writer = membership_.get_writer();
-  Answer answer = Answer::kNone;
-  if (const auto record = registry.get_server(server, writer.make_deadline());
+  std::vector<ServerRecord> servers;
+  if (auto record = registry.get_server(server, writer.make_deadline());
       !record.has_error(ErrorCode::kNotFound)) {
-    TDB_TRY(record);
-    TDB_ASSIGN(answer, compare_with_servers({*record}, options_.standby_timeout));
+    TDB_ASSIGN(servers.emplace_back(), std::move(record));
+  }
+  // A lost server is asked together with its successors, so that their timeouts overlap.
+  Answer answer = Answer::kNone;
+  if (requires_answer || !is_peer_lost_(server)) {
+    TDB_ASSIGN(answer, compare_with_servers(std::exchange(servers, {}), server));
   }
   if (answer == Answer::kNone && requires_answer) {
     return make_error(ErrorCode::kUnavailable, "the server does not answer: server={}", server);
@@ -122,17 +128,20 @@ Result<TermCondition> RollbackCheck::verify_server(const std::string& server,
     TDB_ASSIGN(const auto successors,
                registry.list_ring_successors(server, options_.get_successor_count(),
                                              writer.make_deadline()));
-    TDB_TRY(compare_with_servers(successors, options_.get_feed_timeout()));
+    std::ranges::copy(successors, std::back_inserter(servers));
+    TDB_TRY(compare_with_servers(servers, server));
   }
   entry.condition = condition;
   return condition;
 }
 
 Result<RollbackCheck::Answer> RollbackCheck::compare_with_servers(
-    const std::vector<ServerRecord>& servers, Duration timeout) {
+    const std::vector<ServerRecord>& servers, const std::string& displaced_server) {
   std::vector<std::optional<wire::SeenState>> states(servers.size());
   run_in_parallel(runtime_, servers.size(), servers.size(), [&](std::size_t index) {
     const ServerIdentity& peer = servers[index].identity;
+    const Duration timeout =
+        peer.name == displaced_server ? options_.standby_timeout : options_.get_feed_timeout();
     const Result<std::string> reply =
         peer.name == server_ ? describe_seen_state(server_)
                              : rpc_.call(peer.peer_address, net::Lane::kControl, kSeenStateMethod,

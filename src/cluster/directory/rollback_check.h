@@ -28,9 +28,10 @@ std::vector<std::string> list_displaced_servers(const AccountRecord& before,
 // journal/rollback-check.md has the invariant. Thread-safe.
 class RollbackCheck {
  public:
-  // Registers the RPC handler.
+  // Registers the RPC handler. `is_peer_lost` affects only the order of requests.
   RollbackCheck(Runtime& runtime, CheckedDirectory& directory, Membership& membership,
-                net::RpcNode& rpc, std::string server, const ClusterOptions& options);
+                net::RpcNode& rpc, std::string server, const ClusterOptions& options,
+                std::function<bool(const std::string&)> is_peer_lost);
 
   // Returns the condition for a write that displaces `servers`. Sends nothing if each was verified
   // in the current term. Fails with kUnavailable if the directory has lost data.
@@ -56,7 +57,8 @@ class RollbackCheck {
   Entry& get_entry(const std::string& server);
   Result<TermCondition> verify_server(const std::string& server, bool requires_answer);
   // Returns the best answer.
-  Result<Answer> compare_with_servers(const std::vector<ServerRecord>& servers, Duration timeout);
+  Result<Answer> compare_with_servers(const std::vector<ServerRecord>& servers,
+                                      const std::string& displaced_server);
   Result<void> compare_state(const std::string& server, const wire::SeenState& state);
   Result<std::string> describe_seen_state(std::string_view server);
 
@@ -66,6 +68,7 @@ class RollbackCheck {
   net::RpcNode& rpc_;
   const std::string server_;
   const ClusterOptions& options_;
+  const std::function<bool(const std::string&)> is_peer_lost_;
   std::optional<TermCondition> prepared_condition_;  // Only the task of start() uses it.
   ThreadMutex mutex_;
   std::map<std::string, Entry> entries_ TDB_GUARDED_BY(mutex_);  // Entries are never removed.

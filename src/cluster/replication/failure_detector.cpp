@@ -192,7 +192,7 @@ FailureDetector::Verdict FailureDetector::probe_peer(const std::string& server,
                                                      TimePoint contact_time, bool is_requested) {
   Runtime& runtime = context_.runtime;
   const ClusterOptions& options = context_.options;
-  if (!context_.directory.read_entry(make_server_key(context_.identity.name)).ok()) {
+  if (!context_.directory.read_keys({}, Priority::kUrgent).ok()) {
     listener_.on_isolation();
     return Verdict::kUnknown;
   }

@@ -27,6 +27,7 @@ struct ReplicaView {
   std::optional<FeedId> following_feed;
   bool has_followed = false;
   bool was_deferred = false;          // By a feed of this ownership; see AttachAction::kDefer.
+  bool is_peer_lost = false;          // Of a standby or witness in kLost; see FailureDetector.
   bool is_disk_degraded = false;      // See DiskMonitor.
   bool is_excluded = false;           // See PeerClassifier.
   bool supports_member_lists = true;  // See ServerRecord. False until it has answered once.

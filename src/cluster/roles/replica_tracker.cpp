@@ -296,6 +296,8 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .following_feed = feed != nullptr ? std::optional(feed->get_id()) : std::nullopt,
           .has_followed = has_followed_,
           .was_deferred = was_deferred_,
+          .is_peer_lost = is_standby && state == ReplicaState::kLost &&
+                          context_.detector.is_peer_lost(get_location().server, CopyRole::kStandby),
           .is_disk_degraded = context_.replication.disks.is_peer_degraded(get_location().server),
           // A slow standby delays no client of an idle account.
           .is_excluded = !describe_exclusion().empty() && !actor_.defer_until_use(),

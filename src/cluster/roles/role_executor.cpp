@@ -67,6 +67,19 @@ Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRec
   return DirectoryReply{outcome->applied, std::move(outcome->record)};
 }
 
+Result<DirectoryReply> write_paced_record(NodeContext& context, const Actor& actor,
+                                          const action::WriteRecord& write,
+                                          DirectoryWriter::WriteOptions options) {
+  const auto get_urgency = [&] { return actor.get_urgency(context.now()); };
+  std::optional<Result<DirectoryReply>> reply;
+  context.write_pacer.run_write(get_urgency, [&] {
+    options.is_in_use |= get_urgency() == Urgency::kInUse;
+    options.is_deferrable &= !options.is_in_use;
+    reply = write_record(context, write, options);
+  });
+  return std::move(*reply);
+}
+
 Result<WitnessChoice> choose_witness(NodeContext& context, txn::Account& copy,
                                      const action::ChooseWitness& request) {
   WitnessChoice choice;
@@ -379,8 +392,14 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
     options.peer_condition = {.key = make_incarnation_key(published_server),
                               .value = encode_incarnation(link->peer_incarnation)};
   }
-  start_request([&context = context_, action, published_server, link, options]() -> Event {
-    const Result<DirectoryReply> reply = write_record(context, action, options);
+  // A start waits for its confirmations, and moves have a limit of their own.
+  const bool is_paced = machine_.get_state() != RoleState::kConfirming && action.before.is_stored &&
+                        !action.before.move && action.after && !action.after->move;
+  start_request([&context = context_, &actor = actor_, action, published_server, link, options,
+                 is_paced]() -> Event {
+    const Result<DirectoryReply> reply = is_paced
+                                             ? write_paced_record(context, actor, action, options)
+                                             : write_record(context, action, options);
     if (link && link->peer_incarnation != Incarnation{} && !reply.ok() &&
         context.replication.directory.get_answer_time() != TimePoint::min()) {
       check_peer_process(context, published_server, *link);

@@ -274,8 +274,8 @@ void RoleMachine::remove_failed_standby(const ReplicaView& standby) {
   const bool has_failed =
       standby.state == ReplicaState::kLost || standby.state == ReplicaState::kUnusable;
   // An owner that can send but not receive would remove the standby and never learn of it, which
-  // leaves nobody to serve.
-  if (!verify_directory() || input_.is_disk_hung ||
+  // leaves nobody to serve. The directory has answered before each probe of a lost peer.
+  if (!(standby.is_peer_lost || verify_directory()) || input_.is_disk_hung ||
       !add_witness(next, standby.state == ReplicaState::kUnusable ? "" : server)) {
     return;
   }

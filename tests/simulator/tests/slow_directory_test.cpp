@@ -53,5 +53,33 @@ TEST(SlowDirectoryTest, ReadOfAnAddressOutlivesItsCallersDeadline) {
   });
 }
 
+TEST(SlowDirectoryTest, LostMemberCostsAClientTheProbesReadAndOneWrite) {
+  for (const bool is_owner_lost : {false, true}) {
+    ScriptedCluster::run(make_scripted_scenario(5, 2), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.root.sleep_for(70s);
+      cluster.insert_key("shop", "first").value();
+      const std::string standby = cluster.get_record("shop").standbys.at(0).server;
+      const auto lose_member = [&] {
+        cluster.get_machine(is_owner_lost ? "s0" : standby).kill(std::nullopt);
+        EXPECT_TRUE(cluster.insert_key("shop", "second").ok());
+      };
+      EXPECT_EQ(count_round_trips(cluster, lose_member), 2) << is_owner_lost;
+      EXPECT_TRUE(cluster.get_record("shop").witness);
+    });
+  }
+}
+
+TEST(SlowDirectoryTest, CreationTakesOneReadAndTwoWrites) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("first", "s0");
+    cluster.root.sleep_for(100ms);
+    const std::size_t request_count = cluster.directory.get_request_count();
+    cluster.create_account("second", "s0");
+    EXPECT_EQ(cluster.directory.get_request_count() - request_count, 3);
+    EXPECT_EQ(cluster.get_record("second").standbys.size(), 1);
+  });
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator
