@@ -374,18 +374,18 @@ Result<void> Node::Implementation::delete_diverged_copies(const std::string& nam
 void Node::Implementation::run_membership() {
   TimePoint peer_check_time = runtime.now();
   while (!context.stopped.wait_until(runtime.now() + kTickInterval)) {
+    // A replaced peer that cannot reach the directory does not stop by itself.
+    if (runtime.now() >= peer_check_time + kRegistrationCheckInterval) {
+      std::ignore = routes.get_addresses().refresh_addresses(
+          detector.list_peers_since(std::exchange(peer_check_time, runtime.now())),
+          std::bind_front(&Registration::read_with_registration, &registration));
+    }
     membership.run_maintenance();
     if (writer.is_replaced()) {
       TDB_PROBE("cluster.process_replaced");
       log_error("stopping, since the server was removed or replaced: server={}", identity.name);
       stop_replaced_process();
       return handle_replacement();
-    }
-    // A replaced peer that cannot reach the directory does not stop by itself.
-    if (runtime.now() >= peer_check_time + kRegistrationCheckInterval) {
-      std::ignore = routes.get_addresses().refresh_addresses(
-          detector.list_peers_since(std::exchange(peer_check_time, runtime.now())),
-          writer.make_deadline());
     }
   }
 }

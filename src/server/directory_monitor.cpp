@@ -34,8 +34,14 @@ void DirectoryMonitor::run_probes(bool enables_access_control) {
   cluster::CheckedDirectory& directory = access_.get_directory();
   std::optional<TimePoint> log_time;
   for (Duration interval{}; !stopped_.wait_until(runtime_.now() + interval);) {
+    // Any other recent request serves as the probe.
+    const cluster::DirectoryHealth previous_health = directory.get_health();
+    const bool has_answered =
+        !previous_health.error && runtime_.now() < previous_health.answer_time + kProbeInterval;
     const Result<void> result =
-        directory.check_health(runtime_.now() + directory.get_timeout(kMinProbeTimeout));
+        has_answered
+            ? Result<void>()
+            : directory.check_health(runtime_.now() + directory.get_timeout(kMinProbeTimeout));
     const cluster::DirectoryHealth health = directory.get_health();
     if (enables_access_control && (result.ok() || health.needs_rebuild)) {
       if (const Result<void> enabled =
@@ -55,7 +61,8 @@ void DirectoryMonitor::run_probes(bool enables_access_control) {
     } else if (result.ok() && std::exchange(log_time, std::nullopt)) {
       log_info("the directory (etcd) is available again");
     }
-    interval = result.ok() ? kProbeInterval : kOutageProbeInterval;
+    interval =
+        result.ok() ? health.answer_time + kProbeInterval - runtime_.now() : kOutageProbeInterval;
   }
 }
 

@@ -80,14 +80,22 @@ Result<std::string> AddressBook::read_address(const std::string& server, Priorit
 
 Result<void> AddressBook::refresh_addresses(const std::vector<std::string>& servers,
                                             TimePoint deadline) {
-  for (std::size_t start = 0; start < servers.size(); start += kMaxDirectoryOperations / 2) {
-    const std::size_t count = std::min(servers.size() - start, kMaxDirectoryOperations / 2);
+  return refresh_addresses(servers, [&](const std::vector<std::string>& keys) {
+    return directory_.get_entries(keys, deadline);
+  });
+}
+
+Result<void> AddressBook::refresh_addresses(const std::vector<std::string>& servers,
+                                            Reader read_keys) {
+  constexpr std::size_t kMaxServerCount = kMaxDirectoryOperations / 2 - 2;
+  for (std::size_t start = 0; start < servers.size(); start += kMaxServerCount) {
+    const std::size_t count = std::min(servers.size() - start, kMaxServerCount);
     std::vector<std::string> keys;
     for (std::size_t index = 0; index < count; ++index) {
       keys.push_back(make_server_key(servers[start + index]));
       keys.push_back(make_incarnation_key(servers[start + index]));
     }
-    TDB_ASSIGN(const auto entries, directory_.get_entries(keys, deadline));
+    TDB_ASSIGN(const auto entries, read_keys(std::move(keys)));
     for (std::size_t index = 0; index < count; ++index) {
       std::ignore =
           apply_entries(servers[start + index], entries[2 * index], entries[2 * index + 1]);

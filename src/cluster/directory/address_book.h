@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <mutex>
 #include <optional>
@@ -15,6 +17,8 @@ namespace tenantdb::cluster {
 // server's name. Thread-safe.
 class AddressBook {
  public:
+  using Reader = absl::FunctionRef<Result<std::vector<DirectoryEntry>>(std::vector<std::string>)>;
+
   explicit AddressBook(Directory& directory) : directory_(directory) {}
 
   // These never suspend.
@@ -35,6 +39,8 @@ class AddressBook {
   // These read the directory. After an error the cached address stays in use.
   Result<std::string> refresh_address(const std::string& server, TimePoint deadline);
   Result<void> refresh_addresses(const std::vector<std::string>& servers, TimePoint deadline);
+  // `read_keys` replaces Directory::get_entries(), and may add a few keys to each request.
+  Result<void> refresh_addresses(const std::vector<std::string>& servers, Reader read_keys);
 
  private:
   struct Entry {

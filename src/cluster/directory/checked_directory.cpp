@@ -188,6 +188,7 @@ Result<void> CheckedDirectory::accept_position(const Position& position, Revisio
     position_ = position;
   }
   health_.error.reset();
+  health_.answer_time = runtime_.now();
   health_.needs_rebuild = false;
   return {};
 }

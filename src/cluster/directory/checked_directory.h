@@ -15,6 +15,7 @@ struct DirectoryHealth {
   bool needs_rebuild = false;
   Duration outage_duration{};  // Since the first of the requests that have failed in a row.
   std::uint64_t failure_count = 0;
+  TimePoint answer_time = TimePoint::min();  // Of the latest accepted answer.
 };
 
 // The directory as one process may trust it. A store can come back empty or from a backup, and etcd

@@ -15,6 +15,7 @@ Membership::Membership(Runtime& runtime, FileSystem& file_system, CheckedDirecto
                        net::RpcNode& rpc, txn::Store& store, const ServerIdentity& identity,
                        const ClusterOptions& options, Host& host)
     : runtime_(runtime),
+      registry_(directory),
       store_(store),
       server_(identity.name),
       copy_count_(options.copy_count),
@@ -112,6 +113,17 @@ Result<void> Membership::compare_record(const AccountRecord& record, const Direc
     }
   }
   return {};
+}
+
+// A directory that has lost its data since then lacks the incarnation key, and accepts no write.
+Result<bool> Membership::is_directory_initialized(TimePoint deadline) {
+  const Revision key_revision = writer_.get_key_revision();
+  if (key_revision != kAbsent && key_revision == initialized_key_revision_) {
+    return true;
+  }
+  TDB_ASSIGN(const bool is_initialized, registry_.is_initialized(deadline));
+  initialized_key_revision_ = is_initialized ? key_revision : kAbsent;
+  return is_initialized;
 }
 
 void Membership::run_maintenance() {

@@ -57,6 +57,8 @@ class Membership {
   Result<std::vector<DirectoryEntry>> read_verified_entries(std::vector<std::string> keys);
   // Fails, and requests a rebuild, if the directory lacks this version of an account's record.
   Result<void> verify_record(const AccountRecord& record);
+  // As Registry::is_initialized(), but a true result holds until this server registers again.
+  Result<bool> is_directory_initialized(TimePoint deadline);
   bool has_joined() const { return has_joined_; }
   // Call it about once a second after the first join_cluster().
   void run_maintenance();
@@ -83,6 +85,7 @@ class Membership {
   std::set<AccountId> observe_confirmed_records();
 
   Runtime& runtime_;
+  const Registry registry_;
   txn::Store& store_;
   const std::string server_;
   const int copy_count_;
@@ -98,6 +101,8 @@ class Membership {
   std::atomic<bool> has_joined_ = false;
   // A directory that lacks a record up to this revision has an outdated registration too.
   std::atomic<Revision> verified_revision_ = kAbsent;
+  // DirectoryWriter::get_key_revision(), when the directory was last found initialized.
+  std::atomic<Revision> initialized_key_revision_ = kAbsent;
   std::string logged_join_error_;  // Used only by run_maintenance().
   mutable ThreadMutex creations_mutex_;
   std::set<AccountId> creations_ TDB_GUARDED_BY(creations_mutex_);

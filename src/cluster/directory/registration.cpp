@@ -208,13 +208,26 @@ bool Registration::has_expired() {
     return true;
   }
   if (runtime_.now() - check_time_ >= kRegistrationCheckInterval) {
-    check_time_ = runtime_.now();
-    if (const auto entry = writer_.read_entry(key_); entry.ok() && entry->revision < revision_) {
-      return true;
-    }
+    std::ignore = check_registration({});  // The next one repeats it.
   }
-  return directory_.get_health().needs_rebuild ||
+  return std::exchange(is_outdated_, false) || directory_.get_health().needs_rebuild ||
          get_generation(directory_.get_known_revision()) != get_generation(revision_);
+}
+
+Result<std::vector<DirectoryEntry>> Registration::read_with_registration(
+    std::vector<std::string> keys) {
+  const std::lock_guard guard(mutex_);
+  return check_registration(std::move(keys));
+}
+
+Result<std::vector<DirectoryEntry>> Registration::check_registration(
+    std::vector<std::string> keys) {
+  check_time_ = runtime_.now();
+  keys.push_back(key_);
+  TDB_ASSIGN(std::vector<DirectoryEntry> entries, writer_.read_keys(std::move(keys)));
+  is_outdated_ = entries.back().revision < revision_;
+  entries.pop_back();
+  return entries;
 }
 
 Result<void> Registration::check_silent_servers() {

@@ -31,6 +31,8 @@ class Registration {
   // Returns whether register_server() is due again, because the directory has lost data or has been
   // rebuilt. Reads the directory every few seconds, which also detects a replacement.
   bool has_expired();
+  // Reads `keys` in one request with that periodic read, which has_expired() then omits.
+  Result<std::vector<DirectoryEntry>> read_with_registration(std::vector<std::string> keys);
   // Fails with kFailedPrecondition while a server has been silent since before the directory's term
   // in which this process started. It may know a state that an old copy of etcd's files lacks.
   Result<void> check_silent_servers();
@@ -82,6 +84,8 @@ class Registration {
   Result<void> save_placement_revision(Revision revision);
 
  private:
+  Result<std::vector<DirectoryEntry>> check_registration(std::vector<std::string> keys)
+      TDB_REQUIRES(mutex_);
   enum class DataLoss : std::uint8_t {
     kProven,
     kSuspected,  // The disk may come from another cluster, or etcd may have given a stale read.
@@ -131,6 +135,8 @@ class Registration {
   TermCondition term_condition_ TDB_GUARDED_BY(mutex_);  // From the first write in its term.
   TimePoint write_time_ TDB_GUARDED_BY(mutex_);
   TimePoint check_time_ TDB_GUARDED_BY(mutex_);
+  bool is_outdated_ TDB_GUARDED_BY(mutex_) =
+      false;  // At that check, until has_expired() reports it.
 };
 
 }  // namespace tenantdb::cluster

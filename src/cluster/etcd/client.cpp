@@ -42,6 +42,7 @@ Result<std::string> call_member(net::GrpcConnection& connection, const std::stri
 struct Client::Call {
   Request request;
   TimePoint deadline;
+  std::size_t first_index = 0;  // Of the member that receives the first attempt.
 
   Mutex mutex;
   ConditionVariable changed;
@@ -62,7 +63,7 @@ Client::Client(Runtime& runtime, Connector connector, const std::vector<std::str
   for (std::size_t index = 0; index < endpoints.size(); ++index) {
     members_[index].address = endpoints[index];
   }
-  preferred_index_ = runtime.generate_random() % endpoints.size();
+  follower_index_ = preferred_index_ = runtime.generate_random() % endpoints.size();
 }
 
 Client::~Client() {
@@ -96,7 +97,7 @@ Result<std::string> Client::run_call(const Request& request, Delivery delivery,
   const auto call = std::make_shared<Call>();
   call->request = request;
   call->deadline = deadline;
-  const std::size_t first_index = preferred_index_;
+  call->first_index = request.prefers_follower ? follower_index_ : preferred_index_;
   const bool may_repeat = delivery != Delivery::kAtMostOnceWrite;
   Duration resend_delay = admission_.draw_resend_delay();
 
@@ -108,7 +109,7 @@ Result<std::string> Client::run_call(const Request& request, Delivery delivery,
                            (may_repeat || !call->may_have_applied) &&
                            (!is_pending || (may_repeat && members_.size() > 1));
     if (may_start) {
-      start_attempt(call, (first_index + call->started_count++) % members_.size());
+      start_attempt(call, (call->first_index + call->started_count++) % members_.size());
     } else if (!is_pending) {
       break;
     }
@@ -168,7 +169,10 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
           call->last_error = result.error();
         } else if (!call->response) {
           call->response = std::move(*result);
-          prefer_member(member_index);
+          for (std::atomic<std::size_t>* index : {&preferred_index_, &follower_index_}) {
+            std::size_t expected_index = call->first_index;
+            index->compare_exchange_strong(expected_index, member_index);
+          }
           admission_.record_latency(runtime_.now() - start_time);
         }
         call->changed.notify_one();

@@ -42,6 +42,7 @@ struct Request {
   // own client, too, tells errors apart by their text.
   const char* expected_error = nullptr;
   std::vector<ConnectionCheck> connection_checks;
+  bool prefers_follower = false;  // See Client::prefer_follower().
 };
 
 using Connector = std::function<Result<std::unique_ptr<net::GrpcConnection>>(
@@ -68,6 +69,8 @@ class Client {
   Result<void> check_member(std::size_t member_index, const std::vector<ConnectionCheck>& checks,
                             TimePoint deadline);
   void prefer_member(std::size_t member_index) { preferred_index_ = member_index; }
+  // For the requests that ask for it. They relieve the leader, but take one more hop.
+  void prefer_follower(std::size_t member_index) { follower_index_ = member_index; }
   std::uint64_t get_opened_connection_count() const { return opened_connection_count_; }
   Duration get_latency() const { return admission_.get_latency(); }
   // Fails running and later requests.
@@ -102,6 +105,7 @@ class Client {
   std::vector<Member> members_;
   AdmissionControl admission_;
   std::atomic<std::size_t> preferred_index_;
+  std::atomic<std::size_t> follower_index_;
   std::atomic<std::uint64_t> opened_connection_count_ = 0;
   Mutex mutex_;
   ConditionVariable connections_changed_;

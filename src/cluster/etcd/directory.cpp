@@ -76,6 +76,9 @@ class EtcdDirectory final : public Store {
  public:
   EtcdDirectory(Runtime& runtime, Connector connector, const DirectoryOptions& options)
       : runtime_(runtime),
+        member_count_(options.endpoints.size()),
+        follower_offset_(1 +
+                         runtime.generate_random() % std::max<std::size_t>(member_count_ - 1, 1)),
         client_(runtime, std::move(connector), options.endpoints),
         reads_(runtime, std::bind_front(&EtcdDirectory::read_entries, this)),
         tasks_(runtime) {
@@ -111,8 +114,9 @@ class EtcdDirectory final : public Store {
     request.set_range_end(end_key);
     request.set_limit(static_cast<std::int64_t>(limit));
     RangeResponse response;
-    TDB_TRY(send_request({kRangeMethod, request.SerializeAsString()}, response, Delivery::kRead,
-                         deadline));
+    TDB_TRY(send_request(
+        {.method = kRangeMethod, .message = request.SerializeAsString(), .prefers_follower = true},
+        response, Delivery::kRead, deadline));
     DirectoryPage page{.has_more = response.more(),
                        .read_revision = Revision{response.header().revision()}};
     for (const KeyValue& entry : response.kvs()) {
@@ -175,19 +179,22 @@ class EtcdDirectory final : public Store {
   Result<std::vector<DirectoryEntry>> merge_read(const std::vector<std::string>& keys,
                                                  TimePoint deadline, Priority priority) {
     // Two large reads cannot share a request, and small ones should not queue behind them.
-    return keys.size() > kMaxStoreOperations / 2 ? read_entries(keys, deadline)
+    return keys.size() > kMaxStoreOperations / 2 ? read_entries(keys, deadline, priority)
                                                  : reads_.get_entries(keys, deadline, priority);
   }
 
-  // Urgent, because failovers and logins wait for reads, of which only a few run at a time.
+  // Outside the window whatever `priority` is, because only a few of these run at a time.
   Result<std::vector<DirectoryEntry>> read_entries(const std::vector<std::string>& keys,
-                                                   TimePoint deadline) {
+                                                   TimePoint deadline, Priority priority) {
     TxnRequest request;
     for (const std::string& key : keys) {
       request.add_success()->mutable_request_range()->set_key(key);
     }
     TxnResponse response;
-    TDB_TRY(send_request({kTransactionMethod, request.SerializeAsString(), Priority::kUrgent},
+    TDB_TRY(send_request({.method = kTransactionMethod,
+                          .message = request.SerializeAsString(),
+                          .priority = Priority::kUrgent,
+                          .prefers_follower = priority == Priority::kNormal},
                          response, Delivery::kRead, deadline));
     term_ = response.header().raft_term();
     return collect_entries(request.success(), response, Delivery::kRead);
@@ -217,15 +224,24 @@ class EtcdDirectory final : public Store {
             make_term_check(term_condition_, term_)};
   }
 
+  // Each process has its own follower, so the fleet's reads spread over all of them.
+  void update_preferences(std::size_t member_index, const StatusResponse& status) {
+    if (status.leader() == status.header().member_id()) {
+      leader_index_ = member_index;
+      client_.prefer_member(member_index);
+    } else if (status.leader() != 0 &&
+               member_index == (leader_index_ + follower_offset_) % member_count_) {
+      client_.prefer_follower(member_index);
+    }
+  }
+
   void keep_member_warm(std::size_t member_index) {
     do {
       const Result<std::string> body =
           client_.send_to_member(member_index, {kStatusMethod}, runtime_.now() + kWarmTimeout);
       StatusResponse status;
-      if (body && status.ParseFromString(*body) && status.leader() == status.header().member_id()) {
-        client_.prefer_member(member_index);
-      }
-      if (body) {
+      if (body && status.ParseFromString(*body)) {
+        update_preferences(member_index, status);
         // A write repeats a check that fails here, and acts on the result.
         std::ignore =
             client_.check_member(member_index, make_latest_checks(), runtime_.now() + kWarmTimeout);
@@ -239,6 +255,9 @@ class EtcdDirectory final : public Store {
   }
 
   Runtime& runtime_;
+  const std::size_t member_count_;
+  const std::size_t follower_offset_;
+  std::atomic<std::size_t> leader_index_ = 0;
   std::atomic<std::uint64_t> term_ = 0;
   DelayEstimator delays_;
   ThreadMutex checks_mutex_;

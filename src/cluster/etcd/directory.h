@@ -15,6 +15,7 @@ struct DirectoryOptions {
   std::vector<std::string> endpoints;  // "host:port" of each member; at least one.
   // For long-lived processes: keeps a connection to every member open and sends requests to the
   // leader, so that a compare-and-swap needs no handshake, no ConnectionCheck and no forwarding.
+  // Reads that are not urgent go to a follower.
   bool keep_warm = false;
 };
 

@@ -15,6 +15,7 @@ constexpr Duration kMinUrgentDelay = 10ms;
 struct ReadCoalescer::Read {
   std::vector<std::string> keys;
   TimePoint deadline;
+  Priority priority = Priority::kNormal;
   std::optional<Entries> result;  // Valid once `done` is set.
   Event done;
 };
@@ -24,6 +25,7 @@ ReadCoalescer::Entries ReadCoalescer::get_entries(const std::vector<std::string>
   const auto read = std::make_shared<Read>();
   read->keys = keys;
   read->deadline = deadline;
+  read->priority = priority;
   {
     const std::lock_guard guard(mutex_);
     (priority == Priority::kUrgent ? urgent_reads_ : normal_reads_).push_back(read);
@@ -101,6 +103,7 @@ void ReadCoalescer::fill_batch(Queue& queue, Batch& batch) {
     }
     batch.keys.insert(read->keys.begin(), read->keys.end());
     batch.reads.push_back(read);
+    batch.priority = std::max(batch.priority, read->priority);
   }
 }
 
@@ -111,7 +114,7 @@ void ReadCoalescer::send_batch(const Batch& batch) {
     deadline = std::max(deadline, read->deadline);
   }
   const TimePoint start_time = runtime_.now();
-  const Entries entries = reader_(keys, deadline);
+  const Entries entries = reader_(keys, deadline, batch.priority);
   if (entries.ok()) {
     const std::lock_guard guard(mutex_);
     latency_ = runtime_.now() - start_time;

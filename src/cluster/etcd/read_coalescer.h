@@ -19,7 +19,8 @@ namespace tenantdb::cluster::etcd {
 class ReadCoalescer {
  public:
   using Entries = Result<std::vector<DirectoryEntry>>;
-  using Reader = std::function<Entries(const std::vector<std::string>& keys, TimePoint deadline)>;
+  // The priority is the highest among the merged reads.
+  using Reader = std::function<Entries(const std::vector<std::string>& keys, TimePoint, Priority)>;
 
   // The most outstanding requests that hold only urgent reads.
   static constexpr int kMaxUrgentRequestCount = 4;
@@ -37,6 +38,7 @@ class ReadCoalescer {
   struct Batch {
     std::vector<std::shared_ptr<Read>> reads;
     std::set<std::string> keys;
+    Priority priority = Priority::kNormal;
   };
 
   // Sends one request at a time, until no read waits.

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/directory/registry.h"
+#include "cluster/directory/membership.h"
 #include "cluster/ownership.h"
 #include "server/admin/operations.h"
 
@@ -42,9 +42,8 @@ Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& a
 }
 
 Result<void> check_directory_initialized(const ServerParts& server) {
-  TDB_ASSIGN(const bool is_initialized,
-             cluster::Registry(*server.directory)
-                 .is_initialized(server.runtime.now() + kOperationTimeout));
+  TDB_ASSIGN(const bool is_initialized, server.node.get_membership().is_directory_initialized(
+                                            server.runtime.now() + kOperationTimeout));
   if (!is_initialized) {
     return Error{
         ErrorCode::kFailedPrecondition,

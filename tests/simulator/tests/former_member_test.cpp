@@ -181,7 +181,10 @@ TEST(FormerMemberTest, DamagedBacklogFileStopsTheTakeoverAndIsReportedAsALoss) {
       cluster.insert_key("shop", std::to_string(index), 16 << 10).value();
     }
     cluster.root.sleep_for(1s);
-    ASSERT_TRUE(witness.get_disk().flip_bit("-1"));  // The first file in `spool/`.
+    // The first file in `spool/` that has not been removed.
+    for (int number = 1; !witness.get_disk().flip_bit(fmt::format("-{}", number)); ++number) {
+      ASSERT_LT(number, 100);
+    }
     cluster.get_machine("s0").cut_power(std::nullopt);
     standby.start();
     EXPECT_FALSE(wait_until_writable(cluster, 10s));

@@ -81,5 +81,15 @@ TEST(SlowDirectoryTest, CreationTakesOneReadAndTwoWrites) {
   });
 }
 
+TEST(SlowDirectoryTest, IdleServerSendsAboutOneRequestInTwoSeconds) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.root.sleep_for(200s);
+    const std::size_t request_count = cluster.directory.get_request_count();
+    cluster.root.sleep_for(200s);
+    EXPECT_LE(cluster.directory.get_request_count() - request_count, 2 * 130);
+  });
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator

@@ -42,7 +42,7 @@ class ReadCoalescerTest : public testing::Test {
     tasks_.join();
   }
 
-  ReadCoalescer::Entries answer_request(const Keys& keys, TimePoint /*deadline*/) {
+  ReadCoalescer::Entries answer_request(const Keys& keys, TimePoint, Priority) {
     requests_.push_back(keys);
     const Revision revision{std::ssize(requests_)};
     received_.set();
