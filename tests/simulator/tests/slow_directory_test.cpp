@@ -81,6 +81,28 @@ TEST(SlowDirectoryTest, CreationTakesOneReadAndTwoWrites) {
   });
 }
 
+// The takeover, the new candidate and its publication.
+TEST(SlowDirectoryTest, IdleAccountOfALostServerTakesThreeWritesInSharedRequests) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    constexpr std::size_t kAccountCount = 600;
+    for (std::size_t index = 0; index < kAccountCount; ++index) {
+      cluster.create_account(fmt::format("site{}", index), "s0");
+    }
+    cluster.root.sleep_for(70s);
+    const std::size_t request_count = cluster.directory.get_request_count();
+    const std::size_t read_count = cluster.directory.get_account_read_count();
+    std::size_t write_count = 0;
+    cluster.directory.on_account_write = [&](auto&&...) { ++write_count; };
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    EXPECT_TRUE(cluster.wait_until([&] { return write_count >= 3 * kAccountCount; }, 60s));
+    cluster.root.sleep_for(2s);
+    cluster.directory.on_account_write = nullptr;
+    EXPECT_EQ(write_count, 3 * kAccountCount);
+    EXPECT_LT(cluster.directory.get_account_read_count() - read_count, kAccountCount / 5);
+    EXPECT_LT(cluster.directory.get_request_count() - request_count, kAccountCount);
+  });
+}
+
 TEST(SlowDirectoryTest, IdleServerSendsAboutOneRequestInTwoSeconds) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
