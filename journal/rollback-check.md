@@ -25,7 +25,7 @@ cannot reach the new process.
 
 Every server asks the peers of its links as soon as it sees a new term. So an ordinary takeover asks nobody, and costs one more
 read of etcd on each connection. Only if the owner was lost before that, the takeover waits up to `standby_timeout` for the owner and four
-times as long for silent successors.
+times as long for silent successors. Both waits [overlap](waiting-clients.md), and that read is now made in advance.
 
 | Option | Verdict |
 |---|---|

@@ -83,6 +83,16 @@ TEST_F(EtcdClientTest, PassesOverSilentAndStoppedMembers) {
   EXPECT_EQ(send_request(Delivery::kAtMostOnceWrite).value(), "2");
 }
 
+TEST_F(EtcdClientTest, AReadLeavesASilentFollowerWithoutDivertingWrites) {
+  start_members({Behaviour::kAnswers, Behaviour::kSilent, Behaviour::kAnswers});
+  client_->prefer_follower(1);
+  const Request read{.method = "/method", .prefers_follower = true};
+  EXPECT_EQ(client_->send_request(read, Delivery::kRead, runtime_.now() + 60s).value(), "2");
+  EXPECT_EQ(client_->send_request(read, Delivery::kAtMostOnceWrite, runtime_.now() + 60s).value(),
+            "2");
+  EXPECT_EQ(send_request(Delivery::kAtMostOnceWrite).value(), "0");
+}
+
 TEST_F(EtcdClientTest, NeverRepeatsAnUnconditionalWriteThatWasSent) {
   start_members({Behaviour::kDown, Behaviour::kDisconnects, Behaviour::kAnswers});
   EXPECT_TRUE(send_request(Delivery::kAtMostOnceWrite).has_error(ErrorCode::kOutcomeUnknown));
