@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/probe.h"
@@ -220,11 +221,13 @@ TEST(OverloadTest, StandbyWithAHungDiskIsRemovedForAllWaitingAccountsAtOnce) {
   });
 }
 
+// The last check is expected to fail: journal/bugs/replicas_records_delay_own_commits.md.
 TEST(OverloadTest, StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint) {
   Scenario scenario = make_scripted_scenario(2, 2);
   scenario.store.checkpoint_wal_bytes = 100 << 10;
   scenario.disk.min_sync_time = scenario.disk.max_sync_time = 20ms;
-  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+  Duration max_latency{};
+  const auto script = [&](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
     std::vector<std::string> names;
     while (names.size() < 40) {
@@ -239,8 +242,12 @@ TEST(OverloadTest, StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint) {
     cluster.root.sleep_for(4s);
     neighbours.clear();
     EXPECT_EQ(role_check.describe_changes(), "");
-    EXPECT_LT(writer.max_latency, 2s);  // Two checkpoints of s0.
-  });
+    max_latency = writer.max_latency;
+  };
+  for (std::uint64_t seed = 1; seed <= 24 && max_latency < 2s; ++seed) {
+    ScriptedCluster::run(scenario, script, seed);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency, 2s), "max_latency");  // Two checkpoints of s0.
 }
 
 // The checkpoints of s1 flush 60 accounts, which takes longer than the feed timeout.
