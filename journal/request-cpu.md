@@ -2,7 +2,7 @@
 
 ## Problem
 
-T3 allows 35 µs of the owner's CPU for an autocommit write and 120 for a transaction. `6838890a` needs about 85 and 330.
+T3 allows 35 µs of the owner's CPU for an autocommit write and 120 for a transaction. [Recent commits](cost-of-fixes.md) need about 85 and 330.
 [An earlier round](statement-cost.md) removed the peaks of the profile. This entry asks what is left in the SQL, transaction and engine layers,
 and whether a remedy for the whole program exists. **Nothing was changed**: no option below gains enough for its cost.
 
