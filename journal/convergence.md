@@ -20,8 +20,8 @@ probes have stopped improving.
 
 ## The throttle
 
-The rule is QEMU's: slow the writer while it is more than half as fast as the replica. It does not
-apply during the snapshot, where it would gain nothing.
+The rule is QEMU's: slow the writer while it is more than half as fast as the replica. At first it did not
+apply during the snapshot. [That was wrong](hot-moves.md) where the link is the limit.
 
 These figures are from the simulator, in virtual time, with one run each. Closed-loop clients insert
 128-byte values, and each connection carries about half of the bytes that they write. A neighbour on

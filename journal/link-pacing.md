@@ -81,3 +81,45 @@ Single runs near `f7d72eaf`, on an idle machine and at the standard rates. Figur
 |---|---|---|---|
 | 50 accounts at once, out and back | 0.03 | 53 (44) | 9.3 (5.0) |
 | A closed loop, 2 moves, at 72% of the link | 0.06 | 46 (55) | 8.5 (5.7) |
+
+## Hosts that lose their CPUs
+
+In the fleet, two of 50 large moves ran at 4 MB/s. Each had a machine with 53% steal at one end. `bench/starved_moves.py` stops a server and its outgoing packets for half of the time, in
+periods of up to 30 ms, on links of 1 Gbit/s and 3 ms. Half of the link, 60 MB/s, is then about the limit. A trace of four moves into such a host showed the pacer's rate falling in steps from 92 to 4.8 MB/s.
+
+| Cause | Change |
+|---|---|
+| One pause raises `tcpi_rtt` for tens of acknowledgements, and during a pause it does not change. Both counted as a queue that is not falling. | `RoundTripMeter` bounds it by the age of the newest acknowledged write, and gives no sample without a new acknowledgement. That bound is never below a real round trip, so it hides no queue. |
+| Each false queue lowered the safe rate for good, and so did each burst of other traffic. | A queue that drains faster than the decrease explains restores the safe rate, at most to the rate before it. |
+| The rate grew by a share for each interval, and intervals lengthen as it falls. From 1.6 MB/s it took 5 s to reach 9. | The growth is scaled by the interval's length, up to eight times. |
+| `DelayWindow` halved for each flight that a pause had delayed. | It shrinks only after 100 ms in which every receipt was late. |
+
+The model's utilization, each time without one change. The other traffic takes a sixth of the link, and the freed capacity allows 71%.
+
+| Path | All | No meter | No restoring | No scaled growth | None of the three |
+|---|---|---|---|---|---|
+| Pauses of up to 30 ms, round trip 3 ms | 61% | 29% | 54% | 61% | 14% |
+| The same, 0.25 ms | 70% | 26% | 68% | 70% | 8% |
+| 3 ms of jitter | 92% | 74% | 90% | 92% | 80% |
+| Other traffic in bursts of 200 kB | 72% | 64% | 62% | 72% | 62% |
+| In bursts of 1 MB | 49% | 46% | 33% | 49% | 35% |
+| 100 Mbit/s, of which seven eighths become free after 3 s | 57% | 59% | 56% | 36% | 41% |
+
+The restoring has a cost: beside bursts of 200 kB the model's median queue is 0.5 ms instead of 0. The other paths of the first table changed by at most two points.
+
+Four moves of 50 MB, in MB/s over the whole move. The runs alternated on a machine with a load average of up to 85, whose disk other work shared.
+
+| Stopped host | `f6c4969b` | With the changes | Without the meter |
+|---|---|---|---|
+| None | 59; 84; 76 | 72; 33; 80 | |
+| Source | 52; 48; 40 | 40; 33; 53 | |
+| Destination | 41; 15; 6.0 | 52; 33; 54 | 23; 23; 24 |
+
+- A stopped source did not collapse here, before or after. The emulation stops all its threads at once, and a hypervisor stops each CPU by itself.
+- The disk's window stayed at 1.5 to 2 MiB in a traced run. One other run fell to 16 MB/s, with 103 s of waits for that window, presumably because of the shared disk.
+
+## The share of a limited link
+
+T2 asks for 80% of the link over the whole move. Two alternating pairs of four moves of 350 MB, at a fifth of the standard rates on the loaded machine, gave 60 and 75% before, and 73 and 76% after.
+**The target is missed.** In the last run the files took 3.22 s, which is 86% of the link and 90% of its payload, beside the account's and its neighbours' replication. The other steps took 0.47 s.
+At the standard rates replies and replication take an estimated 14 of the 119.6 MB/s. With the pacer at 94% of the rest, 80% leaves no time at all for those steps, so it needs a standing queue or fewer bytes.

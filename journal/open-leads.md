@@ -14,7 +14,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | SQL | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
 | | Its memory check [fails](independent-checks-0.4.md#the-final-code) with several clients, through `verify`. |
 | Import | A non-ASCII `COMMENT` of a latin1 routine or event, `--skip-character-set-client-handshake`, `--on-switch` before the source is identified, and `FLUSH TABLES WITH READ LOCK` during the seal are not handled, by reading. |
-| Moves | On one simulated schedule, the move of `MoveTest.AThrottledLargeCommitDoesNotStallTheWritersOfItsRows` was still catching up after 30 s. A move to a disk with syncs of 75 to 200 ms can switch and then fail, because the new owner leaves its degraded disk by a failover. |
+| Moves | A move to a disk with syncs of 75 to 200 ms can switch and then fail, because the new owner leaves its degraded disk by a failover. |
 | SQL | An unfinished differential run on `417a8ea9` showed two results that `fa871b1` has too, and that were not analyzed. Seed 9101017: `YEARWEEK('0000-01-01', 7)` is −48, and 4294967248 in MariaDB. Seed 9104073: a quotient that prints as 0 equals the text `00 01` only in MariaDB. |
 | Archive | A real gap hides the earlier history from a running cluster. The lag is too low if two successive owners lose the archive at different times. A witness's takeover and `restore --from-account` try only the newest snapshot. |
 | | Two live accounts of one name are resolved silently, by time. A standby's `log discard` for damage keeps no unarchived commits. A password returns if 0.4.0 has restored the account's successor. |
