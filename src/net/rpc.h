@@ -106,6 +106,7 @@ class RpcNode {
   Result<std::string> call(const std::string& address, Lane lane, std::string_view method,
                            std::string_view request, TimePoint deadline);
   // Starts opening the lane's connections to `address`, so that later streams need no handshake.
+  // On a bulk lane, that is only the first one.
   void warm_up(const std::string& address, Lane lane);
   // Fails the connections to `address`, except those of sessions. After an outage, TCP's back-off
   // can keep them silent for as long again.

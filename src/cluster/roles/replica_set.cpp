@@ -69,6 +69,11 @@ void ReplicaSet::announce_move_if_due(const AccountRecord& record) {
       context_.now() >= announcement_time_) {
     announcement_time_ = context_.now() + kAnnouncementInterval;
     context_.route_publisher.announce_move(record);
+    // The copy would begin this handshake only after those of the link.
+    if (const auto address =
+            context_.replication.addresses.find_address(record.move->destination)) {
+      context_.replication.rpc.warm_up(*address, net::Lane::kBulk);
+    }
   }
 }
 
