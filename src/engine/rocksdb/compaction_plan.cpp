@@ -58,6 +58,12 @@ std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> file
   return plan;
 }
 
+bool has_obsolete_entries_in_last_level(std::span<const SstSummary> files) {
+  return std::ranges::any_of(files, [](const SstSummary& file) {
+    return file.level == kLastLevel && (file.may_have_old_versions || file.has_many_erasures);
+  });
+}
+
 bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes,
                            std::uint64_t sst_file_bytes) {
   std::uint64_t entry_bytes = 0;

@@ -16,9 +16,10 @@ struct SstSummary {
   std::string name;
   int level = 0;
   std::uint64_t file_bytes = 0;
-  std::uint64_t entry_bytes = 0;   // Keys and values, uncompressed.
-  std::uint64_t max_sequence = 0;  // RocksDB's, not the account's.
-  bool has_many_erasures = false;  // A range tombstone, or over a quarter of point tombstones.
+  std::uint64_t entry_bytes = 0;       // Keys and values, uncompressed.
+  std::uint64_t max_sequence = 0;      // RocksDB's, not the account's.
+  bool has_many_erasures = false;      // A range tombstone, or over a quarter of point tombstones.
+  bool may_have_old_versions = false;  // False if all its keys have one sequence number.
 };
 
 struct CompactionPlan {
@@ -30,6 +31,10 @@ struct CompactionPlan {
 // would rewrite most of that level, because every flush starts at the empty key.
 std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> files,
                                                 std::uint64_t sst_file_bytes);
+
+// Whether a rewrite of the last level's files by themselves could drop entries. RocksDB also
+// rewrites each file that was ingested into that level, only to zero its sequence numbers.
+bool has_obsolete_entries_in_last_level(std::span<const SstSummary> files);
 
 // Whether the files hold enough beyond `live_bytes` of keys and values to be worth rewriting.
 bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes,

@@ -130,8 +130,10 @@ class Instance {
   Result<void> open_writable();
   Result<void> link_live_files(const std::string& output_directory,
                                std::vector<SnapshotFile>& files);
-  // These three block.
+  // These five block.
   std::optional<CompactionPlan> plan_compaction();
+  bool needs_rocksdb_job();
+  void resume_deferred_job();
   void run_compaction(absl::FunctionRef<void()> run_job);
   void finish_compaction();
   void count_compaction_write(std::size_t byte_count);

@@ -25,10 +25,27 @@ void JobQueue::Schedule(void (*function)(void*), void* argument, Priority priori
 
 void JobQueue::request_compaction() {
   const std::lock_guard guard(lock_);
+  queue_deferred_jobs();
   if (std::ranges::none_of(jobs_, &Job::is_compaction)) {
     jobs_.push_back({[](void*) {}, nullptr, /*is_compaction=*/true});
-    spawn_runner_if_needed();
   }
+  spawn_runner_if_needed();
+}
+
+void JobQueue::defer_job() {
+  const std::lock_guard guard(lock_);
+  deferred_jobs_.push_back(jobs_.front());
+  jobs_.pop_front();
+}
+
+void JobQueue::queue_deferred_jobs() {
+  jobs_.insert(jobs_.end(), deferred_jobs_.begin(), deferred_jobs_.end());
+  deferred_jobs_.clear();
+}
+
+bool JobQueue::has_deferred_jobs() {
+  const std::lock_guard guard(lock_);
+  return !deferred_jobs_.empty();
 }
 
 bool JobQueue::has_jobs() {
@@ -102,6 +119,10 @@ void JobQueue::stop() {
 }
 
 void JobQueue::drain() {
+  {
+    const std::lock_guard guard(lock_);
+    queue_deferred_jobs();
+  }
   while (peek_job()) {
     run_first_job();
   }

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/sync.h"
 #include "base/task_group.h"
@@ -19,14 +20,22 @@ namespace tenantdb::engine {
 // controls them too.
 class JobQueue final : public rocksdb::EnvWrapper {
  public:
-  // `base` provides the file system. `run_compaction` must call its argument, which is the job.
+  // `base` provides the file system. `run_compaction` must call either its argument, which is the
+  // job, or defer_job().
   using CompactionRunner = std::function<void(absl::FunctionRef<void()>)>;
   JobQueue(SharedResources& resources, std::unique_ptr<rocksdb::Env> base,
            CompactionRunner run_compaction);
 
-  // Queues a compaction job that does nothing itself, unless another one is queued.
+  // Queues the deferred jobs, or else a compaction job that does nothing itself, unless another one
+  // is queued.
   void request_compaction();
+  // Deferred jobs do not count.
   bool has_jobs();
+  bool has_deferred_jobs();
+
+  // Keeps the current job until request_compaction() or drain(). RocksDB schedules no other
+  // compaction meanwhile. Requires: the caller is the CompactionRunner.
+  void defer_job();
 
   // Runs the queued file deletions. Requires: the caller is the CompactionRunner.
   void run_deletions();
@@ -55,6 +64,7 @@ class JobQueue final : public rocksdb::EnvWrapper {
   };
 
   void spawn_runner_if_needed() TDB_REQUIRES(lock_);
+  void queue_deferred_jobs() TDB_REQUIRES(lock_);
   std::optional<Job> peek_job();
   void run_first_job();
   void run_jobs();
@@ -64,6 +74,7 @@ class JobQueue final : public rocksdb::EnvWrapper {
   std::atomic<bool> is_stopped_ = true;
   SpinLock lock_;
   std::deque<Job> jobs_ TDB_GUARDED_BY(lock_);
+  std::vector<Job> deferred_jobs_ TDB_GUARDED_BY(lock_);
   bool has_runner_ TDB_GUARDED_BY(lock_) = false;
   TaskGroup tasks_;
 };

@@ -174,11 +174,6 @@ TEST_F(EngineTest, ReportsABacklogUntilItsCompactionHasRun) {
 
 TEST_F(EngineTest, MergesSmallFlushesWithoutRewritingTheOtherFiles) {
   flush_rows("a", 100);
-  // RocksDB rewrites a new file of the last level once a later snapshot exists.
-  for (int flush_count = 0; flush_count < 2; ++flush_count) {
-    flush_published();
-    wait_for_compactions();
-  }
   const std::vector<SnapshotFile> files = engine_->create_snapshot_files(root_ + "/first")->files;
   for (int flush_count = 0; flush_count < 20; ++flush_count) {
     engine_->publish(stage_write("z", std::to_string(flush_count)));
@@ -192,6 +187,25 @@ TEST_F(EngineTest, MergesSmallFlushesWithoutRewritingTheOtherFiles) {
   EXPECT_LT(engine_->create_snapshot_files(root_ + "/second")->files.size(), files.size() + 4);
   reopen_engine();
   EXPECT_EQ(read_value(engine_->get_snapshot(), "z"), "19");
+}
+
+TEST_F(EngineTest, KeepsAnIngestedFileUntilLevel0IsFull) {
+  const std::string directory = root_ + "/data";
+  const auto list_sst_names = [&] {
+    std::vector<std::string> names = get_posix_file_system().list_directory(directory).value();
+    std::erase_if(names, std::not_fn(is_sst_file_name));
+    return names;
+  };
+  flush_rows("a", 10);
+  const std::vector<std::string> first_names = list_sst_names();
+  for (int level0_file_count = 1; level0_file_count < 4; ++level0_file_count) {
+    flush_rows("a", 10);
+    wait_for_compactions();
+    EXPECT_THAT(list_sst_names(), testing::IsSupersetOf(first_names));
+  }
+  flush_rows("a", 10);
+  wait_for_compactions();
+  EXPECT_EQ(list_sst_names().size(), 1);
 }
 
 TEST_F(EngineTest, Level0StaysShortThroughAChainOfCopies) {
