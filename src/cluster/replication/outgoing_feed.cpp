@@ -153,17 +153,23 @@ void OutgoingFeed::send_cutover_end(Duration delay) {
 
 void OutgoingFeed::send_probe(std::string transactions_ahead, bool warms_replica) {
   const Sequence sequence = account_.get_progress().sequenced.sequence;
+  bool was_refused = false;
   {
     const std::lock_guard guard(lock_);
     unsent_probe_ = sequence;
+    is_probe_partial_ = txn::AdvanceExport::is_full(transactions_ahead);
     unsent_transactions_ = std::move(transactions_ahead);
     probe_time_ = context_.runtime.now();
-    ++probe_number_;
+    has_probe_passed_ = false;
     is_warm_up_due_ |= warms_replica;
     status_.probe_latency.reset();
-    status_.refusal.reset();
+    was_refused = std::exchange(status_.refusal, std::nullopt).has_value();
   }
   link_->request_fill(*this);
+  // It overlaps the replica's replay, but is not repeated for a replica that keeps refusing.
+  if (!was_refused) {
+    start_warm_up_if_due();
+  }
 }
 
 void OutgoingFeed::send_handover(wire::Handover handover) {
@@ -262,24 +268,38 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
 }
 
 void OutgoingFeed::handle_passed_probe() {
-  std::unique_lock lock(lock_);
-  const std::uint64_t probe_number = probe_number_;
-  const bool is_warm_up_due = std::exchange(is_warm_up_due_, false);
-  lock.unlock();
-  if (!is_warm_up_due) {
-    return report_passed_probe(probe_number);
+  start_warm_up_if_due();
+  {
+    const std::lock_guard guard(lock_);
+    has_probe_passed_ = true;
+  }
+  report_probe_if_complete();
+}
+
+void OutgoingFeed::start_warm_up_if_due() {
+  if (const std::lock_guard guard(lock_);
+      !std::exchange(is_warm_up_due_, false) || std::exchange(is_warming_up_, true)) {
+    return;
   }
   context_.tasks.spawn(
       "warm replica",
-      [self = shared_from_this(), probe_number] {
-        std::ignore = self->warm_replica();  // A cold replica can still take the account.
-        self->report_passed_probe(probe_number);
+      [this, self = shared_from_this()] {
+        std::ignore = warm_replica();  // A cold replica can still take the account.
+        {
+          const std::lock_guard guard(lock_);
+          is_warming_up_ = false;
+        }
+        report_probe_if_complete();
       },
       Placement::kBulkLoop);
 }
 
-void OutgoingFeed::report_passed_probe(std::uint64_t probe_number) {
-  if (const std::lock_guard guard(lock_); probe_number == probe_number_) {
+void OutgoingFeed::report_probe_if_complete() {
+  {
+    const std::lock_guard guard(lock_);
+    if ((is_warming_up_ && !is_probe_partial_) || !std::exchange(has_probe_passed_, false)) {
+      return;
+    }
     status_.probe_latency = context_.runtime.now() - probe_time_;
   }
   parameters_.notify_owner();

@@ -70,8 +70,9 @@ class OutgoingFeed final : public OutgoingEndpoint,
   // Tells the replica of a new version of the record, and so of its role.
   void send_record(const AccountRecord& record);
   void send_cutover_end(Duration delay);
-  // These follow the records that have been sequenced. Require: kFollowing. A probe with
-  // `warms_replica` passes only after the replica has also loaded the account's cached rows.
+  // These follow the records that have been sequenced. Require: kFollowing. With
+  // `warms_replica`, the replica also loads the account's cached rows, and until then only probes
+  // with a full AdvanceExport pass.
   void send_probe(std::string transactions_ahead, bool warms_replica);
   void send_handover(wire::Handover handover);
 
@@ -88,8 +89,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void request_heartbeat();
   bool has_unsent_handover() const;
   void handle_passed_probe();
-  // Does nothing if another probe has followed the one of `probe_number`.
-  void report_passed_probe(std::uint64_t probe_number);
+  void start_warm_up_if_due();
+  void report_probe_if_complete();
   Result<void> warm_replica();
   void start_catch_up(const wire::AttachReply& attach_reply);
   Result<void> catch_up_replica(const wire::AttachReply& attach_reply);
@@ -124,7 +125,9 @@ class OutgoingFeed final : public OutgoingEndpoint,
   std::string unsent_transactions_ TDB_GUARDED_BY(lock_);  // Of `unsent_probe_`.
   std::optional<wire::Handover> unsent_handover_ TDB_GUARDED_BY(lock_);
   TimePoint probe_time_ TDB_GUARDED_BY(lock_);
-  std::uint64_t probe_number_ TDB_GUARDED_BY(lock_) = 0;
+  bool is_probe_partial_ TDB_GUARDED_BY(lock_) = false;  // Its export is, so no fence follows it.
+  bool has_probe_passed_ TDB_GUARDED_BY(lock_) = false;  // And has yet to be reported.
+  bool is_warming_up_ TDB_GUARDED_BY(lock_) = false;
   bool is_warm_up_due_ TDB_GUARDED_BY(lock_) = false;
   Sequence sent_committed_ TDB_GUARDED_BY(lock_){};
   Sequence stall_sequence_ TDB_GUARDED_BY(lock_){};  // Was durable on the owner at `stall_time_`.
