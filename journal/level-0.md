@@ -36,6 +36,6 @@ commit's size. Replicas are not slowed, since that would lengthen a failover.
 
 ## Not done
 
-RocksDB rewrites a file that was ingested straight into the last level once a later snapshot exists, only to
+RocksDB rewrites a file that was ingested straight into the last level once a later snapshot exists (this is [now deferred](copy-phases.md#files-that-were-written-twice)), only to
 zero its sequence numbers. Giving the empty key a file of its own would let sequential imports skip level 0,
 but for that reason would still write them twice. It was not measured.
