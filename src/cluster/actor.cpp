@@ -36,9 +36,9 @@ void Actor::record_use() {
   }
 }
 
-bool Actor::defer_until_use() const {
+bool Actor::defer_until_use(Urgency max_urgency) const {
   wakes_at_use_ = true;  // Before the test, so that a concurrent record_use() is not missed.
-  return get_urgency(scheduler_.now()) == Urgency::kIdle;
+  return get_urgency(scheduler_.now()) >= max_urgency;
 }
 
 Urgency Actor::get_urgency(TimePoint now) const {
@@ -48,8 +48,10 @@ Urgency Actor::get_urgency(TimePoint now) const {
                                                : Urgency::kIdle;
 }
 
-TimePoint Actor::get_demand_time() const {
-  return get_urgency(scheduler_.now()) == Urgency::kInUse ? demand_time_.load() : kNoDeadline;
+Demand Actor::get_demand_time() const {
+  const bool is_in_use = get_urgency(scheduler_.now()) == Urgency::kInUse;
+  return {.start_time = is_in_use ? demand_time_.load() : kNoDeadline,
+          .is_idle = defer_until_use()};
 }
 
 Result<void> Actor::call(absl::FunctionRef<Result<void>()> message, Urgency urgency) {

@@ -34,10 +34,11 @@ class Actor : public std::enable_shared_from_this<Actor> {
   Urgency get_urgency(TimePoint now) const;
   // While it is set, the actor is scheduled as kInUse, although get_urgency() does not change.
   void set_expedited(bool is_expedited) { is_expedited_ = is_expedited; }
-  // Returns whether the urgency is kIdle. If so, the next record_use() makes step() run.
-  bool defer_until_use() const;
-  // Since when it has been kInUse; kNoDeadline if it is not.
-  TimePoint get_demand_time() const;
+  // Returns whether the urgency is `max_urgency` or lower. If so, the next record_use() makes
+  // step() run.
+  bool defer_until_use(Urgency max_urgency = Urgency::kIdle) const;
+  // Also calls defer_until_use().
+  Demand get_demand_time() const;
 
  protected:
   // As post(), but waits for the result. Requires: not called by this actor.

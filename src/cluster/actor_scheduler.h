@@ -26,6 +26,11 @@ enum class Urgency : std::uint8_t {
   kIdle,
 };
 
+struct Demand {
+  TimePoint start_time = kNoDeadline;  // Since when the actor has been kInUse, if it is.
+  bool is_idle = false;
+};
+
 // Runs one server's actors in order of urgency. One event, such as a lost peer, may concern tens of
 // thousands of them, so it bounds their fibers, their requests and the rate of their timers. What
 // an account in use waits for is therefore independent of the number of idle ones. Thread-safe; no

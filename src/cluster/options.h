@@ -90,6 +90,8 @@ struct ClusterOptions {
   // An owner removes a reachable standby that does not attach, or acknowledge a record, in this
   // time.
   Duration get_feed_timeout() const { return 4 * standby_timeout; }
+  // An idle account waits this much longer for a silent peer, or for a feed.
+  Duration get_idle_failure_delay() const { return 12 * standby_timeout; }
   // A server chooses its peers among this many of its successors on the hash ring, which are enough
   // that the peers are in other zones unless one zone holds nearly all servers.
   std::size_t get_successor_count() const { return 6 * peer_count; }

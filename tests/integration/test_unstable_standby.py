@@ -25,9 +25,13 @@ def test_standby_that_keeps_pausing_is_replaced(make_cluster, pause_seconds, run
             time.sleep(pause_seconds)
             standby.resume()
 
+    def is_replaced_after_write() -> bool:
+        account.execute("INSERT INTO shop.orders SELECT COUNT(*) + 2 FROM shop.orders")
+        return account.get_status()["standby"] == replacement
+
     with run_in_background(pause_repeatedly):
         wait_until(lambda: f"avoiding a peer: server={standby.name}"
                    in cluster.servers[0].read_log())
-        wait_until(lambda: account.get_status()["standby"] == replacement)
+        wait_until(is_replaced_after_write)
         account.execute("INSERT INTO shop.orders VALUES (1)")
     account.verify()

@@ -104,17 +104,22 @@ bool FailureDetector::is_peer_lost(const std::string& server, CopyRole role) {
 }
 
 bool FailureDetector::has_peer_failed(const std::string& server, CopyRole role,
-                                      TimePoint disconnection_time, TimePoint demand_time) {
-  if (is_peer_lost(server, role)) {
-    return true;
-  }
+                                      TimePoint disconnection_time, Demand demand) {
+  const bool is_lost = is_peer_lost(server, role);
   const ClusterOptions& options = context_.options;
-  const Duration timeout = options.get_feed_timeout() +
+  const Duration delay = demand.is_idle ? options.get_idle_failure_delay() : Duration::zero();
+  const Duration timeout = delay + options.get_feed_timeout() +
                            (role == CopyRole::kOwner ? options.lease_duration : Duration::zero());
   const std::lock_guard guard(lock_);
   const Peer& peer = get_peer(server);
+  if (is_lost && (!demand.is_idle || peer.verdict == Verdict::kRefused ||
+                  context_.runtime.now() >=
+                      peer.contact_time + delay +
+                          (role == CopyRole::kOwner ? options.lease_duration : Duration::zero()))) {
+    return true;
+  }
   return peer.contact_time - std::max({peer.first_contact_time, disconnection_time,
-                                       std::min(peer.backlog_time, demand_time)}) >=
+                                       std::min(peer.backlog_time, demand.start_time)}) >=
          timeout;
 }
 

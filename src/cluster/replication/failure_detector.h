@@ -47,9 +47,10 @@ class FailureDetector {
   bool is_peer_lost(const std::string& server, CopyRole role);
   // For a copy that has had no working feed with the peer since `disconnection_time`. Also true if
   // the peer has been reachable for so long that a feed should have been established. A backlog
-  // excuses that until `demand_time`, from which on the account has been served first.
+  // excuses that until the `demand` starts, from which on the account has been served first. For an
+  // idle account, only a refusal counts at once, so that a short pause changes few records.
   bool has_peer_failed(const std::string& server, CopyRole role, TimePoint disconnection_time,
-                       TimePoint demand_time);
+                       Demand demand);
 
  private:
   enum class Verdict : std::uint8_t { kUnknown, kAnswered, kRefused, kSilent };

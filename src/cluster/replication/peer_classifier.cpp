@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kSlowdownFactor = 4;
 constexpr int kSlowIntervalCount = 4;
+constexpr int kRecoveryIntervalCount = 2;
 constexpr std::size_t kMinSampleCount = 4;
 constexpr std::size_t kUnstableSilenceCount = 3;
 constexpr Duration kSilenceWindow = 20s;
@@ -104,6 +105,10 @@ PeerClassifier::Verdict PeerClassifier::classify_peers(TimePoint now, Duration o
                 [&](TimePoint time) { return time + kMinExclusionDuration <= now; });
   for (auto& [server, peer] : peers_) {
     if (now < peer.exclusion_end) {
+      const bool is_fast = peer.delay && !is_slower_than_before(peer) &&
+                           peer.silence_times.size() < kUnstableSilenceCount;
+      verdict.has_changed |= !is_fast && peer.fast_count >= kRecoveryIntervalCount;
+      peer.fast_count = is_fast ? peer.fast_count + 1 : 0;
       // A slow copy is better than none.
       peer.no_baseline_count = compute_baseline(peer) ? 0 : peer.no_baseline_count + 1;
       if (peer.no_baseline_count < kSlowIntervalCount) {
@@ -111,7 +116,7 @@ PeerClassifier::Verdict PeerClassifier::classify_peers(TimePoint now, Duration o
       }
       peer.exclusion_end = now;
     }
-    peer.no_baseline_count = 0;
+    peer.no_baseline_count = peer.fast_count = 0;
     const bool was_excluded = !std::exchange(peer.exclusion_reason, "").empty();
     const bool is_slow = is_slower_than_before(peer);
     const bool is_suspected = is_slow || peer.silence_times.size() >= kUnstableSilenceCount - 1;
@@ -142,6 +147,13 @@ std::string PeerClassifier::describe_exclusion(const std::string& server) const 
   const std::lock_guard guard(lock_);
   const auto peer = peers_.find(server);
   return peer == peers_.end() ? "" : peer->second.exclusion_reason;
+}
+
+bool PeerClassifier::is_delaying_clients(const std::string& server) const {
+  const std::lock_guard guard(lock_);
+  const auto peer = peers_.find(server);
+  return peer != peers_.end() && !peer->second.exclusion_reason.empty() &&
+         peer->second.fast_count < kRecoveryIntervalCount;
 }
 
 bool PeerClassifier::is_on_probation(const std::string& server, TimePoint now) const {

@@ -29,7 +29,8 @@ class PeerClassifier {
   };
   struct Verdict {
     std::vector<Exclusion> exclusions;  // The new ones.
-    bool has_changed = false;           // An exclusion has begun or ended.
+    // An exclusion has begun or ended, or is_delaying_clients() has become true.
+    bool has_changed = false;
     // These look slow or unstable, but no other peer has been measured.
     std::vector<std::string> unverified_servers;
   };
@@ -45,6 +46,8 @@ class PeerClassifier {
 
   // Why the peer must not be a standby now; empty if it may.
   std::string describe_exclusion(const std::string& server) const;
+  // Whether the peer is excluded, and has not recovered. Only then is a standby worth replacing.
+  bool is_delaying_clients(const std::string& server) const;
   // Whether the peer has just fallen silent repeatedly. It catches up, but becomes no standby yet.
   bool is_on_probation(const std::string& server, TimePoint now) const;
   std::vector<std::string> list_excluded_peers() const;
@@ -58,6 +61,7 @@ class PeerClassifier {
     std::optional<Duration> delay;
     Duration disk_delay{};      // The part of `delay` that its syncs cause.
     int slow_count = 0;         // Consecutive intervals.
+    int fast_count = 0;         // Consecutive intervals of its exclusion.
     int no_baseline_count = 0;  // Consecutive intervals of its exclusion.
     bool has_answered = false;  // Since its last silence.
     std::vector<TimePoint> silence_times;

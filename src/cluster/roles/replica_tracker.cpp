@@ -299,8 +299,11 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .is_peer_lost = is_standby && state == ReplicaState::kLost &&
                           context_.detector.is_peer_lost(get_location().server, CopyRole::kStandby),
           .is_disk_degraded = context_.replication.disks.is_peer_degraded(get_location().server),
-          // A slow standby delays no client of an idle account.
-          .is_excluded = !describe_exclusion().empty() && !actor_.defer_until_use(),
+          // A slow standby delays only the clients that an account has now.
+          .is_excluded =
+              !is_destination_ &&
+              context_.replication.peer_classifier.is_delaying_clients(get_location().server) &&
+              !actor_.defer_until_use(Urgency::kRecent),
           .supports_member_lists = supports_member_lists_,
           .has_all_commits = status_.durable >= parameters_.account->get_progress().committed,
           .error = state == ReplicaState::kUnusable && !error_ ? corruption_ : error_,

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "simulator/role_check.h"
 #include "simulator/tests/scripted_cluster.h"
 
 namespace tenantdb::simulator {
@@ -66,6 +67,33 @@ TEST(DensityTest, AccountsWithClientsFailOverBeforeIdleOnes) {
       EXPECT_TRUE(cluster.wait_until([&] { return are_all_converged(cluster); }, 60s));
       writer.stop();
       EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
+TEST(DensityTest, ShortPausesChangeNoRoleOfAnIdleAccount) {
+  for (const std::string server : {"s0", "s1"}) {
+    ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
+      create_idle_accounts(cluster);
+      const RoleCheck role_check;
+      for (const Duration pause : {500ms, 2500ms, 1000ms, 1000ms}) {
+        cluster.get_machine(server).pause(pause);
+        cluster.root.sleep_for(pause + 500ms);
+      }
+      cluster.root.sleep_for(5s);
+      EXPECT_EQ(role_check.describe_changes(), "");
+      // A client ends the wait for its own account.
+      cluster.get_machine(server).cut_power(std::nullopt);
+      cluster.root.sleep_for(1s);
+      const TimePoint start_time = cluster.root.now();
+      EXPECT_TRUE(cluster.insert_key(make_name(0), "key").ok());
+      EXPECT_LT(cluster.root.now() - start_time, 500ms);
+      const auto is_replaced = [&] {
+        const cluster::AccountRecord record = cluster.get_record(make_name(1));
+        return record.owner.server != server && record.standbys.empty();
+      };
+      EXPECT_FALSE(is_replaced());
+      EXPECT_TRUE(cluster.wait_until(is_replaced, 4s));
     });
   }
 }

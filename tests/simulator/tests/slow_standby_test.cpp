@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "simulator/role_check.h"
 #include "simulator/tests/scripted_cluster.h"
 
 namespace tenantdb::simulator {
@@ -59,6 +60,45 @@ TEST(SlowStandbyTest, IdleAccountKeepsItsSlowStandbyUntilItIsUsed) {
   });
 }
 
+TEST(SlowStandbyTest, AccountWithoutClientsDuringASlowdownKeepsItsStandby) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    const std::string standby = create_shop(cluster);
+    EXPECT_TRUE(cluster.insert_key("shop", "before").ok());
+    cluster.root.sleep_for(1s);
+    const cluster::AccountRecord record = cluster.get_record("shop");
+    const RoleCheck role_check;
+    cluster.fabric.set_send_delay(standby, 20ms);
+    cluster.root.sleep_for(5s);
+    cluster.fabric.set_send_delay(standby, 0ms);
+    cluster.root.sleep_for(2s);
+    const Writer writer(cluster, "shop", 20ms);
+    cluster.root.sleep_for(2s);
+    EXPECT_EQ(role_check.describe_changes(), " cluster.peer_excluded=1");
+    EXPECT_EQ(cluster.get_record("shop"), record);
+    // The exclusion still lasts, so one slow interval is enough.
+    cluster.fabric.set_send_delay(standby, 20ms);
+    EXPECT_TRUE(cluster.wait_until([&] { return !is_standby(cluster, standby); }, 1500ms));
+  });
+}
+
+TEST(SlowStandbyTest, SlowThirdCopyWithoutAReplacementFollowsAsACandidate) {
+  ScriptedCluster::run(make_scripted_scenario(3, 3), [](ScriptedCluster& cluster) {
+    const std::string standby = create_shop(cluster);
+    const Writer writer(cluster, "shop", 20ms);
+    cluster.fabric.set_send_delay(standby, 20ms);
+    ASSERT_TRUE(cluster.wait_until([&] { return !is_standby(cluster, standby); }, 3s));
+    cluster.root.sleep_for(10s);
+    const auto get_durable = [&](const std::string& server) {
+      const AccountId id = cluster.get_record("shop").id;
+      return cluster.get_machine(server).list_copies(id).at(0)->get_progress().durable;
+    };
+    const Sequence durable = get_durable("s0");
+    EXPECT_TRUE(cluster.wait_until([&] { return get_durable(standby) >= durable; }, 100ms));
+    cluster.fabric.set_send_delay(standby, 0ms);
+    EXPECT_TRUE(cluster.wait_until([&] { return is_standby(cluster, standby); }, 10s));
+  });
+}
+
 TEST(SlowStandbyTest, SharedSlowdownMovesNothing) {
   using Hosts = std::vector<std::string>;
   for (const Hosts& hosts : {Hosts{"s0"}, Hosts{"s1", "s2"}, Hosts{"s0", "s1", "s2"}}) {
@@ -88,7 +128,9 @@ TEST(SlowStandbyTest, SlowStandbyReturnsWhenItsReplacementIsLost) {
     const std::string standby = create_shop(cluster);
     const std::string replacement = standby == "s1" ? "s2" : "s1";
     cluster.fabric.set_send_delay(standby, 20ms);
+    Writer writer(cluster, "shop", 20ms);
     ASSERT_TRUE(cluster.wait_until([&] { return is_standby(cluster, replacement); }));
+    writer.stop();
     cluster.get_machine(replacement).kill(std::nullopt);
     cluster.root.sleep_for(4s);
     const Epoch epoch = cluster.get_record("shop").epoch;
