@@ -47,4 +47,54 @@ A longer hand-over timeout was rejected, since the timers already add up to 1.82
 - After half of `moves.stall_timeout` a move switches on a full link, where its hand-over can still time out.
 - A server knows only of its own waiting commits. If other senders fill a peer's link, a connection that loses three
   retransmissions in a row still exceeds the feed timeout.
-- The cost in commit throughput was not measured.
+
+## Background feeds and short queues
+
+`bench/busy_neighbour.py` moves 30 accounts over a link of 100 Mbit/s that a neighbour fills. Its queue holds 150 kB. Other work shared the machine, at a load average of 25 to 50.
+
+| Version | Runs | Runs that removed standbys | Longest small commit, s | Moves |
+|---|---|---|---|---|
+| One flight at a time for all candidates | 3 | 2 | Up to 2.2 | 14 failed in one run |
+| Candidates share half of a full window | 4 | 2 | 1.0, 1.7, 2.0, 2.1 | Complete in one run; none within 45 to 80 s in the others |
+| The same, with a queue of 1,000 frames | 1 | 0 | 0.43 | 23 within 45 s |
+| Also packets of 1 ms (chosen) | 8 | 0 | 0.34 to 0.50 | All within 48 s in six runs. Two were stopped after 45 s, with 29 and 0. |
+
+The moves first [yield](../docs/moves.md#sharing-the-network) for 30 s. The deep queue showed that the remaining failures came from dropped packets. Linux sizes its offload packets
+by the pacing rate, but adds up to 64 KiB on a path with a short round trip, and lets a socket queue about three. One connection thus held the whole queue.
+A socket whose only packet is dropped locally retries after 200 ms. `MSG_EOR` after each millisecond's bytes keeps the packets small. Splitting every write at 16 KiB
+was no better, and would cost system calls on fast links. The number of drops is no usable test: two busy connections still had 80 to 320 in 6 s, against 340 to 560.
+
+## Overload on real processes
+
+`bench/full_link.py` offers updates of large rows from 204 connections to 51 accounts. After 2 s it starts 50 moves, and kills the server of one account's third copy.
+Each server has a link of its own, with a queue of 10 ms and at least 150 kB. The load then lasts 20 s, or 10 s at 1 Gbit/s. Other work shared the machine, at a load average of 35 to 55.
+
+MATRIX
+
+The goodput counts only the two row images of each commit. Headers take 4% of the link, and the rest goes to the rebuild, which does not yield, and to the moves.
+The longest commit under overload is mostly the clients' own backlog: 204 commits take 3.3 s at 100 Mbit/s and 1.6 s at 1 Gbit/s. Moving accounts can also be throttled.
+
+Two earlier runs at 80% had results that did not recur. At 100 Mbit/s, two servers found the standby 23 ms slower 22 s after the load, and removed it from all 51 accounts, which
+had no clients by then; [that no longer happens](slow-standbys.md#short-slowdowns-and-pauses), but the delay was not traced. At 1 Gbit/s, with one flight for all candidates, the goodput was 20% and a commit took 12 s.
+
+## The simulator's check
+
+A seed without faults must change no role. Each row puts old behaviour back, and runs `tenantdb-simulator --scenario faults=none --count 1500`, which stops after ten failures.
+
+| Put back | Seeds that changed a role | The first |
+|---|---|---|
+| No window, and a timeout that ignores the link's progress, as in 0.4.0 | 12 of 22 | 40 |
+| Only that timeout | 10 of 45 | 40 |
+| Only no window | 1 of 87 | 557 |
+| Links wait for the replica's checkpoint | 1 of 87 | 115 |
+| Nothing | 0 of 87 | |
+
+Three seeds of `f9e8a499` were traced there, with a log line for each wait of a link for a checkpoint.
+
+| Seed | Verdict |
+|---|---|
+| 10096, 11534 | [The lagging checkpoint](bugs/lagging_checkpoint_removes_standby.md). The link waited for 1.95 s and 1.19 s when the standby was removed. |
+| 8014 | No role changed. Two bursts of 2,437 commits and two moves met transactions on hot rows, with 74 deadlocks, and about 100 statements left the lock queues over 0.9 s. The link waited three times for 0.2 s. Half the load, no moves and three other timings all pass. |
+
+A sweep of the seeds without faults up to 7,038, shortly after `e0408abe`, had three failures, which stay open. In seed 5692 a hand-over took 440 ms on links of 2 MB/s that were full in both
+directions, so the source took the account back. Its destination was a standby, and such a move does not yield to commits. Seeds 1843 and 6919 stalled for 2.01 and 2.25 s at the end of a move; they were not traced.

@@ -51,6 +51,26 @@ removed every standby on it: 252,000 removals in seven minutes, among 400,000 ac
 Deferring a removal leaves the quorum as it is, so no commit is affected. The first requests after the idle time wait for the slow standby.
 `IdleAccountKeepsItsSlowStandbyUntilItIsUsed` fails without the change.
 
+## Short slowdowns and pauses
+
+On 402 servers whose hosts withheld 1 to 34% of their CPU time, 13 minutes of creating accounts removed 36,000 standbys, 98% of them as slow. Each account had committed
+only at its creation, which counted as use for 65 s. Later, machines that lost 60% of their CPU time cost 300 to 500 takeovers and 600 removals a second, nearly all of idle accounts.
+
+**Invariant.** Both changes only postpone a removal or a takeover while no client waits for it. The quorum and the record stay as they are, and a client's arrival runs the account's actor at once.
+
+| Change | Test | Price |
+|---|---|---|
+| A slow standby is removed only if its account has had a client within 2 s, and the peer has been slow within the last second. The exclusion still keeps new copies away. | `AccountWithoutClientsDuringASlowdownKeepsItsStandby` | A client that returns waits for the slow standby until the removal is stored. |
+| An idle account waits 3 s longer for a silent peer or a missing feed. A refused probe counts at once. | `ShortPausesChangeNoRoleOfAnIdleAccount` | After the loss of a machine, idle accounts regain a second disk 3 s later, and a first visit in that time waits for its own takeover. |
+
+Two older tests expected the replacement of the slow standby of an account without a client, and now have a writer. Neither change has run on a fleet.
+
+## Three copies on three servers
+
+A slow third copy is removed although no server can replace it. That stays: every commit waits for all standbys, so keeping it would miss T14's 3 s, and each commit is still on two disks.
+The copy remains a candidate and goes on receiving commits, so it returns without a transfer when the exclusion ends. `SlowThirdCopyWithoutAReplacementFollowsAsACandidate` checks both.
+An exclusion reaches 10 minutes only after six earlier ones in a row.
+
 ## A quorum of two
 
 `experiments/quorum_of_two.patch` lets a commit complete with the faster of two standbys. It leaves out the takeover's part, so it shows the most that a real quorum could gain.

@@ -1,6 +1,6 @@
 # Moves on a full link fail, or healthy standbys are removed
 
-- Status: open
+- Status: fixed
 - Kind: promise
 - Reproducer: One link of 100 Mbit/s to both peers, an HTB class with a queue of 150 kB on the sender. One account fills it from 8 connections with rows of 200 kB.
   30 accounts that each update a row of 10 kB every 150 ms are moved at once, with default settings.
@@ -17,8 +17,8 @@
      the first stall over 1 s came 2 s after the moves' start, and the removals 39 and 57 s after that end.
   3. A move that yields also throttles its account. `WriteThrottle` takes a lag of 100 ms for a slow replica, and a full window adds that much at any write rate.
      In a simulation the limit began after 10 s, and cut the account's commits to a quarter at a lag of 0 or 1 commits.
-- Fix: None yet. With `admit_records` always true the test's moves complete, but nothing then bounds the candidates' bytes on a full link. Candidates need a bounded share
-  of the window in bytes, and the throttle must discount the link's queueing delay. For the removals, the windows would have to keep the shared queue from filling.
-- Test: `FullLinkTest.MovesCompleteWhileANeighbourFillsTheLinkToTheirDestination`, which is expected to fail, shows the first cause. The other two have no test.
-  The simulated network drops no packets.
-- Cost: None.
+- Fix: For the first cause, candidates share half of a full window's bytes. For the second, `SegmentLimiter` keeps a slow connection's packets to about 1 ms.
+  [The journal](../replication-window.md#background-feeds-and-short-queues) has the runs. The third effect belongs to the throttle, which these changes leave as it is.
+- Test: `FullLinkTest.MovesCompleteWhileANeighbourFillsTheLinkToTheirDestination` and `SegmentLimiterTest`. The simulated network drops no packets, so only
+  `bench/busy_neighbour.py` shows the removals.
+- Cost: While candidates lag on a full link, its commits get half of it. Below 64 MB/s, a write of 128 KiB takes up to eight system calls.
