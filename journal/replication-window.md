@@ -69,9 +69,29 @@ was no better, and would cost system calls on fast links. The number of drops is
 `bench/full_link.py` offers updates of large rows from 204 connections to 51 accounts. After 2 s it starts 50 moves, and kills the server of one account's third copy.
 Each server has a link of its own, with a queue of 10 ms and at least 150 kB. The load then lasts 20 s, or 10 s at 1 Gbit/s. Other work shared the machine, at a load average of 35 to 55.
 
-MATRIX
+| Link, Mbit/s | Offered | Goodput | Moves complete under load | The others complete after | Longest pause | Longest commit |
+|---|---|---|---|---|---|---|
+| 100 | 50% | 50% | 7 | 27 s | 4 ms | 0.3 s |
+| 100 | 80% | 63% | 0 | 44 s | 9 ms | 4.9 s |
+| 100 | 100% | 72% | 0 | 50 s | 3 ms | 6.2 s |
+| 100 | 150% | 72% | 0 | 50 s | 6 ms | 6.8 s |
+| 100 | 300% | 74% | 0 | 47 s | 4 ms | 6.1 s |
+| 1,000 | 50% | 50% | 23 | 6 s | 5 ms | 0.1 s |
+| 1,000 | 80% | 75% | 7 | 11 s | 2 ms | 3.3 s |
+| 1,000 | 100% | 78% | 0 | 14 s | 2 ms | 2.5 s |
+| 1,000 | 150% | 84% | 0 | 13 s | 2 ms | 2.5 s |
+| 1,000 | 300% | 84% | 1 | 14 s | 33 ms | 3.4 s |
 
-The goodput counts only the two row images of each commit. Headers take 4% of the link, and the rest goes to the rebuild, which does not yield, and to the moves.
+Each row is one run. None changed a role, committed alone, lost a commit or gave a client an error, and all moves and the rebuild completed.
+
+| Build, and the owner's fate at the peak | Link, offered | Role changes | Of those, to commits alone | Result |
+|---|---|---|---|---|
+| Now, killed | 100, 150%; 100, 300%; 1,000, 300% | 0 | 0 | No loss, no error, no operator. The longest commit took 8.3, 11.4 and 4.5 s. |
+| `c7f2cd31` | 100, 150% | 454 | 177 | 11 moves complete within 30 s |
+| `c7f2cd31`, killed | 100, 150% | 480 | 197 | Accounts do not serve |
+| `c7f2cd31`, killed | 1,000, 300% | 139 | 37 | Accounts do not serve |
+
+The goodput misses T15's 90%. It counts only the two row images of each commit. Headers take 4% of the link, and the rest goes to the rebuild, which does not yield, and to the moves.
 The longest commit under overload is mostly the clients' own backlog: 204 commits take 3.3 s at 100 Mbit/s and 1.6 s at 1 Gbit/s. Moving accounts can also be throttled.
 
 Two earlier runs at 80% had results that did not recur. At 100 Mbit/s, two servers found the standby 23 ms slower 22 s after the load, and removed it from all 51 accounts, which

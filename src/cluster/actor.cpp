@@ -48,7 +48,7 @@ Urgency Actor::get_urgency(TimePoint now) const {
                                                : Urgency::kIdle;
 }
 
-Demand Actor::get_demand_time() const {
+Demand Actor::get_demand() const {
   const bool is_in_use = get_urgency(scheduler_.now()) == Urgency::kInUse;
   return {.start_time = is_in_use ? demand_time_.load() : kNoDeadline,
           .is_idle = defer_until_use()};

@@ -38,7 +38,7 @@ class Actor : public std::enable_shared_from_this<Actor> {
   // step() run.
   bool defer_until_use(Urgency max_urgency = Urgency::kIdle) const;
   // Also calls defer_until_use().
-  Demand get_demand_time() const;
+  Demand get_demand() const;
 
  protected:
   // As post(), but waits for the result. Requires: not called by this actor.

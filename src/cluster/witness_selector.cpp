@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "cluster/replication/log_inspection.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -10,8 +11,42 @@ namespace {
 constexpr Duration kMinBackoff = 1s;
 constexpr Duration kMaxBackoff = 16s;
 constexpr Duration kPollInterval = 2ms;
+// Commits wait while a new witness receives its log, so it inherits only a short one.
+constexpr std::uint64_t kMaxInheritedBytes = std::uint64_t{16} << 20;
+// In each interval, all new witnesses inherit what a link carries in kInheritanceTime.
+constexpr Duration kInheritanceInterval = 2s;
+constexpr Duration kInheritanceTime = 400ms;
+constexpr std::uint64_t kMinBytesPerInterval = std::uint64_t{4} << 20;
 
 }  // namespace
+
+Result<WitnessChoice> WitnessSelector::choose_witness(txn::Account& copy,
+                                                      const action::ChooseWitness& request) {
+  WitnessChoice choice;
+  TDB_ASSIGN(choice.server, choose_server(request));
+  // The second test saves reading the log.
+  if (!choice.server || (request.deferred_start && !admit_inherited_log(*choice.server, 0))) {
+    return WitnessChoice{.is_inheritance_deferred = request.deferred_start.has_value()};
+  }
+  const std::uint64_t max_bytes =
+      std::min(kMaxInheritedBytes, context_.options.max_witness_bytes / 2);
+  std::uint64_t total_bytes = 0;
+  choice.start = find_earliest_start(copy, request.earlier_starts, [&](std::size_t byte_count) {
+    total_bytes += byte_count;
+    return total_bytes <= max_bytes &&
+           (!request.commits_alone || admit_inherited_bytes(byte_count));
+  });
+  if (request.deferred_start && !(choice.start && choice.start < request.deferred_start)) {
+    return WitnessChoice{};
+  }
+  if (request.may_defer_inheritance && choice.start &&
+      !admit_inherited_log(*choice.server, total_bytes)) {
+    TDB_PROBE("cluster.inheritance_deferred");
+    return WitnessChoice{.server = request.deferred_start ? std::nullopt : choice.server,
+                         .is_inheritance_deferred = true};
+  }
+  return choice;
+}
 
 Result<std::optional<std::string>> WitnessSelector::choose_server(
     const action::ChooseWitness& request) {
@@ -117,17 +152,31 @@ bool WitnessSelector::was_recently_silent(const std::string& server, bool is_urg
   return silence_end_times_.contains({server, is_urgent});
 }
 
-bool WitnessSelector::admit_inherited_bytes(std::size_t byte_count) {
-  constexpr std::uint64_t kMaxBytesPerInterval = std::uint64_t{4} << 20;
-  constexpr Duration kInterval = 2s;
-  const TimePoint now = context_.runtime.now();
-  const std::lock_guard guard(mutex_);
-  if (now >= inheritance_reset_time_) {
-    inheritance_reset_time_ = now + kInterval;
+void WitnessSelector::update_inheritance_interval() {
+  if (const TimePoint now = context_.runtime.now(); now >= inheritance_reset_time_) {
+    inheritance_reset_time_ = now + kInheritanceInterval;
     inherited_bytes_ = 0;
   }
+}
+
+bool WitnessSelector::admit_inherited_bytes(std::size_t byte_count) {
+  const std::lock_guard guard(mutex_);
+  update_inheritance_interval();
   inherited_bytes_ += byte_count;
-  return inherited_bytes_ <= kMaxBytesPerInterval;
+  return inherited_bytes_ <= kMinBytesPerInterval;
+}
+
+bool WitnessSelector::admit_inherited_log(const std::string& server, std::uint64_t byte_count) {
+  const double link_rate = links_.open_link(server)->window->estimate_bytes_per_second();
+  const std::uint64_t max_bytes = std::max(
+      kMinBytesPerInterval, static_cast<std::uint64_t>(link_rate * to_seconds(kInheritanceTime)));
+  const std::lock_guard guard(mutex_);
+  update_inheritance_interval();
+  if (inherited_bytes_ > 0 && inherited_bytes_ + byte_count > max_bytes) {
+    return false;
+  }
+  inherited_bytes_ += byte_count;
+  return true;
 }
 
 void WitnessSelector::record_failure(const std::string& server, bool is_failed_attempt) {

@@ -18,14 +18,11 @@ class WitnessSelector {
   WitnessSelector(ReplicationContext& context, PeerSelector& peers, OutgoingLinks& links)
       : context_(context), peers_(peers), links_(links) {}
 
-  // nullopt if no eligible server answers. Fails only with a directory error.
-  Result<std::optional<std::string>> choose_server(const action::ChooseWitness& request);
+  // Also reads the log of the owner's `copy`. Fails only with a directory error.
+  Result<WitnessChoice> choose_witness(txn::Account& copy, const action::ChooseWitness& request);
   // For a server that answers, but has failed as a member. Other servers are preferred for a time.
   // That doubles with each `is_failed_attempt`; see action::ChooseWitness. Never suspends.
   void record_failure(const std::string& server, bool is_failed_attempt);
-  // Limits what all accounts that commit alone pass to new witnesses. They name those at the same
-  // time when a server returns, and every commit on the link then waits for these logs.
-  bool admit_inherited_bytes(std::size_t byte_count);
 
  private:
   struct Backoff {
@@ -34,6 +31,15 @@ class WitnessSelector {
     Incarnation incarnation{};  // Of the process that has failed, if that is known.
   };
 
+  // nullopt if no eligible server answers.
+  Result<std::optional<std::string>> choose_server(const action::ChooseWitness& request);
+  // Many accounts name a witness at the same time, and the commits of each wait for the logs of
+  // all. So these limit the bytes that they pass on in one interval. The first is for each part of
+  // the log of an account that commits alone.
+  bool admit_inherited_bytes(std::size_t byte_count);
+  // This admits the interval's first log at any size.
+  bool admit_inherited_log(const std::string& server, std::uint64_t byte_count);
+  void update_inheritance_interval() TDB_REQUIRES(mutex_);
   std::vector<std::string> list_excluded_servers(const action::ChooseWitness& request);
   std::vector<std::string> list_servers_in_backoff();
   void forget_restarted_servers();

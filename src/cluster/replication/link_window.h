@@ -34,6 +34,10 @@ class LinkWindow : public std::enable_shared_from_this<LinkWindow> {
 
   // Call it at each heartbeat, with the peer's `backpressure`. Returns LinkMeter::is_busy().
   bool handle_heartbeat(txn::Backpressure backpressure);
+  double estimate_bytes_per_second() {
+    const std::lock_guard guard(lock_);
+    return meter_.estimate_bytes_per_second();
+  }
 
  private:
   struct Waiter;

@@ -270,7 +270,7 @@ bool ReplicaTracker::has_standby_failed() const {
       error_ || context_.now() - following_time_ > context_.get_options().get_suspicion_timeout();
   return is_suspected &&
          context_.detector.has_peer_failed(get_location().server, CopyRole::kStandby,
-                                           following_time_, actor_.get_demand_time());
+                                           following_time_, actor_.get_demand());
 }
 
 OutgoingFeed* ReplicaTracker::get_following_feed() const {

@@ -13,9 +13,6 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Commits wait while a new witness receives its log, so it inherits only a short one.
-constexpr std::uint64_t kMaxInheritedBytes = std::uint64_t{16} << 20;
-
 using DirectoryReply = RoleMachine::DirectoryReply;
 
 Result<DirectoryReply> read_record(NodeContext& context, const AccountRecord& known) {
@@ -80,23 +77,6 @@ Result<DirectoryReply> write_paced_record(NodeContext& context, const Actor& act
   return std::move(*reply);
 }
 
-Result<WitnessChoice> choose_witness(NodeContext& context, txn::Account& copy,
-                                     const action::ChooseWitness& request) {
-  WitnessChoice choice;
-  TDB_ASSIGN(choice.server, context.witness_servers.choose_server(request));
-  if (choice.server) {
-    const std::uint64_t max_bytes =
-        std::min(kMaxInheritedBytes, context.get_options().max_witness_bytes / 2);
-    std::uint64_t total_bytes = 0;
-    choice.start = find_earliest_start(copy, request.earlier_starts, [&](std::size_t byte_count) {
-      total_bytes += byte_count;
-      return total_bytes <= max_bytes &&
-             (!request.commits_alone || context.witness_servers.admit_inherited_bytes(byte_count));
-    });
-  }
-  return choice;
-}
-
 }  // namespace
 
 RoleExecutor::RoleExecutor(NodeContext& context, Actor& actor, RoleMachine& machine,
@@ -154,7 +134,7 @@ void RoleExecutor::observe() {
   if (watches_owner && machine_.is_successor() && !observation.is_attached) {
     detach_time_ = detach_time_.value_or(observation.now);
     observation.has_owner_failed = context_.detector.has_peer_failed(
-        record.owner.server, CopyRole::kOwner, *detach_time_, actor_.get_demand_time());
+        record.owner.server, CopyRole::kOwner, *detach_time_, actor_.get_demand());
     observation.is_owner_lost =
         context_.detector.is_peer_lost(record.owner.server, CopyRole::kOwner);
     const std::optional<TimePoint> time = context_.pauses.get_required_contact_time();
@@ -425,7 +405,7 @@ void RoleExecutor::perform(const action::ChooseWitness& action) {
     context_.witness_servers.record_failure(action.failed_server, action.has_failed_attempt);
   }
   start_request([&context = context_, copy = copies_.get_named_copy(), action]() -> Event {
-    return [choice = choose_witness(context, *copy, action)](RoleMachine& machine) {
+    return [choice = context.witness_servers.choose_witness(*copy, action)](RoleMachine& machine) {
       machine.handle_witness_choice(choice);
     };
   });

@@ -57,6 +57,8 @@ struct WitnessChoice {
   std::optional<std::string> server;  // nullopt if no server can be the witness.
   // The earliest of `earlier_starts` after which the owner's log is short enough to send.
   std::optional<Sequence> start;
+  // The link has no room for the earlier commits now, so a later witness must inherit them.
+  bool is_inheritance_deferred = false;
 };
 
 // An operator's request; see Node.
@@ -121,6 +123,9 @@ struct ChooseWitness {         // handle_witness_choice()
   bool has_failed_attempt = false;
   // The earlier commits after which the log may begin, the latest first.
   std::vector<Sequence> earlier_starts;
+  bool may_defer_inheritance = false;
+  // The start of a healthy witness, which only one that inherits earlier commits may replace.
+  std::optional<Sequence> deferred_start;
 };
 struct FetchWitnessLog {  // handle_witness_fetch()
   WitnessFetch purpose = WitnessFetch::kCheck;

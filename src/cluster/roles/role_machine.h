@@ -165,7 +165,8 @@ class RoleMachine {
     TimePoint archive_check_time = TimePoint::min();  // kNoDeadline while one is running.
     Sequence unreplicated{};                          // See txn::Redundancy.
     bool has_found_no_witness = false;
-    bool is_paused = false;  // See pause_commits().
+    bool is_inheritance_deferred = false;  // See WitnessChoice.
+    bool is_paused = false;                // See pause_commits().
     bool is_awaiting_pause = false;
     TimePoint pause_end_time;  // A directory that accepts no writes must not stop the account.
     TimePoint begin_time;

@@ -94,7 +94,8 @@ WitnessState RoleMachine::get_witness_state() {
     const std::optional<FullLog>& full_log = ownership_->full_log;
     const bool is_full_and_archived = full_log && full_log->location == witness->location &&
                                       ownership_->archived >= full_log->sequence;
-    const bool needs_successor = (witness->feed.is_peer_draining || is_full_and_archived) &&
+    const bool needs_successor = (witness->feed.is_peer_draining || is_full_and_archived ||
+                                  ownership_->is_inheritance_deferred) &&
                                  is_serving() && record_.standbys.empty();
     return needs_successor && check_timer(ownership_->witness_time) ? WitnessState::kSought
                                                                     : WitnessState::kReady;
@@ -140,8 +141,10 @@ bool RoleMachine::add_witness(AccountRecord& next, const std::string& failed_ser
   }
   if (ownership_) {
     ownership_->has_found_no_witness = !witness;
-    ownership_->witness_time =
-        witness ? TimePoint::min() : input_.now + options_.placement_interval;
+    ownership_->is_inheritance_deferred = choice.is_inheritance_deferred;
+    ownership_->witness_time = witness && !choice.is_inheritance_deferred
+                                   ? TimePoint::min()
+                                   : input_.now + options_.placement_interval;
     // The owner may begin to serve before the write has its result, and must then refuse commits.
     if (!witness) {
       update_quorum();
@@ -187,10 +190,14 @@ void RoleMachine::choose_witness(const AccountRecord& next, const std::string& f
   }
   action::ChooseWitness request{.commits_alone = is_committing_alone(),
                                 .has_failed_attempt = record_.witness && record_.commits_alone,
-                                .earlier_starts = list_earlier_starts(next, input_.committed)};
+                                .earlier_starts = list_earlier_starts(next, input_.committed),
+                                .may_defer_inheritance = ownership_ && !record_.commits_alone};
   if (ownership_ && record_.witness && get_witness_state() == WitnessState::kSought) {
     // That witness stays available, and another draining server would be no better.
     request.leaving_server = failed_server;
+    if (ownership_->is_inheritance_deferred && failed_server.empty()) {
+      request.deferred_start = record_.witness->start;
+    }
   } else {
     request.failed_server = failed_server;
     for (const Witness& former : next.former_witnesses) {
@@ -221,6 +228,7 @@ void RoleMachine::replace_witness(WitnessState state) {
   // A draining or full witness that answers stays until a search has found its successor.
   if (record_.witness && state == WitnessState::kSought &&
       input_.now < witness_results_.choice_expiry_time && !witness_results_.choice.server) {
+    ownership_->is_inheritance_deferred = witness_results_.choice.is_inheritance_deferred;
     witness_results_.choice_expiry_time = TimePoint::min();
     ownership_->witness_time = input_.now + options_.placement_interval;
     wake_time_ = input_.now;  // This advance() has set no timer for the next search.

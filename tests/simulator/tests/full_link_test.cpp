@@ -84,13 +84,16 @@ TEST(FullLinkTest, ReplacementOfManyWitnessesStallsNoWriter) {
       writers.emplace_back(cluster, name, 200ms);
     }
     cluster.get_machine("s2").pause(60s);
-    cluster.root.sleep_for(12s);
+    cluster.root.sleep_for(20s);
     for (std::size_t index = 0; index < names.size(); ++index) {
-      EXPECT_EQ(cluster.get_record(names[index]).witness.value().location.server, "s3");
+      const cluster::AccountRecord record = cluster.get_record(names[index]);
+      EXPECT_EQ(record.witness.value().location.server, "s3");
+      // A takeover no longer needs s2.
+      EXPECT_TRUE(record.former_witnesses.empty());
+      EXPECT_LE(record.witness->start, record.predecessor.value().sequence);
+      EXPECT_LT(to_seconds(writers[index].get_longest_stall()), 2);
       EXPECT_EQ(writers[index].get_error_count(), 0);
     }
-    const double stall_seconds = to_seconds(writers.front().get_longest_stall());
-    EXPECT_LT(stall_seconds, 2);
   });
 }
 
