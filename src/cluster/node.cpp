@@ -462,7 +462,8 @@ void Node::Implementation::wake_controllers() {
 void Node::Implementation::handle_lost_peer() {
   // The other peers of a dense server are about to write as many records as this one.
   if (controllers.list_controllers().size() > options.idle_request_count) {
-    write_pacer.postpone_writes();
+    // The idle accounts' delay counts from the start of the silence.
+    write_pacer.postpone_writes(options.get_idle_failure_delay() - options.standby_timeout);
   }
   wake_controllers();
 }

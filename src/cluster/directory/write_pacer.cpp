@@ -46,15 +46,20 @@ void WritePacer::run_write(absl::FunctionRef<Urgency()> get_urgency,
   }
 }
 
-void WritePacer::postpone_writes() {
+void WritePacer::postpone_writes(Duration second_burst_delay) {
   const TimePoint now = runtime_.now();
   const std::lock_guard guard(lock_);
   if (now >= postponement_time_ + kPostponementInterval) {
     postponement_time_ = now;
-    pause_end_time_ =
-        std::max(pause_end_time_, now + kMinPostponement + draw_duration(kPostponementSpread));
-    round_size_ = kMinRoundSize;
+    second_burst_time_ = now + second_burst_delay;
+    start_postponement(now);
   }
+}
+
+void WritePacer::start_postponement(TimePoint start_time) {
+  pause_end_time_ =
+      std::max(pause_end_time_, start_time + kMinPostponement + draw_duration(kPostponementSpread));
+  round_size_ = kMinRoundSize;
 }
 
 void WritePacer::stop() {
@@ -67,6 +72,9 @@ void WritePacer::run_rounds() {
   std::unique_lock lock(lock_);
   for (release_urgent_waiters(); !waiters_.empty(); release_urgent_waiters()) {
     const TimePoint now = runtime_.now();
+    if (now >= second_burst_time_) {
+      start_postponement(std::exchange(second_burst_time_, kNoDeadline));
+    }
     if (now >= pause_end_time_ && (running_count_ == 0 || now >= round_time_ + kRoundTimeout)) {
       start_round();
     } else {

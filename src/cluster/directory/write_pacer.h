@@ -29,9 +29,10 @@ class WritePacer {
   // Calls `write` in its round, or as soon as `get_urgency` returns kInUse. That function runs on
   // any task, and must not suspend.
   void run_write(absl::FunctionRef<Urgency()> get_urgency, absl::FunctionRef<void()> write);
-  // For an event that makes many servers write at once, before any has measured a delay. The next
-  // round starts after the writes for clients, at a random time. Never suspends.
-  void postpone_writes();
+  // For an event that makes many servers write at once, now and again after `second_burst_delay`,
+  // before any has measured a delay. Each time, the rounds resume after the writes for clients, at
+  // a random time. Never suspends.
+  void postpone_writes(Duration second_burst_delay);
   // Ends all delays.
   void stop();
 
@@ -46,6 +47,7 @@ class WritePacer {
 
   void run_rounds();
   void release_urgent_waiters() TDB_REQUIRES(lock_);
+  void start_postponement(TimePoint start_time) TDB_REQUIRES(lock_);
   void start_round() TDB_REQUIRES(lock_);
   void end_round() TDB_REQUIRES(lock_);
   Duration draw_duration(Duration limit) const;
@@ -61,6 +63,7 @@ class WritePacer {
   TimePoint round_time_ TDB_GUARDED_BY(lock_) = TimePoint::min();  // When the latest one began.
   TimePoint pause_end_time_ TDB_GUARDED_BY(lock_) = TimePoint::min();
   TimePoint postponement_time_ TDB_GUARDED_BY(lock_) = TimePoint::min();
+  TimePoint second_burst_time_ TDB_GUARDED_BY(lock_) = kNoDeadline;
   bool has_task_ TDB_GUARDED_BY(lock_) = false;
   bool is_stopped_ TDB_GUARDED_BY(lock_) = false;
   TaskGroup tasks_;

@@ -10,6 +10,8 @@ namespace {
 using cluster::Urgency;
 using cluster::WritePacer;
 
+constexpr Duration kSecondBurstDelay = 3s;
+
 // Serves one put at a time, at the rate that a saturated etcd has shown.
 class QueueingDirectory final : public cluster::Directory {
  public:
@@ -62,7 +64,7 @@ TEST(WritePacerTest, ManyServersKeepTheQueueShortAndTheDirectoryBusy) {
     const TimePoint start_time = runtime.now();
     run_in_parallel(runtime, kServerCount, kServerCount, [&](std::size_t) {
       WritePacer pacer(runtime, directory);
-      pacer.postpone_writes();
+      pacer.postpone_writes(kSecondBurstDelay);
       run_in_parallel(runtime, kWriteCount, kWriteCount, [&](std::size_t) {
         pacer.run_write([] { return Urgency::kIdle; }, [&] { directory.put_key(); });
       });
@@ -73,10 +75,21 @@ TEST(WritePacerTest, ManyServersKeepTheQueueShortAndTheDirectoryBusy) {
   });
 }
 
+TEST(WritePacerTest, SecondBurstIsPostponedToo) {
+  run_script([](Runtime& runtime, QueueingDirectory& directory) {
+    WritePacer pacer(runtime, directory);
+    pacer.postpone_writes(kSecondBurstDelay);
+    runtime.sleep_for(kSecondBurstDelay);
+    const TimePoint start_time = runtime.now();
+    pacer.run_write([] { return Urgency::kIdle; }, [] {});
+    EXPECT_GE(runtime.now() - start_time, 250ms);
+  });
+}
+
 TEST(WritePacerTest, AClientEndsTheDelayOfItsAccountsWrite) {
   run_script([](Runtime& runtime, QueueingDirectory& directory) {
     WritePacer pacer(runtime, directory);
-    pacer.postpone_writes();
+    pacer.postpone_writes(kSecondBurstDelay);
     std::array urgencies{Urgency::kIdle, Urgency::kRecent, Urgency::kIdle, Urgency::kInUse};
     std::vector<std::size_t> order;
     TaskGroup tasks(runtime);
