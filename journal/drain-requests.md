@@ -53,7 +53,7 @@ bench/drain.py moves --servers 20 --accounts 20 --other-accounts 0 --move-second
 - In the third round, the second and third rows had 23 and 657 takeovers. No other run had one, and none had a client error.
 - The last row gains only for moves. Its rarer polls of `drain` show no gain at this size. Its retry removes a wait of 2 s when two draining servers choose each other.
 - Syncs did not fall: about 0.4 for each copy on the sources, and 1.3 to 1.7 on the other servers.
-- With a load average near 35, a small move among 12 servers took 149 ms before and 88 and 100 ms after the first six rows.
+- In single earlier runs with less load, a small move among 12 servers took 149 ms before, and 88 and 100 ms after about the first six rows.
 - A stop with 25,000 accounts took 30 and 32 s, and handed all of them over. With 8,000, the hand-overs took 5.5 s, and 16 s followed in which the server stopped its store.
   At the earlier 500 moves a second, `handover_timeout` would have ended them after 15,000 accounts.
 
