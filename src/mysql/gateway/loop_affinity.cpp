@@ -1,13 +1,13 @@
 #include "mysql/gateway/loop_affinity.h"
 
+#include <utility>
+
 #include "base/event_loop.h"
 #include "base/task_group.h"
 
 namespace tenantdb::mysql {
 namespace {
 
-// A loop that is idle for a smaller share of an interval is saturated.
-constexpr double kMinIdleFraction = 0.15;
 // Each stack takes two of the process's memory mappings (vm.max_map_count).
 constexpr std::size_t kMaxExtraFiberCount = 4096;
 
@@ -49,10 +49,17 @@ bool LoopAffinity::should_migrate(AccountId account) {
       assignment_,
       {.account = account,
        .busy_fraction = to_seconds(busy_time_) / to_seconds(elapsed),
-       .may_migrate = idle_time < elapsed * kMinIdleFraction && try_reserve_fiber()},
+       .may_migrate = has_extra_fiber_ || context_.extra_fiber_count < kMaxExtraFiberCount,
+       .loop_utilization = 1 - to_seconds(idle_time) / to_seconds(elapsed)},
       reply_time_);
   start_interval();
-  return assignment_.loop_index != loop_index;
+  if (assignment_.loop_index == loop_index) {
+    return false;
+  }
+  if (!std::exchange(has_extra_fiber_, true)) {
+    ++context_.extra_fiber_count;
+  }
+  return true;
 }
 
 void LoopAffinity::start_interval() {
@@ -60,14 +67,6 @@ void LoopAffinity::start_interval() {
   interval_start_ = context_.runtime.now();
   start_idle_time_ = loop != nullptr ? loop->get_idle_time() : Duration();
   busy_time_ = {};
-}
-
-bool LoopAffinity::try_reserve_fiber() {
-  if (!has_extra_fiber_ && context_.extra_fiber_count < kMaxExtraFiberCount) {
-    ++context_.extra_fiber_count;
-    has_extra_fiber_ = true;
-  }
-  return has_extra_fiber_;
 }
 
 }  // namespace tenantdb::mysql

@@ -7,8 +7,7 @@
 
 namespace tenantdb::mysql {
 
-// Migrates one connection from a saturated event loop to the one that the LoopBalancer selects.
-// Below saturation a connection stays, because an even spread gives the lowest latency.
+// Migrates one connection to the event loop that the LoopBalancer selects.
 class LoopAffinity {
  public:
   explicit LoopAffinity(Context& context) : context_(context) {}
@@ -25,7 +24,6 @@ class LoopAffinity {
 
  private:
   void start_interval();
-  bool try_reserve_fiber();
 
   Context& context_;
   LoopBalancer::Assignment assignment_;

@@ -14,6 +14,12 @@ constexpr double kBaseLoad = 0.125;
 // Multiples of the mean load. The gap between them keeps connections from moving back and forth.
 constexpr double kMaxLoadToJoin = 1.05;
 constexpr double kMaxLoadToStay = 1.2;
+constexpr double kSaturatedUtilization = 0.85;
+// Below this, requests hardly queue.
+constexpr double kMinUtilizationToShed = 0.4;
+constexpr double kMinUtilizationGap = 0.12;
+// Utilizations lag by an interval, so a faster pace would overshoot.
+constexpr Duration kShedInterval = 20ms;
 
 }  // namespace
 
@@ -26,8 +32,12 @@ void LoopBalancer::update_assignment(Assignment& assignment, const Report& repor
   }
   assignment.epoch = epoch_;
   assignment.load = kBaseLoad + report.busy_fraction;
-  if (report.may_migrate) {
+  loops_[assignment.loop_index].utilization = report.loop_utilization;
+  loops_[assignment.loop_index].report_time = now;
+  if (report.may_migrate && report.loop_utilization > kSaturatedUtilization) {
     assignment.loop_index = find_best_loop(assignment, report.account);
+  } else if (report.may_migrate && report.loop_utilization > kMinUtilizationToShed) {
+    shed_connection(assignment, report, now);
   }
   loops_[assignment.loop_index].current += assignment.load;
 }
@@ -36,9 +46,25 @@ void LoopBalancer::advance_epoch(TimePoint now) {
   const std::int64_t epoch = now.time_since_epoch() / kEpochDuration;
   if (epoch > epoch_) {
     for (LoopLoad& loop : loops_) {
-      loop = {.previous = epoch == epoch_ + 1 ? loop.current : 0};
+      loop.previous = epoch == epoch_ + 1 ? loop.current : 0;
+      loop.current = 0;
     }
     epoch_ = epoch;
+  }
+}
+
+void LoopBalancer::shed_connection(Assignment& assignment, const Report& report, TimePoint now) {
+  const auto get_utilization = [now](const LoopLoad& loop) {
+    return now < loop.report_time + kEpochDuration ? loop.utilization : 0;
+  };
+  LoopLoad& source = loops_[assignment.loop_index];
+  const auto target = std::ranges::min_element(loops_, {}, get_utilization);
+  const double gap = source.utilization - get_utilization(*target);
+  // A connection that might make up most of the gap would only take the gap along.
+  if (now >= source.next_shed_time &&
+      gap > std::max(kMinUtilizationGap, 2 * report.busy_fraction)) {
+    source.next_shed_time = now + kShedInterval;
+    assignment.loop_index = target - loops_.begin();
   }
 }
 

@@ -13,7 +13,8 @@ namespace tenantdb::mysql {
 
 // Assigns long-lived connections to event loops. An account's connections share as few loops as an
 // even load allows, so that its locks, catalog and recent rows stay in one CPU's caches. This is
-// rendezvous hashing with bounded loads. Thread-safe.
+// rendezvous hashing with bounded loads, and applies to saturated loops. Below saturation, a loop
+// with other work, such as a replication link, sheds connections to the least used. Thread-safe.
 class LoopBalancer {
  public:
   // How often an active connection calls update_assignment().
@@ -31,6 +32,8 @@ class LoopBalancer {
     // The share of the time since the previous report during which a command was in progress.
     double busy_fraction = 0;
     bool may_migrate = true;
+    // The share of the same time during which the connection's loop was not idle.
+    double loop_utilization = 1;
   };
 
   explicit LoopBalancer(std::size_t loop_count) : loops_(loop_count) {}
@@ -42,12 +45,17 @@ class LoopBalancer {
   struct LoopLoad {
     double current = 0;
     double previous = 0;
+    double utilization = 0;  // As last reported.
+    TimePoint report_time;
+    TimePoint next_shed_time;
 
     double get_total() const { return current + previous; }
   };
 
   void advance_epoch(TimePoint now) TDB_REQUIRES(mutex_);
   std::size_t find_best_loop(const Assignment& assignment, AccountId account) const
+      TDB_REQUIRES(mutex_);
+  void shed_connection(Assignment& assignment, const Report& report, TimePoint now)
       TDB_REQUIRES(mutex_);
 
   ThreadMutex mutex_;

@@ -87,6 +87,37 @@ TEST_F(LoopBalancerTest, BusyAccountSpreadsAmongMostlyIdleConnections) {
   EXPECT_THAT(count_connections_by_loop(1), Each(AllOf(Ge(1), Le(8))));
 }
 
+TEST_F(LoopBalancerTest, LoopWithOtherWorkShedsConnectionsUntilUtilizationsAreClose) {
+  constexpr double kConnectionUtilization = 0.004;
+  constexpr double kLinkUtilization = 0.3;
+  add_connections(1, 100 * kLoopCount, 0.02);
+  for (std::size_t index = 0; index < connections_.size(); ++index) {
+    connections_[index].assignment.loop_index = index % kLoopCount;
+  }
+  const auto run_one_second = [&] {
+    for (int interval = 0; interval < 5; ++interval) {
+      const std::vector<int> counts = count_connections_by_loop(1);
+      for (auto& [account, busy_fraction, assignment] : connections_) {
+        now_ += LoopBalancer::kInterval / connections_.size();
+        const double utilization = counts[assignment.loop_index] * kConnectionUtilization +
+                                   (assignment.loop_index == 0 ? kLinkUtilization : 0);
+        balancer_.update_assignment(assignment, {account, busy_fraction, true, utilization}, now_);
+      }
+    }
+    return count_connections_by_loop(1);
+  };
+  run_one_second();
+  const std::vector<int> counts = run_one_second();
+  EXPECT_THAT(counts[0], AllOf(Ge(30), Le(65)));
+  EXPECT_EQ(run_one_second(), counts);
+}
+
+TEST_F(LoopBalancerTest, ConnectionThatMakesUpItsLoopsUtilizationStays) {
+  LoopBalancer::Assignment assignment{.loop_index = 3};
+  balancer_.update_assignment(assignment, {AccountId{1}, 0.6, true, 0.7}, now_);
+  EXPECT_EQ(assignment.loop_index, 3);
+}
+
 TEST_F(LoopBalancerTest, LoadOfClosedConnectionsExpires) {
   add_connections(1, 800, 1);
   run_intervals(3);
