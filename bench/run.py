@@ -189,7 +189,7 @@ def run_benchmarks(arguments: argparse.Namespace, network: EmulatedNetwork | Non
     for benchmark in arguments.benchmarks:
         with tempfile.TemporaryDirectory(prefix="tenantdb-", dir=arguments.directory) as directory:
             environment = Environment(
-                Path(directory) / "data", CpuPlan(arguments.cpus, arguments.real_network), settings,
+                Path(directory) / "data", CpuPlan(arguments.cpus), settings,
                 LARGE_DATASET_CACHE_BYTES if benchmark == "larger-than-memory" else 0,
                 0 if network else arguments.round_trip_ms, network,
                 arguments.gateway_cpus or ("client" if network else "own"),
@@ -232,7 +232,7 @@ def main() -> None:
         if arguments.real_network:
             network = stack.enter_context(closing(EmulatedNetwork(
                 arguments.round_trip_ms or REAL_ROUND_TRIP_MS, arguments.link_megabits,
-                cpus=CpuPlan(arguments.cpus, emulates_network=True).get_network_cpus())))
+                cpus=CpuPlan(arguments.cpus).get_network_cpus())))
         run_benchmarks(arguments, network)
 
 

@@ -17,23 +17,17 @@ class CpuPlan:
     """Disjoint CPU sets where the machine has enough CPUs, and overlapping ones otherwise."""
 
     cpus_per_server: int
-    emulates_network: bool = False
 
     def get_client_cpus(self) -> list[int]:
-        return self._get_cpus(0, self._count_first_cpus() - len(self.get_network_cpus()))
-
-    def get_network_cpus(self) -> list[int]:
-        """Returns the CPUs that the clients give up, if the machine has enough for the servers."""
-        count = self._count_first_cpus()
-        has_cpus = count >= 8 and count + 3 * self.cpus_per_server <= len(ALL_CPUS)
-        return ALL_CPUS[count - 2:count] if self.emulates_network and has_cpus else []
+        return self._get_cpus(0, max(self.cpus_per_server, min(8, len(ALL_CPUS) // 2)))
 
     def get_server_cpus(self, server_index: int) -> list[int]:
-        first_index = self._count_first_cpus() + server_index * self.cpus_per_server
+        first_index = len(self.get_client_cpus()) + server_index * self.cpus_per_server
         return self._get_cpus(first_index, self.cpus_per_server)
 
-    def _count_first_cpus(self) -> int:
-        return max(self.cpus_per_server, min(8, len(ALL_CPUS) // 2))
+    def get_network_cpus(self) -> list[int]:
+        """Returns the least loaded CPUs: all but the clients' and the first server's."""
+        return ALL_CPUS[len(self.get_client_cpus()) + self.cpus_per_server:] or ALL_CPUS
 
     @staticmethod
     def _get_cpus(first_index: int, count: int) -> list[int]:

@@ -25,6 +25,7 @@ DEVICES = [*SERVER_DEVICES, "others"]
 FIFO_BYTES = 1000 * 1514
 # The kernel splits a burst of segments that exceeds this.
 BURST_BYTES = 72 << 10
+REAL_TIME_COMMAND = ["chrt", "--fifo", "3"]
 SAMPLE_INTERVAL_SECONDS = 0.05
 # `tcpi_rtt` in struct tcp_info, in microseconds.
 TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
@@ -36,29 +37,31 @@ def run_batch(program: str, commands: list[str]) -> None:
 
 
 def start_delay_process(
-    round_trip_ms: float, devices: list[str], cpus: Sequence[int]
+    round_trip_ms: float, device: str, cpus: Sequence[int]
 ) -> "subprocess.Popen[bytes]":
-    """With `cpus`, it polls on them. In this process's session, its nice value would give it nearly
-    all of the CPU share that the kernel's autogroups divide between it and the load generator.
+    """Like an interrupt, the process preempts the servers' real-time threads, where permitted.
+
+    In this process's session, its nice value would give it nearly all of the CPU share that the
+    kernel's autogroups divide between it and the load generator.
     """
-    with use_cpus(list(cpus) or ALL_CPUS):
+    has_real_time = subprocess.run([*REAL_TIME_COMMAND, "true"]).returncode == 0
+    with use_cpus(list(cpus)):
         return subprocess.Popen(
-            ["nice", "--adjustment=-20", get_build_directory() / "tenantdb-packet-delay",
-             *(["--poll"] if cpus else []), str(round(500 * round_trip_ms)), *devices],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
+            [*(REAL_TIME_COMMAND if has_real_time else ["nice", "--adjustment=-20"]),
+             get_build_directory() / "tenantdb-packet-delay", str(round(500 * round_trip_ms)),
+             device], stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
 
 
 class EmulatedNetwork:
     def __init__(
-        self, round_trip_ms: float, link_megabits: float, mtu: int = 1500, cpus: Sequence[int] = ()
+        self, round_trip_ms: float, link_megabits: float, mtu: int = 1500,
+        cpus: Sequence[int] = tuple(ALL_CPUS),
     ) -> None:
-        """`cpus` are reserved for the emulation, which otherwise competes with the servers."""
         self.link_megabits = link_megabits
         enable_private_loopback()
-        # Without `cpus`, in the order of DEVICES. While one is stopped, its host sends nothing.
+        # In the order of DEVICES. While one is stopped, its host sends nothing.
         self.delay_processes = [
-            start_delay_process(round_trip_ms, devices, cpus)
-            for devices in ([DEVICES] if cpus else [[device] for device in DEVICES])]
+            start_delay_process(round_trip_ms, device, cpus) for device in DEVICES]
         for process in self.delay_processes:
             assert process.stdout and process.stdout.readline()
         for device in ["all", *DEVICES]:

@@ -83,8 +83,6 @@ def start_on_hosts(cluster: Cluster, environment: Environment) -> None:
     for index, gateway in enumerate(cluster.gateways, len(cluster.servers)):
         cpus = {"own": plan.get_server_cpus(index), "server": plan.get_server_cpus(0),
                 "client": plan.get_client_cpus()}
-        if len(cpus[environment.gateway_cpus]) < gateway.get_setting("threads"):
-            gateway.configure({"threads": len(cpus[environment.gateway_cpus])})
         with use_cpus(cpus[environment.gateway_cpus]):
             gateway.restart()
         if environment.network:
