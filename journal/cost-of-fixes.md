@@ -322,3 +322,28 @@ PYTHONPATH=tests /usr/bin/python3 bench/statement_rates.py --seconds 10
 
 Not measured: each single fix, commits after `6838890a`, a slow or distant link (on which the window matters most), witnesses,
 memory pressure, and concurrent calls of stored programs.
+
+## The fixes for overload
+
+These are [backpressure](replica-backpressure.md), [the background share and small packets](replication-window.md#background-feeds-and-short-queues), and
+[the longer timeout for idle accounts](slow-standbys.md#short-slowdowns-and-pauses). *Old* is the same tree with those four commits reverted. **All runs shared the machine, at a load average
+of 90 to 145 on 32 CPUs, so they rule out only a large cost in throughput.** The throughput runs alternated, and each pair of failovers ran at the same time.
+
+```sh
+bench/run autocommit --repeats 1 --seconds 4 --copies 2 --systems tenantdb --cpus 2 --scale 0.1
+PYTHONPATH=tests /usr/bin/python3 bench/statement_rates.py --loads parallel_wide_mb --seconds 4
+bench/run dense-pause --repeats 1 --cpus 2 --scale 0.1 --idle-accounts 4000
+```
+
+| Every run | Old | New |
+|---|---|---|
+| Autocommit writes/s | 10,821; 15,887; 24,357 | 24,734; 28,236; 27,588 |
+| CPU µs for a write, on both servers | 107; 93; 83 | 81; 77; 83 |
+| Wide rows of 8 clients, MB/s | 102; 124; 123 | 115; 104; 126 |
+| Paused server: slowest busy client, ms | 609; 447 | 468; 480 |
+| Slowest first visit to an idle account, ms | 598; 490 | 1,054; 1,201 |
+
+- No change touches the path of a small commit on a link with room, so the higher rates of new are noise. In the first pair of failovers, new also had later commits.
+- **A first visit to an idle account in the 3 s after a machine's loss waits about twice as long, which misses T14's 500 ms.** Its takeover now begins only when a gateway asks the standby.
+  In the simulator, whose gateway has no login, that adds at most 15 ms. The real gateway apparently asks only after its own timeouts; that was not traced.
+  It should ask at once when it already knows that the owner is silent. Applying `get_idle_failure_delay` only to standbys would restore the old time, and the false takeovers.

@@ -61,7 +61,7 @@ only at its creation, which counted as use for 65 s. Later, machines that lost 6
 | Change | Test | Price |
 |---|---|---|
 | A slow standby is removed only if its account has had a client within 2 s, and the peer has been slow within the last second. The exclusion still keeps new copies away. | `AccountWithoutClientsDuringASlowdownKeepsItsStandby` | A client that returns waits for the slow standby until the removal is stored. |
-| An idle account waits 3 s longer for a silent peer or a missing feed. A refused probe counts at once. | `ShortPausesChangeNoRoleOfAnIdleAccount` | After the loss of a machine, idle accounts regain a second disk 3 s later, and a first visit in that time waits for its own takeover. |
+| An idle account waits 3 s longer for a silent peer or a missing feed. A refused probe counts at once. | `ShortPausesChangeNoRoleOfAnIdleAccount` | After the loss of a machine, idle accounts regain a second disk 3 s later, and a first visit in that time waits for its own takeover, [up to 1.2 s](cost-of-fixes.md#the-fixes-for-overload). |
 
 Two older tests expected the replacement of the slow standby of an account without a client, and now have a writer. Neither change has run on a fleet.
 
