@@ -109,9 +109,9 @@ DEFECTS = [
         "record.predecessor->location == candidate && (record.predecessor = std::nullopt));"),
     Defect(
         "exclude_witness_by_registration_age", "src/cluster/peer_selector.cpp",
-        "TDB_TRY(refresh_successors(is_urgent ? options_.retry_interval : kCacheDuration));",
-        "TDB_TRY(refresh_successors(is_urgent ? options_.retry_interval : kCacheDuration));\n"
-        "  if (select_peers({}, successors_, 1, runtime_.get_wall_time()).empty())\n"
+        "is_urgent ? options_.retry_interval : kCacheDuration));",
+        "is_urgent ? options_.retry_interval : kCacheDuration));\n"
+        "  if (select_peers({}, listing->servers, 1, runtime_.get_wall_time()).empty())\n"
         "    return std::vector<ServerRecord>();"),
     Defect(
         "seek_witness_only_with_candidate", MACHINE_WITNESS,
@@ -155,8 +155,8 @@ DEFECTS = [
     Defect("accept_voided_handover", MACHINE_CUTOVER, "!is_newer(record, record_)", "false"),
     Defect(
         "store_handover_unconditionally", EXECUTOR,
-        "action, published_server, link, options]() -> Event {",
-        "action = action, published_server, link, options]() mutable -> Event {\n"
+        "action, published_server, link, options,\n                 is_paced]() -> Event {",
+        "action = action, published_server, link, options, is_paced]() mutable -> Event {\n"
         "    if (auto read = read_record(context, action.before);\n"
         "        !action.before.is_stored && read.ok() && read->record)\n"
         "      action.before = *read->record;"),
