@@ -64,6 +64,7 @@ Letting the owner confirm while a connection opens would cover more cases, but m
 on the busy machine. On the quiet one, whose gateway slept less, the count stayed and its CPU time went from 2.59 to 2.37 CPUs. No gain in latency is established.
 
 **Small gateways.** A gateway's loop N reached the owner's loop N, so all gateways with one thread shared one loop. Each process now adds a random offset.
+With four such gateways at 40% of the load, a transaction took 5.2, 218 and 1.9 ms at the median before, and 3.7, 1.4 and 1.4 after (alternating, at load averages of up to 70).
 
 ## The emulation's own share
 
@@ -77,7 +78,7 @@ It is configured for a round trip of 0.25 ms. These are the kernel's times for T
 
 Polling had given 0.29 with a p99 of 0.32 on the busy machine, so it was kept until the quiet one showed this. The program's nice value was a second fault: it shared an autogroup with the
 load generator, whose threads then spent 2.6 CPUs in the run queue for 1.6 of work. The program now has its own session, four queues for each device and `SCHED_FIFO`, and avoids the CPUs of the clients
-and of the first server. At a load average of 100 on the busy machine, that gave 0.32 with a p99 of 0.37.
+and of the first server. At a load average of 100 on the busy machine, that gave 0.32 with a p99 of 0.37. It has not run on the quiet machine.
 
 ## Not kept
 
