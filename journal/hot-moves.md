@@ -46,6 +46,8 @@ These are the five loads of `HotMoveTest`, in the simulator's virtual time, on a
 - **The link's rate is estimated** as the transfer's plus the standbys' share, and averaged. A first version took each window's value and rose by 5% a
   window. The lumps of 256 KiB then held the limit a quarter too low.
 - **Yielding.** The account's own commits made its move yield to 1/16 of the link, which lowered its limit, which released its commits in groups, which waited for the link again.
+- **Two chunks in flight** gain little here. In `bench/run tail-replay --round-trip-ms 30 --cpus 2 --seconds 4`, on a loaded machine, they replayed 41,000, 84,000 and 43,000 commits a second, against
+  19,000, 29,000 and 29,000. The backlogs differed, and the catch-up times overlap.
 - **The pacer** needed [5 s to notice](link-pacing.md#hosts-that-lose-their-cpus) that the account had been slowed. The simulator has no pacer.
 
 ## On real processes

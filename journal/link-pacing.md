@@ -115,6 +115,8 @@ Four moves of 50 MB, in MB/s over the whole move. The runs alternated on a machi
 | Source | 52; 48; 40 | 40; 33; 53 | |
 | Destination | 41; 15; 6.0 | 52; 33; 54 | 23; 23; 24 |
 
+- The change to `DelayWindow` shows in its unit test, but **not in these runs**. Without it a stopped destination got 67, 58 and 37 MB/s. With stops of up to 80 ms it got
+  21, 46 and 47 MB/s with the change, and 34, 39 and 43 without.
 - A stopped source did not collapse here, before or after. The emulation stops all its threads at once, and a hypervisor stops each CPU by itself.
 - The disk's window stayed at 1.5 to 2 MiB in a traced run. One other run fell to 16 MB/s, with 103 s of waits for that window, presumably because of the shared disk.
 
