@@ -18,7 +18,7 @@
   3. A move that yields also throttles its account. `WriteThrottle` takes a lag of 100 ms for a slow replica, and a full window adds that much at any write rate.
      In a simulation the limit began after 10 s, and cut the account's commits to a quarter at a lag of 0 or 1 commits.
 - Fix: For the first cause, candidates share half of a full window's bytes. For the second, `SegmentLimiter` keeps a slow connection's packets to about 1 ms.
-  [The journal](../replication-window.md#background-feeds-and-short-queues) has the runs. The third effect belongs to the throttle, which these changes leave as it is.
+  [The journal](../replication-window.md#background-feeds-and-short-queues) has the runs. For the third effect, the throttle [accepts a lag of 300 ms](../hot-moves.md#a-neighbour-that-fills-the-link) while commits wait for a link; `ThrottledMoveTest.TheQueueOfANeighboursCommitsStartsNoLimit` shows it.
 - Test: `FullLinkTest.MovesCompleteWhileANeighbourFillsTheLinkToTheirDestination` and `SegmentLimiterTest`. The simulated network drops no packets, so only
   `bench/busy_neighbour.py` shows the removals.
 - Cost: While candidates lag on a full link, its commits get half of it. Below 64 MB/s, a write of 128 KiB takes up to eight system calls.
