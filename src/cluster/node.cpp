@@ -577,6 +577,10 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
   const State state =
       controller->wait_for_state([](const State& state) { return state.is_placement_settled; },
                                  std::min(deadline, runtime.now() + kStandbyWaitTimeout));
+  // Once for each peer and term. The standby's removal would otherwise make clients wait for it.
+  for (const CopyLocation& standby : state.status.record.standbys) {
+    std::ignore = rollback_check.verify_servers({standby.server});
+  }
   TDB_TRY(label_result);
   return state.status.record;
 }
