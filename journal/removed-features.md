@@ -63,7 +63,7 @@ and [MariaDB's backslash in `sjis`](bugs/upgrade_hides_sjis_rows_with_backslash.
 | Part | What needs it |
 |---|---|
 | SIGHUP reloads the certificates | A revocation took effect only after every process had restarted. |
-| `real_time_priority`, off by default | The measured gain in [the stall of a move](move-stall.md) |
+| `real_time_priority` | The measured gain in [the stall of a move](cpu-shortage.md#the-real-time-policy) |
 | The fair share of CPUs by account | One account's statements delayed its neighbours. |
 | The number of copies in the archive | `restore --all` forgot `--copies`. |
 | The setup token in etcd | [A new disk on an emptied etcd started a new cluster](bugs/new_disk_on_emptied_etcd_starts_new_cluster.md). |

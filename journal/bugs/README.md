@@ -5,16 +5,14 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
-- [A draining witness does not take over from the archive](draining_witness_refuses_takeover_from_archive.md)
+- [A move of a writer at five times the link's rate can send a long backlog](throttled_move_sends_long_backlog.md)
+- [A server's small commits wait for more than two checkpoints beside its replicas' records](replicas_records_delay_own_commits.md)
 - [`DEFAULT` reads NULL from a column whose default is a constant expression](default_reads_null_for_constant_expression.md)
-- [After a draining witness pauses or restarts, the account commits on one disk](returned_draining_witness_is_not_named_again.md)
 - [An erasure misses the history from before an account's loss](purge_of_successor_leaves_lost_account_restorable.md)
 - [An import misreads the event names and comments of a `latin1` client](import_misreads_latin1_event_names_and_comments.md)
-- [The replacement of many witnesses stalls all writes on a link](witness_replacement_stalls_all_writes.md)
 - [A later assignment reads an invalid NULL as the implicit default](update_replaces_null_despite_insert_trigger.md)
 - [Under `SERIALIZABLE`, a read keeps its lock on a MyISAM row](serializable_read_keeps_myisam_lock.md)
 - [A transaction reads a MyISAM table at its snapshot](procedure_reads_stale_myisam_counter.md)
-- [Moves on a full link fail, or healthy standbys are removed](moves_on_full_link_fail_or_remove_standbys.md)
 - [In MariaDB, `DEFAULT` can read the previous row's value](default_keyword_reads_previous_row_in_mariadb.md)
 - [Witnesses' logs fill the disk of other accounts](witness_logs_fill_disk_of_other_tenants.md)
 - [A `DETERMINISTIC` function reads a user variable before a derived table assigns it](view_function_reads_previous_user_variable.md)
@@ -32,23 +30,17 @@ independent checks. Each open bug has a test that is expected to fail.
 - [Open snapshots fill the disk beyond their account's storage limit](open_snapshots_fill_disk_beyond_storage_limit.md)
 - [MySQL's built-in functions hide stored functions](mysql_builtin_hides_stored_function.md)
 - [A move abandons an event that has only read its temporary table](move_abandons_event_that_reads_temporary_table.md)
-- [A lost standby stalls writes for over 2 s behind a slow etcd](lost_standby_stalls_writes_behind_slow_etcd.md)
-- [A standby whose checkpoint lags is removed](lagging_checkpoint_removes_standby.md)
 - [An import fails on rows that violate a check at the source](import_refuses_rows_of_added_json_column.md)
 - [`import` accepts programs that read `seq_1_to_N`](import_misses_sequence_engine_tables.md)
 - [An import's fence replaces an event's database collation](import_fence_replaces_database_collation_of_event.md)
-- [A gateway's link that returns after 1.6 s stalls its sessions for 3 s](healed_gateway_link_stalls_for_three_seconds.md)
 - [A gateway that is cut off from an account's owner and standby uses no other server](gateway_does_not_relay_through_third_server.md)
-- [A full witness log is deleted although no other member has its commits](full_witness_log_is_deleted.md)
 - [The flush of small tails uses up the disk's margin](flush_of_small_tails_fills_the_disk.md)
-- [First logins fail behind a slow etcd](first_logins_fail_behind_slow_etcd.md)
 - [Events ignore the commit rate](events_ignore_commit_rate.md)
 - [An event's interval in hours ignores daylight saving time](event_interval_shifts_with_daylight_saving.md)
 - [An event's small `DELETE` fails at the storage limit](event_delete_fails_at_storage_limit.md)
 - [An event logs its open cursor with each commit](event_cursor_multiplies_change_log.md)
 - [A damaged manifest makes `restore --all --to-time` restore a live account as dropped](damaged_undrop_manifest_restores_account_as_dropped.md)
 - [A damaged segment makes `restore --all --to-time` revive a replaced password](damaged_segment_revives_replaced_password.md)
-- [The lookup of an owner's address never completes behind a slow etcd](address_lookup_never_completes_behind_slow_etcd.md)
 - [An image from during a delayed write of the directory serves without the last commits](image_after_delayed_takeover.md)
 - [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
 - [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
@@ -63,6 +55,10 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [After a draining witness pauses or restarts, the account commits on one disk](returned_draining_witness_is_not_named_again.md)
+- [A resumed session got its OK before a second disk had the commit](resumed_session_learns_of_commit_on_one_disk.md)
+- [`remove-server` accepted the only other full copy of an account](remove_server_forgets_predecessor.md)
+- [A full witness log is deleted although no other member has its commits](full_witness_log_is_deleted.md)
 - [`remove-server` accepted a stopped server whose witness log was still needed](remove_server_forgets_needed_witness.md)
 - [A drain of a witness without a successor makes the account commit on one disk](drain_of_witness_makes_account_commit_alone.md)
 - [A witness with a damaged log goes on acknowledging commits](witness_with_damaged_log_keeps_acknowledging.md)
@@ -191,6 +187,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [A repeated `account recover` printed "Loss: none"](repeated_recovery_reports_no_loss.md)
 - [`archive status` reported a false gap after `log discard`](repeated_discard_reports_false_archive_gap.md)
 - [`OPEN` reset `ROW_COUNT()`](open_cursor_resets_row_count.md)
 - [A function's result in a materialized view lost its collation](materialized_function_column_loses_its_collation.md)
@@ -615,6 +612,19 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [A clock that is wrong by over 60 s prevented every new standby](wrong_clock_prevents_new_standby.md)
+- [The replacement of many witnesses stalls all writes on a link](witness_replacement_stalls_all_writes.md)
+- [`verify` compared no histories with three copies](verify_compares_no_histories_with_three_copies.md)
+- [Moves on a full link fail, or healthy standbys are removed](moves_on_full_link_fail_or_remove_standbys.md)
+- [A move of an account with three copies can drop both standbys](move_with_three_copies_drops_both_standbys.md)
+- [A lost standby stalls writes for over 2 s behind a slow etcd](lost_standby_stalls_writes_behind_slow_etcd.md)
+- [`account recover --lost-server` demanded a second complete copy](lost_server_recovery_demands_second_copy.md)
+- [A standby whose checkpoint lags is removed](lagging_checkpoint_removes_standby.md)
+- [A gateway's link that returns after 1.6 s stalls its sessions for 3 s](healed_gateway_link_stalls_for_three_seconds.md)
+- [First logins fail behind a slow etcd](first_logins_fail_behind_slow_etcd.md)
+- [A draining witness does not take over from the archive](draining_witness_refuses_takeover_from_archive.md)
+- [A concurrent creation of one name reports that a login has it](concurrent_creation_reports_a_login.md)
+- [The lookup of an owner's address never completes behind a slow etcd](address_lookup_never_completes_behind_slow_etcd.md)
 - [The source's scheduler undid the disabling of an event in a test](source_scheduler_undoes_disabling_of_event.md)
 - [Procedures that read and then update a MyISAM row deadlocked](procedure_on_myisam_table_deadlocks.md)
 - [Procedures that read a MyISAM row through a function deadlocked](function_on_myisam_table_deadlocks.md)
