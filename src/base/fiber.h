@@ -17,7 +17,7 @@ inline constexpr std::size_t kFiberStackBytes = std::size_t{1} << 20;
 class Fiber {
  public:
   explicit Fiber(TaskFunction function);
-  // Requires: the function has returned.
+  // Does not unwind the stack of a function that has not returned.
   ~Fiber();
 
   // Runs the fiber until it calls suspend() or its function returns. Returns false in the latter

@@ -14,7 +14,7 @@ add_executable(simulator_test ${test_sources} rocksdb_overrides.cpp)
 set_target_properties(simulator_test PROPERTIES ENABLE_EXPORTS ON)
 target_compile_options(simulator_test PRIVATE -O0)
 target_link_libraries(simulator_test PRIVATE tenantdb_simulation GTest::gmock_main)
-# A simulated crash leaks its fibers, and one process for all tests would reach vm.max_map_count.
+# A simulated crash leaks its memory, so the tests share several processes.
 foreach(shard RANGE 15)
   add_test(NAME simulator_parts_${shard} COMMAND simulator_test)
   set_tests_properties(simulator_parts_${shard} PROPERTIES TIMEOUT 900

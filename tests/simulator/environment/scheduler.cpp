@@ -16,7 +16,11 @@ class SimulatedTask final : public Task {
         loop_index(loop_index),
         name(name),
         number(++process.scheduler_.last_task_number_),
-        fiber(std::move(function)),
+        function(std::make_unique<TaskFunction>(std::move(function))),
+        fiber([this] {
+          (*this->function)();
+          this->function.reset();
+        }),
         position(process.tasks_.insert(process.tasks_.end(), this)),
         scheduler_(process.scheduler_) {
     scheduler_.runnable_.push_back(this);
@@ -59,6 +63,7 @@ class SimulatedTask final : public Task {
   const std::size_t loop_index;
   const char* const name;
   const std::uint64_t number;
+  std::unique_ptr<TaskFunction> function;  // Outside `fiber`, so that it can be leaked alone.
   Fiber fiber;
   const std::list<SimulatedTask*>::iterator position;
 
@@ -154,8 +159,15 @@ Process::Process(Scheduler& scheduler, std::string name, Duration clock_offset)
       clock_offset_(clock_offset),
       loop_count_(scheduler.get_random().draw_between(1, 3)) {}
 
-// Tasks that have not returned cannot be unwound, and are leaked.
-Process::~Process() = default;
+// Tasks that have not returned cannot be unwound, so their objects are leaked. Their fibers are
+// not, since the servers of later simulations refuse connections at Fiber::get_capacity_usage()
+// >= 1.
+Process::~Process() {
+  for (SimulatedTask* task : tasks_) {
+    std::ignore = task->function.release();
+    delete task;
+  }
+}
 
 // Wall clocks disagree by up to a second.
 WallTime Process::get_wall_time() const {
