@@ -77,7 +77,8 @@ no commit is on one disk while a server has been able to hold it for 4 s.
 `max_witness_bytes` [deleted the only second copy](bugs/full_witness_log_is_deleted.md) of up to 1 GiB of commits.
 
 12. A former witness's log is released for its size only after the owner has found that the archive restores a commit of its own log at or after the current witness's start,
-    and that witness holds every later one. The owner reads the archive as a takeover would, and compares the hash.
+    and that witness holds every later one. Without a witness, the archive must reach the commit at which the owner saw the last log removed.
+    The owner reads the archive as a takeover would, and compares the hash.
 13. An account's logs on one server exceed `max_witness_bytes` only in disk space that a new copy could take. The server checks that once a second, and at each attach.
 
 | Option | Verdict |
@@ -90,6 +91,18 @@ no commit is on one disk while a server has been able to hold it for 4 s.
 
 The first version kept the full log, but a takeover from the archive did not use it: that demanded the start of the current log. The test on real processes, which destroys the owner
 just after a replacement, found the account stopped 77 commits short. The simulator's tests had always let the predecessor return. The takeover now accepts the start of any former log.
+
+## Gaps
+
+14. With `allow_commits_alone = false`, a new witness continues the predecessor and the former logs without a gap, unless the archive has replaced a log or the owner cannot read its own.
+
+| Option for [the commits that a restart leaves on one disk](bugs/commits_are_acknowledged_after_a_gap.md) | Verdict |
+|---|---|
+| Refuse commits until a standby has them | Rejected. That takes hours, and would also stop a restarted owner whose logs the archive has replaced. |
+| Inherit every former log, at any length | Rejected. Commits would wait for logs that the record still names. |
+| Inherit only the gap, at any length | Chosen. It consists of the commits that waited, so the sessions bound it. |
+
+A recovery [fills a gap from the archive](bugs/recovery_ignores_archive_after_released_log.md). It extends the copy instead of restoring another, and only up to the hash at a log's start.
 
 ## Rebuilding the directory without a member
 

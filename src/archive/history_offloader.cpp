@@ -6,6 +6,7 @@
 
 #include "archive/account_history.h"
 #include "archive/archive.pb.h"
+#include "archive/pack_search.h"
 #include "archive/restore.h"
 #include "base/hash.h"
 #include "base/log.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr char kRangeQueryMethod[] = "archive.v1.range_query";
 constexpr int kMaxConcurrentQueries = 32;
 constexpr Duration kCancelPollInterval = 50ms;
+constexpr Duration kChainTimeout = 30s;
 // A lookup may take as long as a copy of the history at this rate, within the two limits.
 constexpr std::uint64_t kCopyBytesPerSecond = 100 << 20;
 constexpr Duration kMinLookupTimeout = 1s;
@@ -119,7 +121,6 @@ Result<HistoryOffloader::FoundRange> HistoryOffloader::find_range(txn::Account& 
 Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
                                                             const std::vector<std::string>& servers,
                                                             Sequence min_sequence) {
-  constexpr Duration kTimeout = 30s;
   const auto find_end = [this, account = copy.get_key().account, servers,
                          min_sequence]() -> Result<Head> {
     TDB_TRY(repository_.check_marker());
@@ -128,7 +129,7 @@ Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
         find_latest_state(repository_, account, {servers.begin(), servers.end()}, min_sequence));
     return source.chain.end;
   };
-  TDB_ASSIGN(const Head end, run_lookup<Head>(find_end, runtime_.now() + kTimeout,
+  TDB_ASSIGN(const Head end, run_lookup<Head>(find_end, runtime_.now() + kChainTimeout,
                                               [this] { return stopped_.is_set(); }));
   TDB_ASSIGN(const Head head, find_head(copy, end.sequence));
   if (head != end) {
@@ -137,6 +138,41 @@ Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
                       to_number(end.sequence));
   }
   return end.sequence;
+}
+
+Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
+                                           const std::vector<std::string>& servers,
+                                           const Head& target) {
+  constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
+  TDB_ASSIGN(const Head start, copy.find_head(copy.get_progress().committed));
+  const auto find_commits = [this, account = copy.get_key().account, servers, start,
+                             target]() -> Result<Chain> {
+    TDB_ASSIGN(AccountListing listing, repository_.list_checked_account(account));
+    TDB_TRY(add_packed_extents(repository_, {servers.begin(), servers.end()}, account,
+                               find_tip({.extents = listing.extents}).head.sequence, listing));
+    return find_chain(repository_, listing, target, /*timeline=*/std::nullopt);
+  };
+  TDB_ASSIGN(const Chain chain, run_lookup<Chain>(find_commits, runtime_.now() + kChainTimeout,
+                                                  [this] { return stopped_.is_set(); }));
+  const auto stream = open_chain_stream(repository_, chain, start.sequence);
+  std::string records;
+  if (chain.get_contiguous_start() <= start.sequence) {
+    TDB_TRY(stream->read_records(records, kChunkBytes));
+  }
+  if (std::string_view rest = records;
+      rest.empty() || changelog::take_record(rest).header.previous_hash != start.hash) {
+    return make_error(ErrorCode::kNotFound,
+                      "the archive does not continue the copy: sequence={} target={}",
+                      to_number(start.sequence), to_number(target.sequence));
+  }
+  TDB_TRY(copy.discard_after(start.sequence));
+  while (!records.empty()) {
+    TDB_TRY(copy.append_records(std::exchange(records, {})));
+    TDB_TRY(copy.wait_until_durable(copy.get_progress().sequenced.sequence,
+                                    runtime_.now() + kChainTimeout));
+    TDB_TRY(stream->read_records(records, kChunkBytes));
+  }
+  return {};
 }
 
 Result<Head> HistoryOffloader::find_head(txn::Account& copy, Sequence sequence) {

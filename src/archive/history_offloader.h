@@ -33,6 +33,8 @@ class HistoryOffloader final : public cluster::HistoryArchive {
   Result<Sequence> find_restorable_sequence(txn::Account& copy,
                                             const std::vector<std::string>& servers,
                                             Sequence min_sequence) override;
+  Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
+                           const Head& target) override;
   Result<Head> find_head(txn::Account& copy, Sequence sequence) override;
 
  private:

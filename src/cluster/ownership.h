@@ -52,7 +52,8 @@ AccountRecord supersede_witness(AccountRecord record, Sequence committed);
 // By the owner, once the witness holds every commit after its start. This releases the former
 // witnesses whose logs it has received, and ends the commits on one disk.
 AccountRecord confirm_witness(AccountRecord record);
-// By the owner, once the archive also reaches that start. Requires: there is a former witness.
+// By the owner, once the archive also reaches that start or, without a witness, the end of the
+// former logs. Requires: there is a former witness.
 AccountRecord release_former_witnesses(AccountRecord record);
 // Once a standby holds every commit: retires the witness, the former ones and the predecessor.
 AccountRecord retire_witnesses(AccountRecord record);

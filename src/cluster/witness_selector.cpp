@@ -33,8 +33,9 @@ Result<WitnessChoice> WitnessSelector::choose_witness(txn::Account& copy,
   std::uint64_t total_bytes = 0;
   choice.start = find_earliest_start(copy, request.earlier_starts, [&](std::size_t byte_count) {
     total_bytes += byte_count;
-    return total_bytes <= max_bytes &&
-           (!request.commits_alone || admit_inherited_bytes(byte_count));
+    return request.requires_inheritance ||
+           (total_bytes <= max_bytes &&
+            (!request.commits_alone || admit_inherited_bytes(byte_count)));
   });
   if (request.deferred_start && !(choice.start && choice.start < request.deferred_start)) {
     return WitnessChoice{};

@@ -29,6 +29,10 @@ class HistoryArchive {
   virtual Result<Sequence> find_restorable_sequence(txn::Account& copy,
                                                     const std::vector<std::string>& servers,
                                                     Sequence min_sequence) = 0;
+  // Makes the log of `copy` end in `target`, with the archived commits after its committed ones.
+  // Changes nothing unless those lead to `target`. The result is durable.
+  virtual Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
+                                   const changelog::Head& target) = 0;
   // As Account::find_head(), but also for commits that only the archive has. kNotFound means that
   // both have removed the commit.
   virtual Result<changelog::Head> find_head(txn::Account& copy, Sequence sequence) = 0;

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/history_archive.h"
 #include "cluster/replication/log_comparison.h"
 #include "cluster/replication/log_inspection.h"
 
@@ -111,6 +112,31 @@ Result<OpenLog> open_log(ReplicationContext& context, const AccountRecord& recor
   return log;
 }
 
+// As open_log(). A recovery first takes the commits between the copy and the log from the archive,
+// which is their only holder once the owner has released a full log.
+Result<OpenLog> open_next_log(ReplicationContext& context, const AccountRecord& record,
+                              txn::Account& copy, WitnessFetch purpose,
+                              const CopyLocation& location) {
+  TDB_ASSIGN(OpenLog log, open_log(context, record, copy, purpose, location));
+  HistoryArchive* archive = context.options.history_archive;
+  if (purpose != WitnessFetch::kRecover || archive == nullptr ||
+      log.comparison.start <= log.comparison.copy_head) {
+    return log;
+  }
+  log.stream.reset();
+  if (const Result<void> result =
+          archive->extend_copy(copy, get_copy_servers(record), from_wire(log.reply.start()));
+      result.ok()) {
+    TDB_PROBE("cluster.log_continued_from_archive");
+    log_info("continued the log from the archive: account={} sequence={}", record.name,
+             to_number(log.comparison.start));
+  } else {
+    log_warning("cannot continue the log from the archive: account={}: {}", record.name,
+                result.error().message);
+  }
+  return open_log(context, record, copy, purpose, location);
+}
+
 Error make_gap_error(const OpenLog& log) {
   return make_error(ErrorCode::kFailedPrecondition,
                     "the witness's log does not continue this copy's: server={} "
@@ -166,7 +192,7 @@ Result<void> add_former_logs(ReplicationContext& context, const AccountRecord& r
                              txn::Account& copy, WitnessFetch purpose) {
   Result<void> transfer_result;
   for (const Witness& former : list_former_witnesses(record, purpose)) {
-    const auto log = open_log(context, record, copy, purpose, former.location);
+    const auto log = open_next_log(context, record, copy, purpose, former.location);
     if (log.ok() && may_extend_copy(log->comparison)) {
       TDB_PROBE("cluster.former_witness_log_fetched");
       const Result<void> result = adopt_log(context, record, copy, *log);
@@ -178,7 +204,8 @@ Result<void> add_former_logs(ReplicationContext& context, const AccountRecord& r
 
 Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& record,
                              txn::Account& copy, WitnessFetch purpose) {
-  TDB_ASSIGN(const OpenLog log, open_log(context, record, copy, purpose, record.witness->location));
+  TDB_ASSIGN(const OpenLog log,
+             open_next_log(context, record, copy, purpose, record.witness->location));
   const WitnessLog& comparison = log.comparison;
   if (purpose == WitnessFetch::kCheck && log.reply.is_attached()) {
     return make_error(ErrorCode::kAborted, "the owner still feeds the witness: server={}",

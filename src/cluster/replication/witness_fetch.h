@@ -19,7 +19,7 @@ enum class WitnessFetch : std::uint8_t {
   // its log unless the copy contains that, or ends in a later epoch.
   kExtend,
   // For an operator's recovery of any other copy. As kComplete if the witness has received every
-  // commit, also before a restart, and otherwise as kExtend.
+  // commit, also before a restart, and otherwise as kExtend. The archive fills gaps between logs.
   kRecover,
 };
 

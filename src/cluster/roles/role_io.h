@@ -124,6 +124,7 @@ struct ChooseWitness {         // handle_witness_choice()
   // The earlier commits after which the log may begin, the latest first.
   std::vector<Sequence> earlier_starts;
   bool may_defer_inheritance = false;
+  bool requires_inheritance = false;  // No limit in bytes applies to `earlier_starts`.
   // The start of a healthy witness, which only one that inherits earlier commits may replace.
   std::optional<Sequence> deferred_start;
 };

@@ -161,6 +161,7 @@ class RoleMachine {
     TimePoint witness_time = TimePoint::min();    // Likewise, for a missing or draining witness.
     TimePoint exclusion_time = TimePoint::min();  // An excluded standby stays until then.
     std::optional<FullLog> full_log;              // The latest.
+    std::optional<FullLog> last_former_log;       // `sequence` is from after its removal.
     Sequence archived{};                          // By the checks that `full_log` has needed.
     TimePoint archive_check_time = TimePoint::min();  // kNoDeadline while one is running.
     Sequence unreplicated{};                          // See txn::Redundancy.
@@ -242,6 +243,8 @@ class RoleMachine {
   bool is_unprotected() const;
   // Whether it will stay so until another server is available.
   bool refuses_commits() const;
+  // The latest start of the witness of `next` that leaves no gap, if a gap is not allowed.
+  std::optional<Sequence> find_required_start(const AccountRecord& next) const;
   bool is_committing_alone() const;
   // Call it before StartServing.
   void update_unreplicated_sequence();
@@ -258,6 +261,9 @@ class RoleMachine {
   // Writes the record if the witness has caught up, or this owner has become complete.
   void record_witness_progress(WitnessState state);
   void release_full_log(bool is_witness_ready);
+  void release_logs_without_witness();
+  // Returns whether the archive is known to have the commit `sequence`, and otherwise asks it.
+  bool check_archive(Sequence sequence);
   // These return whether the copy may go on to take over, to own the account, or to be recovered.
   bool check_witness_log();
   bool complete_log();

@@ -66,6 +66,22 @@ void RoleMachine::update_unreplicated_sequence() {
   }
 }
 
+// A commit after a gap would be on the witness, but no takeover could reach it.
+std::optional<Sequence> RoleMachine::find_required_start(const AccountRecord& next) const {
+  if (!ownership_ || !next.predecessor) {
+    return std::nullopt;
+  }
+  const Sequence end = next.predecessor->sequence;
+  // If a log begins later, the archive has taken the place of those before it.
+  const auto begins_later = [end](const Witness& witness) { return witness.start > end; };
+  if (ownership_->unreplicated <= std::max(end, ownership_->archived) ||
+      (record_.witness && begins_later(*record_.witness)) ||
+      std::ranges::any_of(next.former_witnesses, begins_later)) {
+    return std::nullopt;
+  }
+  return std::min(end, input_.committed);
+}
+
 std::string RoleMachine::describe_protection(const AccountRecord& record) {
   if (record.witness) {
     return fmt::format(" witness={}", record.witness->location.server);
@@ -192,6 +208,11 @@ void RoleMachine::choose_witness(const AccountRecord& next, const std::string& f
                                 .has_failed_attempt = record_.witness && record_.commits_alone,
                                 .earlier_starts = list_earlier_starts(next, input_.committed),
                                 .may_defer_inheritance = ownership_ && !record_.commits_alone};
+  if (const std::optional<Sequence> start = find_required_start(next)) {
+    request.earlier_starts = {*start};
+    request.may_defer_inheritance = false;
+    request.requires_inheritance = true;
+  }
   if (ownership_ && record_.witness && get_witness_state() == WitnessState::kSought) {
     // That witness stays available, and another draining server would be no better.
     request.leaving_server = failed_server;
@@ -240,6 +261,12 @@ void RoleMachine::replace_witness(WitnessState state) {
   const bool keeps_log = record_.witness && input_.sequenced > record_.witness->start;
   AccountRecord next = keeps_log ? supersede_witness(record_, input_.committed) : record_;
   next.witness.reset();
+  // The witness may lack the commits that this owner made when it began to serve.
+  if (ownership_->unreplicated != Sequence{} && next.predecessor) {
+    const Sequence durable = previous != nullptr ? previous->feed.durable : Sequence{};
+    next.predecessor->sequence =
+        std::clamp(durable, record_.predecessor->sequence, next.predecessor->sequence);
+  }
   // As for a standby's removal, the owner must be able to learn the result.
   if (input_.is_disk_hung || (previous != nullptr && !verify_directory()) ||
       !add_witness(next, has_failed ? previous->location.server : "")) {
@@ -283,7 +310,10 @@ void RoleMachine::record_witness_progress(WitnessState state) {
 // Only the archive can take the place of a log. A full witness is replaced once the archive has the
 // commits that filled it, and its log is released once the archive reaches its successor's start.
 void RoleMachine::release_full_log(bool is_witness_ready) {
-  if (!record_.witness || !input_.witness || !is_witness(record_, input_.witness->location)) {
+  if (!record_.witness) {
+    return release_logs_without_witness();
+  }
+  if (!input_.witness || !is_witness(record_, input_.witness->location)) {
     return;
   }
   const Witness& witness = *record_.witness;
@@ -299,18 +329,40 @@ void RoleMachine::release_full_log(bool is_witness_ready) {
       wake_time_ = input_.now;
     }
   }
-  if (const Sequence required = is_replaced ? witness.start : full_log->sequence;
-      ownership_->archived < required) {
-    if (check_timer(ownership_->archive_check_time)) {
-      ownership_->archive_check_time = kNoDeadline;
-      emit(action::CheckArchive{required});
-    }
-  } else if (is_replaced && is_witness_ready && input_.witness->has_earlier_commits) {
+  if (!check_archive(is_replaced ? witness.start : full_log->sequence) || !is_replaced) {
+    return;
+  }
+  if (is_witness_ready && input_.witness->has_earlier_commits) {
     TDB_PROBE("cluster.archived_witness_log_released");
     write_record(release_former_witnesses(record_));
-  } else if (is_replaced) {
+  } else {
     check_timer(input_.now + options_.retry_interval);
   }
+}
+
+// A full log may occupy the disk of the only server that could hold its successor.
+void RoleMachine::release_logs_without_witness() {
+  if (!ownership_->full_log || !names_witness_log(record_, ownership_->full_log->location)) {
+    return;
+  }
+  // No later commit has waited for a witness that this record names as a former one.
+  std::optional<FullLog>& last_log = ownership_->last_former_log;
+  if (const CopyLocation& location = record_.former_witnesses.back().location;
+      !last_log || last_log->location != location) {
+    last_log = {location, input_.committed};
+  }
+  if (check_archive(last_log->sequence)) {
+    TDB_PROBE("cluster.archived_log_released_without_witness");
+    write_record(release_former_witnesses(record_));
+  }
+}
+
+bool RoleMachine::check_archive(Sequence sequence) {
+  if (ownership_->archived < sequence && check_timer(ownership_->archive_check_time)) {
+    ownership_->archive_check_time = kNoDeadline;
+    emit(action::CheckArchive{sequence});
+  }
+  return ownership_->archived >= sequence;
 }
 
 void RoleMachine::handle_archive_check(const Result<Sequence>& archived) {

@@ -40,7 +40,7 @@ TEST(FullWitnessTest, LogIsBoundedWithAnArchive) {
     writer.stop();
     EXPECT_EQ(writer.get_error_count(), 0);
     EXPECT_LT(writer.get_longest_stall(), 100ms);
-    cluster.root.sleep_for(10s);
+    cluster.root.sleep_for(3s);
     EXPECT_EQ(cluster.count_stored_copies(witness.get_name()), 1);
     EXPECT_LE(get_log_bytes(witness), kMaxLogBytes);
     cluster.get_machine("s0").cut_power(std::nullopt);
@@ -119,6 +119,62 @@ TEST(FullWitnessTest, LogBeyondTheLimitLeavesTheHeadroomToOtherAccounts) {
     EXPECT_EQ(neighbour.get_error_count(), 0);
     EXPECT_EQ(writer.get_error_count(), 0);
     EXPECT_FALSE(cluster.get_record("shop").former_witnesses.empty());
+  });
+}
+
+TEST(FullWitnessTest, LogThatFilledItsDiskIsReleasedAfterTheOutageOfTheArchive) {
+  for (const bool allows_commits_alone : {true, false}) {
+    SCOPED_TRACE(fmt::format("allows_commits_alone={}", allows_commits_alone));
+    Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
+    scenario.cluster.allows_commits_alone = allows_commits_alone;
+    scenario.disk.capacity_bytes = 256 << 20;
+    scenario.store.checkpoint_wal_bytes = 1 << 20;
+    ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+      create_shop(cluster).cut_power(std::nullopt);
+      Machine& witness = wait_for_witness(cluster);
+      witness.get_disk().limit_free_bytes(80 << 20);
+      cluster.objects.set_fault("s0", ObjectService::HostFault::kOutage);
+      Writer writer(cluster, "shop", 20ms, 32 << 10);
+      const auto has_witness = [&] { return cluster.get_record("shop").witness.has_value(); };
+      ASSERT_TRUE(cluster.wait_until(std::not_fn(has_witness), 120s));
+      writer.stop();
+      cluster.root.sleep_for(5s);
+      ASSERT_FALSE(cluster.get_record("shop").former_witnesses.empty());
+      cluster.objects.set_fault("s0", ObjectService::HostFault::kNone);
+      ASSERT_TRUE(cluster.wait_until(
+          [&] {
+            const cluster::AccountRecord record = cluster.get_record("shop");
+            return wait_until_writable(cluster, 1s) && record.witness && !record.commits_alone &&
+                   record.former_witnesses.empty();
+          },
+          60s));
+      witness.get_disk().limit_free_bytes(std::nullopt);  // For the restore.
+      cluster.root.sleep_for(2s);
+      cluster.get_machine("s0").cut_power(std::nullopt);
+      ASSERT_TRUE(cluster.wait_until(
+          [&] { return cluster.get_record("shop").owner.server == witness.get_name(); }, 30s));
+      EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
+TEST(FullWitnessTest, RecoveryTakesTheReleasedLogsFromTheArchive) {
+  ScriptedCluster::run(make_full_log_scenario(/*has_archive=*/true), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Writer writer(cluster, "shop", 20ms, 4 << 10);
+    cluster.root.sleep_for(1s);
+    standby.cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    cluster.root.sleep_for(10s);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    witness.cut_power(1s);
+    standby.start();
+    cluster.root.sleep_for(5s);
+    recover_shop(cluster, standby);
+    const bool is_writable = wait_until_writable(cluster);
+    writer.stop();
+    ASSERT_TRUE(is_writable);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
   });
 }
 

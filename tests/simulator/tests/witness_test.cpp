@@ -382,60 +382,87 @@ TEST(WitnessTest, RestartedOwnerRefusesCommitsFromItsFirstStatementOn) {
   });
 }
 
+constexpr txn::SessionId kWaitingSessionId{7};
+
+// Three servers, on whose links the waiting commit takes about 100 ms.
+Scenario make_waiting_commit_scenario(std::uint64_t max_witness_bytes) {
+  Scenario scenario = make_scenario(3);
+  scenario.cluster.allows_commits_alone = false;
+  scenario.cluster.max_witness_bytes = max_witness_bytes;
+  scenario.network.bytes_per_second = 2 << 20;
+  return scenario;
+}
+
+// Restarts s0 while a commit of `byte_count` bytes waits for `standby`. Returns the third machine.
+// Both of those stay down.
+Machine& restart_owner_with_waiting_commit(ScriptedCluster& cluster, Machine& standby,
+                                           std::size_t byte_count) {
+  Machine& owner = cluster.get_machine("s0");
+  Machine& third = cluster.get_machine(standby.get_name() == "s1" ? "s2" : "s1");
+  const AccountId id = cluster.get_record("shop").id;
+  third.cut_power(std::nullopt);
+  standby.cut_power(std::nullopt);
+  TaskGroup tasks(cluster.root);
+  tasks.spawn("commit", [&] {
+    owner.call("session", [&](Server& server) {
+      const auto transaction =
+          get_transaction_manager(server, id)->begin({.session_id = kWaitingSessionId});
+      transaction->begin_statement({}).value();
+      transaction
+          ->put({kSystemDatabase, SpaceId{9}}, "waiting", std::nullopt,
+                cluster.generate_bytes(byte_count))
+          .value();
+      transaction->end_statement().value();
+      std::ignore = transaction->commit({}, "outcome");
+    });
+  });
+  cluster.root.sleep_for(3s);
+  owner.kill(1ms);
+  cluster.root.sleep_for(3s);
+  return third;
+}
+
 TEST(WitnessTest, ResumedSessionLearnsOfItsCommitOnlyOnceASecondDiskHasIt) {
-  static constexpr txn::SessionId kSessionId{7};
-  for (const bool is_inherited : {true, false}) {
-    Scenario scenario = make_scenario(3);
-    scenario.cluster.allows_commits_alone = false;
-    scenario.cluster.max_witness_bytes = is_inherited ? 8 << 20 : 64 << 10;
-    scenario.network.bytes_per_second = 2 << 20;
+  for (const std::uint64_t max_witness_bytes : {8 << 20, 64 << 10}) {
+    const Scenario scenario = make_waiting_commit_scenario(max_witness_bytes);
     ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
-      Machine& standby = create_shop(cluster);
+      Machine& third = restart_owner_with_waiting_commit(cluster, create_shop(cluster), 200 << 10);
       Machine& owner = cluster.get_machine("s0");
-      Machine& third = cluster.get_machine(standby.get_name() == "s1" ? "s2" : "s1");
       const AccountId id = cluster.get_record("shop").id;
-      third.cut_power(std::nullopt);
-      standby.cut_power(std::nullopt);
-      TaskGroup tasks(cluster.root);
-      tasks.spawn("commit", [&] {
-        owner.call("session", [&](Server& server) {
-          const auto transaction =
-              get_transaction_manager(server, id)->begin({.session_id = kSessionId});
-          transaction->begin_statement({}).value();
-          transaction
-              ->put({kSystemDatabase, SpaceId{9}}, "waiting", std::nullopt,
-                    cluster.generate_bytes(200 << 10))
-              .value();
-          transaction->end_statement().value();
-          std::ignore = transaction->commit({}, "outcome");
-        });
-      });
-      cluster.root.sleep_for(3s);
-      owner.kill(1ms);
-      cluster.root.sleep_for(3s);
       const Sequence sequence = owner.list_copies(id).at(0)->get_progress().committed;
-      const auto wait_for_outcome = [&](Duration timeout) {
-        bool has_outcome = false;
-        owner.call("resume", [&](Server& server) {
-          const auto manager = get_transaction_manager(server, id);
-          for (const TimePoint end = server.process.now() + timeout;
-               !has_outcome && server.process.now() < end;) {
-            server.process.sleep_for(1ms);
-            const auto history = manager->find_session_history(kSessionId, {}, Sequence{});
-            has_outcome = history.ok() && history->last_outcome;
-          }
-        });
-        return has_outcome;
-      };
       third.start();
-      ASSERT_EQ(wait_for_outcome(10s), is_inherited);
-      if (!is_inherited) {
-        EXPECT_TRUE(cluster.insert_key("shop", "with a witness").ok());
-        standby.start();
-        EXPECT_TRUE(wait_for_outcome(10s));
+      bool has_outcome = false;
+      owner.call("resume", [&](Server& server) {
+        const auto manager = get_transaction_manager(server, id);
+        for (const TimePoint end = server.process.now() + 10s;
+             !has_outcome && server.process.now() < end;) {
+          server.process.sleep_for(1ms);
+          const auto history = manager->find_session_history(kWaitingSessionId, {}, Sequence{});
+          has_outcome = history.ok() && history->last_outcome;
+        }
+      });
+      ASSERT_TRUE(has_outcome);
+      EXPECT_LT(cluster.get_record("shop").witness.value().start, sequence);
+      EXPECT_GE(third.list_copies(id).at(0)->get_progress().durable, sequence);
+    });
+  }
+}
+
+TEST(WitnessTest, NoCommitIsAcknowledgedAfterAGapUnlessCommitsAloneAreAllowed) {
+  for (const bool interrupts_inheritance : {false, true}) {
+    SCOPED_TRACE(fmt::format("interrupts_inheritance={}", interrupts_inheritance));
+    ScriptedCluster::run(make_waiting_commit_scenario(64 << 10), [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Machine& third = restart_owner_with_waiting_commit(cluster, standby, 4 << 20);
+      third.start();
+      Machine& witness = wait_for_witness(cluster);
+      if (interrupts_inheritance) {
+        replace_witness(cluster, [&] { witness.kill(3s); });
       }
-      EXPECT_GE((is_inherited ? third : standby).list_copies(id).at(0)->get_progress().durable,
-                sequence);
+      ASSERT_TRUE(wait_until_writable(cluster));
+      Writer writer(cluster, "shop", 50ms);
+      cluster.root.sleep_for(1s);
+      expect_takeover(cluster, standby, writer);
     });
   }
 }

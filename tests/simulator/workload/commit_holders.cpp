@@ -114,10 +114,10 @@ void CommitHolders::check_write(const std::string& host, const AccountRecord& be
       TDB_PROBE("workload.dropped_holder_checked");
       const Sequence required_end = std::min(holder.end, account.acknowledged);
       Sequence covered_end = find_covered_end(before, after, holder.start);
-      if (covered_end < required_end && holder.is_witness && after.witness &&
-          world_.scenario.has_object_store) {
-        archive_claims_.push_back({after, world_.objects.get_objects()});
-        covered_end = find_covered_end(before, after, after.witness->start);
+      if (covered_end < required_end && holder.is_witness && world_.scenario.has_object_store) {
+        const Sequence archived = after.witness ? after.witness->start : required_end;
+        archive_claims_.push_back({after, world_.objects.get_objects(), archived});
+        covered_end = find_covered_end(before, after, archived);
       }
       TDB_CHECK(covered_end >= required_end,
                 "P6: a record drops the last holder of a commit beside the owner: account={} "
@@ -135,14 +135,13 @@ void CommitHolders::check_write(const std::string& host, const AccountRecord& be
 }
 
 void CommitHolders::check_archived_commits() {
-  for (auto& [record, objects] : std::exchange(archive_claims_, {})) {
+  for (auto& [record, objects, start] : std::exchange(archive_claims_, {})) {
     TDB_PROBE("workload.archive_claim_checked");
     ObjectService service(world_.scheduler);
     service.get_objects() = std::move(objects);
     archive::Repository repository(world_.root, service.create_client("check", [] {}),
                                    archive::BlockCodec());
     const std::vector<std::string> servers = cluster::get_copy_servers(record);
-    const Sequence start = record.witness->start;
     const auto state =
         archive::find_latest_state(repository, record.id, {servers.begin(), servers.end()}, start);
     TDB_CHECK(state.ok() && state->chain.end.sequence >= start,

@@ -26,8 +26,9 @@ class CommitHolders {
 
  private:
   struct ArchiveClaim {
-    cluster::AccountRecord record;   // It needs the commits through its witness's start.
+    cluster::AccountRecord record;
     ObjectService::Objects objects;  // At the time of its write.
+    Sequence sequence{};             // The archive must restore this commit.
   };
   struct Holder {
     Sequence start{};  // It has stored the commits after this one, through `end`.

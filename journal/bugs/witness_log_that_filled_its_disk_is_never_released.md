@@ -1,0 +1,11 @@
+# A witness's log that filled its disk in an outage of the archive was never released
+
+- Status: fixed
+- Kind: outage
+- Reproducer: Three servers, and the standby is down. The archive is unavailable until the witness's log reaches its disk's headroom, and then returns.
+- Found by: a test of the changes to witnesses, on real processes
+- Symptom: The log stayed. The account committed alone, or refused every write with `allow_commits_alone = false`.
+- Cause: [The earlier fix](full_witness_log_is_deleted.md) released a full log only beside a ready successor, for which that log left no space.
+- Fix: Without a witness, the owner releases the former logs once the archive has the commit at which it saw the last one removed. See [invariant 12](../witnesses.md#full-logs).
+- Test: `FullWitnessTest.LogThatFilledItsDiskIsReleasedAfterTheOutageOfTheArchive`. The simulator compares each such release with the archive.
+- Cost: Until the next witness is named, only a restore from the archive has those commits if the owner is lost. An owner that restarts during the outage forgets that the log is full, and keeps it until the account has a standby or another full log.
