@@ -27,5 +27,8 @@ foreach(directory simulator model fuzz)
   endif()
 endforeach()
 
+add_library(tenantdb-clock-offset MODULE faults/clock_offset.cpp)
+set_target_properties(tenantdb-clock-offset PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
 add_library(tenantdb-planted-crash MODULE faults/planted_crash.cpp)
 set_target_properties(tenantdb-planted-crash PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})

@@ -100,14 +100,16 @@ Result<std::string> ClusterClient::choose_server(const std::string& requested_se
   }
   TDB_ASSIGN(auto servers, list_servers());
   cluster::remove_unconfirmed_disks(servers, runtime_.get_wall_time());
-  // A registration outlives its server by some seconds, so each draw is checked.
-  while (const auto name = cluster::choose_server(servers, runtime_.get_wall_time(),
-                                                  runtime_.generate_random())) {
-    TDB_ASSIGN(AdminClient client, make_client(*name));
-    if (client.is_ready()) {
-      return *name;
+  // A wrong clock makes running servers' registrations look old, so the second pass ignores age.
+  for (const WallTime now : {runtime_.get_wall_time(), WallTime()}) {
+    // A registration outlives its server by some seconds, so each draw is checked.
+    while (const auto name = cluster::choose_server(servers, now, runtime_.generate_random())) {
+      TDB_ASSIGN(AdminClient client, make_client(*name));
+      if (client.is_ready()) {
+        return *name;
+      }
+      std::erase_if(servers, [&](const auto& server) { return server.identity.name == *name; });
     }
-    std::erase_if(servers, [&](const auto& server) { return server.identity.name == *name; });
   }
   return make_error(ErrorCode::kUnavailable,
                     "no server accepts accounts: each is down, draining or short of disk space, or "

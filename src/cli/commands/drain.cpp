@@ -22,7 +22,11 @@ Result<void> check_other_server_accepts(const ClusterClient& cluster, const std:
   TDB_ASSIGN(const auto servers, cluster.list_servers());
   const WallTime now = cluster.get_runtime().get_wall_time();
   if (std::ranges::none_of(servers, [&](const cluster::ServerRecord& server) {
-        return server.identity.name != name && cluster::accepts_copies(server, now);
+        // A wrong clock on either side makes the registration of a running server look old.
+        return server.identity.name != name && cluster::has_capacity(server) &&
+               (cluster::accepts_copies(server, now) ||
+                cluster.make_client(server.identity.name, server.identity.admin_address)
+                    .is_ready());
       })) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot drain server={}: no other server accepts accounts", name);
