@@ -259,6 +259,7 @@ def test_repeated_recovery_does_not_deny_the_loss(make_cluster):
     recover = ["account", "recover", "shop", "--server", "s1", "--accept-data-loss"]
     assert "Loss: any commits after" in cluster.run(*recover).stdout
     assert "Loss: no further commits" in cluster.run(*recover).stdout
+    assert cluster.run_json(*recover)["may_have_lost_commits"]
 
 
 def test_verify_compares_the_history_of_each_standby(make_cluster):

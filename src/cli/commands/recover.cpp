@@ -94,6 +94,7 @@ Result<void> recover_one_account(Context& context, const ClusterClient& cluster,
              recover_account(cluster, options.name, options.server, record ? &*record : nullptr));
   // The record does not tell what an earlier recovery has lost.
   if (was_serving) {
+    result["may_have_lost_commits"] = true;
     result["loss"] = "no further commits; the copy already served, perhaps by an earlier recovery";
   }
   print_result(context, result,
