@@ -20,9 +20,12 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | | Two live accounts of one name are resolved silently, by time. A standby's `log discard` for damage keeps no unarchived commits. A password returns if 0.4.0 has restored the account's successor. |
 | | After all servers restart, the lag falsely shows 5 to 62 s for about 2 s. |
 | | Packs once remained 60 s after an account's loss, with `archive.pack_age` at 1 s. |
-| Witnesses | Backlog files are read only at a takeover, so their damage is found late. If the owner is lost while a new witness catches up, or restarts while its witness is dead, the account appears to need `account recover`. |
-| | With `allow_commits_alone = false`, a session that resumes before a new witness has caught up may get its OK early. |
-| | `remove-server` accepts a server that holds only a predecessor, and its scan can miss an account that is renamed meanwhile. |
+| Witnesses | The earlier leads have [verdicts](replication-leads.md). These are from reading: |
+| | While the archive hangs, each account with a full witness holds one of the `ActorScheduler`'s request slots for up to 30 s, which could delay idle accounts. Later checks fail at once, but the comparison of the hash has no timeout of its own. |
+| | A takeover from the archive prefers uploaded commits that end in a former witness's log to a later snapshot, and stops if that witness is down. It needs a snapshot ahead of the uploaded commits. |
+| | With `allow_commits_alone = false`, witnesses that repeatedly fail while they inherit commits beyond the predecessor's sequence all stay in the record. |
+| | An owner that restarts during an outage of the archive forgets that a former log is full, so [that log can still block its successor](bugs/witness_log_that_filled_its_disk_is_never_released.md). Nor does it notice several logs that exceed the limit only together. |
+| | `account recover` reads the archive only up to a witness's log. Without one, as just after the release of the last log, it drops archived commits and reports the loss. |
 | Failover | The check for old files of etcd adds about 1 s when the owner, etcd's leader and a third server are silent: stalls of 1.86 to 2.14 s. 25% packet loss stalled clients for 5.6 s. |
 | | A new owner does not know a transaction until its gateway replays it, so a trim may remove its history first. [Error 1213 just after a link returns](fault-testing.md#open-error-1213-in-a-move-just-after-a-link-returns) was seen once. |
 | Overload | One of 14 runs of 50 moves on a busy link lost a standby, on an overloaded machine and without logs. A hand-over to a standby timed out on full links in one simulator seed without faults, and two others stalled for up to 2.25 s at the end of a move; see [the sweep](replication-window.md#the-simulators-check). |

@@ -1,7 +1,7 @@
 # A witness's log that filled its disk in an outage of the archive was never released
 
 - Status: fixed
-- Kind: outage
+- Kind: availability
 - Reproducer: Three servers, and the standby is down. The archive is unavailable until the witness's log reaches its disk's headroom, and then returns.
 - Found by: a test of the changes to witnesses, on real processes
 - Symptom: The log stayed. The account committed alone, or refused every write with `allow_commits_alone = false`.

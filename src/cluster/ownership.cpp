@@ -6,10 +6,6 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Beyond this, the record does not keep a witness that has failed to end the commits on one disk.
-// Those attempts repeat without any new commit, which would grow the record without a bound.
-constexpr std::size_t kMaxFormerWitnesses = 16;
-
 const CopyLocation* find_on_server(const std::vector<CopyLocation>& copies,
                                    const std::string& server) {
   const auto copy = std::ranges::find(copies, server, &CopyLocation::server);

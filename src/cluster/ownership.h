@@ -11,6 +11,10 @@
 // place of its argument, by a compare-and-swap on the argument's revision.
 namespace tenantdb::cluster {
 
+// Beyond this, the record does not keep a witness that has failed to end the commits on one disk,
+// or has added no commit. Those attempts repeat, which would grow the record without a bound.
+inline constexpr std::size_t kMaxFormerWitnesses = 16;
+
 CopyRole get_role(const AccountRecord& record, const std::string& server);
 // The copy that `record` places on `server`, if any.
 std::optional<CopyId> find_copy_id(const AccountRecord& record, const std::string& server);

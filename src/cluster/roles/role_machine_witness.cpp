@@ -258,7 +258,13 @@ void RoleMachine::replace_witness(WitnessState state) {
   const ReplicaView* previous = record_.witness && input_.witness ? &*input_.witness : nullptr;
   const bool has_failed = previous != nullptr && (previous->state == ReplicaState::kLost ||
                                                   previous->feed.is_peer_draining);
-  const bool keeps_log = record_.witness && input_.sequenced > record_.witness->start;
+  // Until it serves, a copy does not know which of its last records an owner has committed.
+  const bool is_surplus =
+      record_.former_witnesses.size() >= kMaxFormerWitnesses && is_serving() && record_.witness &&
+      (input_.committed <= record_.witness->start ||
+       (record_.predecessor && input_.committed <= record_.predecessor->sequence));
+  const bool keeps_log =
+      record_.witness && input_.sequenced > record_.witness->start && !is_surplus;
   AccountRecord next = keeps_log ? supersede_witness(record_, input_.committed) : record_;
   next.witness.reset();
   // The witness may lack the commits that this owner made when it began to serve.

@@ -103,6 +103,30 @@ TEST(FormerMemberTest, RecordKeepsAnyNumberOfLogsWithAcknowledgedCommits) {
   });
 }
 
+TEST(FormerMemberTest, WitnessesThatFailBeforeAnyCommitDoNotGrowTheRecord) {
+  Scenario scenario = make_scenario(3);
+  scenario.cluster.allows_commits_alone = false;
+  scenario.cluster.rebuild_delay = 600s;
+  scenario.network.bytes_per_second = 1 << 20;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    cluster.insert_key("shop", "acknowledged").value();
+    TaskGroup tasks(cluster.root);
+    tasks.spawn("commit", [&] { std::ignore = cluster.insert_key("shop", "waiting", 4 << 20); });
+    cluster.root.sleep_for(100ms);
+    for (int index = 0; index < 20; ++index) {
+      replace_witness(cluster, [&] { witness.kill(3s); });
+    }
+    EXPECT_LE(cluster.get_record("shop").former_witnesses.size(), 16);
+    Writer writer(cluster, "shop", 50ms);
+    cluster.root.sleep_for(10s);
+    expect_takeover(cluster, standby, writer);
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"acknowledged"}), 0);
+  });
+}
+
 TEST(FormerMemberTest, FormerWitnessAloneServesOnlyAnOperatorsRecovery) {
   ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
     Machine& standby = create_shop(cluster);
