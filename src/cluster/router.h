@@ -58,6 +58,9 @@ class AccountRoute {
   // back-off returns the same owner for another attempt. Errors are those of get_route().
   virtual Result<std::shared_ptr<const Route>> get_next_route(const Route& failed_route,
                                                               TimePoint deadline) = 0;
+  // Call this repeatedly while a request waits for the owner. It tells the standbys that the
+  // account is in use, since they take over an idle one later.
+  virtual void report_wait() = 0;
   // The version of the current route. One atomic load.
   virtual std::uint64_t get_version() const = 0;
 

@@ -17,6 +17,8 @@ constexpr Duration kNotificationDelay = 2ms;
 constexpr Duration kQueryDelay = 10ms;
 // The least time between two lookups for one account, and between two attempts of a caller.
 constexpr Duration kRefreshInterval = 40ms;
+// Below the time for which a server regards an account as in use after a query.
+constexpr Duration kWaitReportInterval = 1s;
 // Above the time that a new owner normally takes to begin serving.
 constexpr Duration kLocalRefreshInterval = 300ms;
 // A source redirects sessions as it sends the hand-over, so they may reach the destination first.
@@ -115,7 +117,7 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_next_route(const Route& fai
   if (wait_for_change(kNotificationDelay)) {
     return get_route(deadline);
   }
-  if (take_lookup_turn(next_query_time_)) {
+  if (take_lookup_turn(next_query_time_, kRefreshInterval)) {
     for (const std::string& server : list_possible_owners(get_record())) {
       if (server != context_.local_server) {
         context_.lookup.ask_server(server, shared_from_this());
@@ -129,7 +131,7 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_next_route(const Route& fai
       context_.lookup.ask_server(owner, shared_from_this(), relay);
     }
   }
-  if (!wait_for_change(kQueryDelay) && take_lookup_turn(next_read_time_)) {
+  if (!wait_for_change(kQueryDelay) && take_lookup_turn(next_read_time_, kRefreshInterval)) {
     context_.lookup.read_directory(shared_from_this());
   }
   if (!wait_for_change(kRefreshInterval - kQueryDelay) && context_.runtime.now() >= deadline) {
@@ -139,10 +141,22 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_next_route(const Route& fai
   return get_route(deadline);
 }
 
-bool RouteEntry::take_lookup_turn(std::atomic<TimePoint>& next_time) {
+void RouteEntry::report_wait() {
+  if (!take_lookup_turn(next_wait_report_time_, kWaitReportInterval)) {
+    return;
+  }
+  report_demand();
+  for (const CopyLocation& standby : get_record().standbys) {
+    if (standby.server != context_.local_server) {
+      context_.lookup.ask_server(standby.server, shared_from_this());
+    }
+  }
+}
+
+bool RouteEntry::take_lookup_turn(std::atomic<TimePoint>& next_time, Duration interval) {
   const TimePoint now = context_.runtime.now();
   TimePoint due_time = next_time;
-  return now >= due_time && next_time.compare_exchange_strong(due_time, now + kRefreshInterval);
+  return now >= due_time && next_time.compare_exchange_strong(due_time, now + interval);
 }
 
 std::unique_ptr<RouteSubscription> RouteEntry::subscribe(std::function<void()> callback) {
@@ -208,7 +222,7 @@ Result<void> RouteEntry::wait_for_local_service(Lock& lock, TimePoint deadline) 
          context_.runtime.now() < deadline) {
     lock.unlock();
     report_demand();
-    if (take_lookup_turn(next_read_time_)) {
+    if (take_lookup_turn(next_read_time_, kRefreshInterval)) {
       context_.lookup.read_directory(shared_from_this());
     }
     lock.lock();

@@ -69,6 +69,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   Result<std::shared_ptr<const Route>> get_route(TimePoint deadline) override;
   Result<std::shared_ptr<const Route>> get_next_route(const Route& failed_route,
                                                       TimePoint deadline) override;
+  void report_wait() override;
   std::uint64_t get_version() const override { return version_.load(std::memory_order_acquire); }
   std::unique_ptr<RouteSubscription> subscribe(std::function<void()> callback) override;
   void raise_watermark(CommitWatermark watermark) override;
@@ -130,7 +131,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   Result<void> wait_for_local_service(Lock& lock, TimePoint deadline)
       TDB_REQUIRES(lock_) TDB_NO_LOCK_ANALYSIS;
   // Returns whether `next_time` has come, and then advances it.
-  bool take_lookup_turn(std::atomic<TimePoint>& next_time);
+  bool take_lookup_turn(std::atomic<TimePoint>& next_time, Duration interval);
 
   RoutingContext& context_;
   const std::string name_;
@@ -156,6 +157,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   TimePoint use_time_ TDB_GUARDED_BY(lock_);
   std::atomic<TimePoint> next_query_time_ = TimePoint::min();
   std::atomic<TimePoint> next_read_time_ = TimePoint::min();
+  std::atomic<TimePoint> next_wait_report_time_ = TimePoint::min();
 
   std::mutex callbacks_mutex_;  // Held while the callbacks run.
   std::list<std::function<void()>> callbacks_;

@@ -60,6 +60,9 @@ auto RemoteBackend::wait_for_owner(TimePoint deadline, Operation operation) {
     if (stream_->is_closed() || now >= deadline || client_.is_closed() || is_owner_lost()) {
       return operation(now);  // It may have become possible during the checks.
     }
+    if (result.has_error(ErrorCode::kTimeout)) {
+      account_.report_wait();
+    }
   }
 }
 

@@ -42,6 +42,7 @@ struct FakeRoute final : cluster::AccountRoute {
     return std::make_shared<const cluster::Route>(
         cluster::Route{.version = version, .peer_address = peer_address});
   }
+  void report_wait() override {}
   RouteResult get_next_route(const cluster::Route&, TimePoint deadline) override {
     return get_route(deadline);
   }
