@@ -293,8 +293,9 @@ Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& 
   }
 }
 
-Result<void> visit_later_records(Repository& repository, const Chain& chain, Sequence after,
-                                 DatabaseId database, changelog::RecordVisitor visitor) {
+Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, const Chain& chain,
+                                                       Sequence after, DatabaseId database,
+                                                       changelog::RecordVisitor visitor) {
   const auto visit_link = [&](const Chain::Link& link) -> Result<void> {
     if (!link.extent.is_packed()) {
       TDB_ASSIGN(const FirstPositions positions, read_first_positions(repository, link.extent));
@@ -312,13 +313,19 @@ Result<void> visit_later_records(Repository& repository, const Chain& chain, Seq
     }
     return {};
   };
+  std::vector<SequenceRange> lost_ranges = chain.gaps;
+  lost_ranges.push_back({Sequence{0}, chain.floor});
   for (const Chain::Link& link : chain.links) {
-    if (const Result<void> result = link.through > after ? visit_link(link) : Result<void>();
-        !is_object_lost(result)) {
+    const Result<void> result = link.through > after ? visit_link(link) : Result<void>();
+    if (!is_object_lost(result)) {
       TDB_TRY(result);
+      continue;
     }
+    lost_ranges.push_back({link.extent.after.sequence, link.through});
   }
-  return {};
+  std::erase_if(lost_ranges, [&](SequenceRange range) { return range.through <= after; });
+  std::ranges::sort(lost_ranges, {}, &SequenceRange::through);
+  return lost_ranges;
 }
 
 Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,

@@ -45,9 +45,11 @@ Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId acco
 // Returns the commit before the first one after `time`. Reads and checks the log up to it.
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time);
-// Visits the records of `database` after the commit `after`, except for those that are lost.
-Result<void> visit_later_records(Repository& repository, const Chain& chain, Sequence after,
-                                 DatabaseId database, changelog::RecordVisitor visitor);
+// Visits the records of `database` after the commit `after`. Returns the ranges of expired, missing
+// or damaged commits that may have more of them, in ascending order.
+Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, const Chain& chain,
+                                                       Sequence after, DatabaseId database,
+                                                       changelog::RecordVisitor visitor);
 // Requires: `copy` is a new replica that starts at the snapshot's head.
 Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,
                                        txn::Store& store, txn::Account& copy,

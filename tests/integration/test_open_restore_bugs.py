@@ -1,4 +1,4 @@
-"""Restores that return a wrong state or a false error. Each test names its journal record."""
+"""Restores must return no outdated state and no false error. Open cases name their records."""
 
 import fcntl
 import shutil
@@ -74,32 +74,41 @@ def test_undropped_account_is_restored_live_or_refused(make_cluster, is_damaged)
         assert read_ids(target, "acme") == [1, 2]
 
 
-@pytest.mark.parametrize("is_damaged", [False, pytest.param(
-    True, marks=mark_open_bug("damaged_segment_revives_replaced_password"))])
-def test_replaced_password_is_not_restored(make_cluster, is_damaged):
+@pytest.mark.parametrize("is_damaged, has_later_snapshot", [
+    (False, True), (True, True),
+    pytest.param(True, False, marks=mark_open_bug("lost_log_tail_revives_replaced_password"))])
+def test_replaced_password_is_not_restored(make_cluster, is_damaged, has_later_snapshot):
     cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": "100ms"})
     account = create_packed_shop(cluster)
+    account.execute(*(f"GRANT SELECT ON shop.* TO {login} IDENTIFIED BY 'test-password'"
+                      for login in ("dropped", "unchanged")))
     target_time = datetime.now(timezone.utc).isoformat()
     insert_row(account, 2)  # The restore reads the log up to this commit.
     wait_for_segments(cluster)
     earlier_paths = list_objects(cluster, "accounts/*/commits-*")
+    account.execute("ALTER USER dropped IDENTIFIED BY 'other'", "DROP USER dropped")
     cluster.run("account", "password", "acme", "--password", "replacement")
     wait_for_segments(cluster)
     segment_paths = list_objects(cluster, "accounts/*/commits-*") - earlier_paths
-    upload_snapshot(cluster, "drop")
-    upload_snapshot(cluster, "undrop")
+    if has_later_snapshot:
+        upload_snapshot(cluster, "drop")
+        upload_snapshot(cluster, "undrop")
     cluster.stop()
     for path in segment_paths if is_damaged else []:
         damage_object(path)
 
     target = make_cluster(server_count=1)
     result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
-    try:
-        ids = read_ids(target, "acme")  # Logs in with the replaced password.
-    except pymysql.OperationalError:
-        ids = None
-    assert ids is None, f"the replaced password is valid: exit_code={result.returncode}"
-    assert is_damaged or result.returncode == 0
+    for login in ("acme", "dropped"):
+        try:
+            ids = read_ids(target, login)  # Logs in with the replaced password.
+        except pymysql.OperationalError:
+            ids = None
+        assert ids is None, f"the replaced password is valid: {login=} {result.returncode=}"
+    if has_later_snapshot:
+        assert result.returncode == 0, result.stderr
+        assert read_ids(target, "unchanged") == [1]
+        assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
 
 
 @pytest.mark.parametrize("is_dropped", [False, pytest.param(

@@ -24,23 +24,39 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
     // The replay applies no record, so it never calls this expander.
     archive::AccountHistory expander(&repository, restored, /*pack_servers=*/{});
     TDB_ASSIGN(const auto replay, server.store.open_replay(expander, files.get_directory()));
-    return changes.add_snapshot(replay->get_snapshot());
+    return changes.reset_to_snapshot(replay->get_snapshot());
   };
-  TDB_TRY(add_records(source.chain, target));
-  for (const archive::Chain& chain : source.successor_chains) {
-    // Only a snapshot has the changes that have expired or were erased.
-    bool needs_snapshot = chain.get_contiguous_start() > Sequence{0};
-    for (auto snapshot = chain.snapshots.rbegin();
-         needs_snapshot && snapshot != chain.snapshots.rend(); ++snapshot) {
+  const auto add_chain = [&](const archive::Chain& chain, Sequence after) -> Result<void> {
+    TDB_ASSIGN(const auto lost_ranges, add_records(chain, after));
+    // Only a snapshot has the changes that are damaged, have expired or were erased.
+    for (auto snapshot = chain.snapshots.rbegin(); snapshot != chain.snapshots.rend(); ++snapshot) {
+      const Sequence head = snapshot->head.sequence;
+      Sequence last_lost_sequence = after;
+      for (const archive::SequenceRange range : lost_ranges) {
+        if (range.after < head) {
+          last_lost_sequence = std::min(range.through, head);
+        }
+      }
+      if (last_lost_sequence <= after) {
+        break;
+      }
       Result<void> result;  // UploadedSnapshot blocks, so it needs a thread.
       TaskGroup(server.runtime).spawn_thread("read-logins", [&] {
         result = add_snapshot(*snapshot);
       });
-      needs_snapshot = archive::is_object_lost(result);
-      TDB_TRY(needs_snapshot ? Result<void>() : result);
+      if (!archive::is_object_lost(result)) {
+        TDB_TRY(result);
+        // The commits between `last_lost_sequence` and `head` have the logins that they drop.
+        TDB_TRY(add_records(chain, last_lost_sequence));
+        break;
+      }
     }
+    return {};
+  };
+  TDB_TRY(add_chain(source.chain, target));
+  for (const archive::Chain& chain : source.successor_chains) {
     // A successor may have been restored to a commit before `target`.
-    TDB_TRY(add_records(chain, chain.get_contiguous_start()));
+    TDB_TRY(add_chain(chain, Sequence{0}));
   }
   return changes;
 }

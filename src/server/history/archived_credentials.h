@@ -7,7 +7,8 @@
 namespace tenantdb::server {
 
 // Returns the credentials that `source` after `target`, and its successors, have last archived.
-// Skips lost objects. `restored` is the new account.
+// A later snapshot substitutes for lost commits; without one, they are skipped. `restored` is the
+// new account.
 Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
                                                       const Request& request,
                                                       archive::Repository& repository,
