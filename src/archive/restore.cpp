@@ -52,10 +52,32 @@ void choose_base_within(ArchivedAccount& account, Sequence segment_end) {
   }
 }
 
+Result<std::string> read_extent_name(Repository& repository, const std::vector<PackEntry>& packed,
+                                     const Extent& extent) {
+  const auto entry = std::ranges::find_if(
+      packed, [&](const PackEntry& candidate) { return candidate.extent.key == extent.key; });
+  if (entry != packed.end()) {
+    return entry->account_name;
+  }
+  return read_account_name(repository, extent);
+}
+
+bool is_dropped_name(const std::string& name) {
+  return name != remove_drop_suffix(name);
+}
+
+struct NameEvidence {
+  std::string name;
+  WallTime known_time;                    // When the account had `name`.
+  std::optional<Snapshot> lost_snapshot;  // The last one by the target time without a manifest.
+  const Extent* last_extent = nullptr;    // The last one with a restored commit.
+};
+
 // The snapshot of a later change of the name may be damaged or missing.
-Result<void> update_name(Repository& repository, const AccountListing& listing,
-                         const RestoreEvidence& evidence, WallTime time, WallTime known_time,
-                         std::string& name) {
+Result<std::string> find_name(Repository& repository, const AccountListing& listing,
+                              const std::vector<PackEntry>& packed, const RestoreEvidence& evidence,
+                              WallTime time, NameEvidence known) {
+  auto& [name, known_time, lost_snapshot, last] = known;
   for (const Snapshot& snapshot : listing.damaged_snapshots) {
     if (snapshot.upload_time <= known_time || snapshot.upload_time > time) {
       continue;
@@ -64,13 +86,36 @@ Result<void> update_name(Repository& repository, const AccountListing& listing,
       TDB_TRY(manifest);
       name = manifest->account_name;
       known_time = snapshot.upload_time;
+    } else if (!lost_snapshot || lost_snapshot->upload_time < snapshot.upload_time) {
+      lost_snapshot = snapshot;
     }
   }
+  const bool was_dropped = is_dropped_name(name);
   if (evidence.position && evidence.position->origin.epoch >= find_tip(listing).max_epoch &&
       evidence.position_time > known_time && evidence.position_time <= time) {
     name = evidence.position->name;
+    known_time = evidence.position_time;
   }
-  return {};
+  if (!lost_snapshot || lost_snapshot->upload_time <= known_time) {
+    // If the manifest of an undrop is missing, the listing has no such snapshot.
+    if (is_dropped_name(name) && last != nullptr && last->first_time > known_time) {
+      return read_extent_name(repository, packed, *last);
+    }
+    return name;
+  }
+  const Sequence head = lost_snapshot->head.sequence;
+  if (last != nullptr && (last->after.sequence >= head ||
+                          (last->through.sequence > head && last->last_time <= time))) {
+    TDB_ASSIGN(name, read_extent_name(repository, packed, *last));
+    return remove_drop_suffix(name);  // The extent may have been written after a later drop.
+  }
+  if (was_dropped && is_dropped_name(name)) {
+    return make_error(ErrorCode::kCorruption,
+                      "a damaged snapshot may record its undrop: key={}; it can be restored as a "
+                      "dropped account with {}",
+                      lost_snapshot->get_key(), format_time_option(known_time));
+  }
+  return name;
 }
 
 // For the error of an account that cannot be restored. Empty if no object tells its name.
@@ -92,16 +137,18 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
   if (listing.is_purged || listing.creation_time > time) {
     return {};
   }
-  std::map<std::string, std::string> names_by_pack;
   for (const PackEntry& entry : packed) {
     listing.extents.push_back(entry.extent);
-    names_by_pack[entry.extent.key] = entry.account_name;
   }
   const Tip tip = find_attested_tip(listing, evidence);
   TDB_ASSIGN(ArchivedAccount account, find_state(repository, listing, tip, time));
   Result<SnapshotManifest> manifest = SnapshotManifest();
+  std::optional<Snapshot> lost_snapshot;
   do {
     manifest = account.base ? read_manifest(repository, *account.base) : SnapshotManifest();
+    if (is_object_lost(manifest) && !lost_snapshot && account.base->upload_time <= time) {
+      lost_snapshot = account.base;
+    }
   } while (is_object_lost(manifest) && account.choose_earlier_base());
   TDB_TRY(manifest);
   account.id = id;
@@ -130,15 +177,13 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
                      ErrorCode::kNotFound,
                      "the archived history begins later, or its snapshot is missing: sequence={}",
                      to_number(account.chain.floor));
-  } else if (names_by_pack.contains(last->key)) {
-    name = names_by_pack[last->key];
   } else {
-    TDB_ASSIGN(name, read_account_name(repository, *last));
+    TDB_ASSIGN(name, read_extent_name(repository, packed, *last));
   }
-  TDB_TRY(update_name(repository, listing, evidence, time,
-                      account.base ? account.base->upload_time : last->last_time, name));
-  if (listing.supersession_time && *listing.supersession_time <= time &&
-      name == remove_drop_suffix(name)) {
+  TDB_ASSIGN(name, find_name(repository, listing, packed, evidence, time,
+                             {name, account.base ? account.base->upload_time : last->last_time,
+                              lost_snapshot, last}));
+  if (listing.supersession_time && *listing.supersession_time <= time && !is_dropped_name(name)) {
     return {};
   }
   const WallTime known_time = last != nullptr                     ? last->first_time

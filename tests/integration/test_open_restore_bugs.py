@@ -46,14 +46,15 @@ def run_restore(target, archive_directory, *arguments):
                       check=False)
 
 
-@pytest.mark.parametrize("is_damaged", [False, pytest.param(
-    True, marks=mark_open_bug("damaged_undrop_manifest_restores_account_as_dropped"))])
-def test_undropped_account_is_restored_live_or_refused(make_cluster, is_damaged):
+@pytest.mark.parametrize("fault, has_later_commit", [
+    (None, True), ("damaged", True), ("missing", True), ("damaged", False)])
+def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_later_commit):
     cluster = make_cluster(server_count=1, settings=SETTINGS)
     account = create_packed_shop(cluster)
     upload_snapshot(cluster, "drop")
     manifest_paths = upload_snapshot(cluster, "undrop")
-    insert_row(account, 2)
+    if has_later_commit:
+        insert_row(account, 2)
     target_time = datetime.now(timezone.utc).isoformat()
     insert_row(account, 3)
     wait_until_archived(cluster)
@@ -64,14 +65,20 @@ def test_undropped_account_is_restored_live_or_refused(make_cluster, is_damaged)
     wait_until(lambda: list_objects(cluster, "states/*/*") - state_paths, "a later state exists")
     wait_until_archived(cluster)
     cluster.stop()
-    for path in manifest_paths if is_damaged else []:
-        damage_object(path)
+    for path in manifest_paths:
+        if fault == "damaged":
+            damage_object(path)
+        elif fault == "missing":
+            path.unlink()
 
     target = make_cluster(server_count=1)
     result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
     assert "restored_as_dropped" not in result.stdout
-    if result.returncode == 0 or not is_damaged:
+    if has_later_commit:
         assert read_ids(target, "acme") == [1, 2]
+    else:
+        assert result.returncode != 0
+        assert "account=acme" in result.stderr and "may record its undrop" in result.stderr
 
 
 @pytest.mark.parametrize("is_damaged, has_later_snapshot", [
