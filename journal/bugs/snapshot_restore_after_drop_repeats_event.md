@@ -1,11 +1,11 @@
 # A snapshot's restore repeats an event if the original account is dropped
 
-- Status: open
+- Status: fixed
 - Kind: loss
 - Reproducer: the test
 - Found by: a follow-up of suspected bugs
 - Symptom: An event ran after the snapshot. After `account drop`, `restore --snapshot` creates an account in which it runs again, and deletes the restored rows. While the original exists, the run is skipped.
 - Cause: The restore skips past event times only if its target is before the source account's last commit (`is_rewound_` in `server/history/backup.cpp`). Without a source account, that is never so.
-- Fix: Not attempted. Without a source, the restore cannot know which times have run, and should skip them.
-- Test: `tests/integration/test_open_restore_bugs.py::test_snapshot_restore_does_not_repeat_an_event[True]`, expected to fail
-- Cost: None.
+- Fix: The restore skips past event times unless the original account exists and the target is its last commit. Another account of the same name does not count.
+- Test: `tests/integration/test_open_restore_bugs.py::test_snapshot_restore_does_not_repeat_an_event[True]`
+- Cost: A snapshot that is restored without its original, as in another cluster, no longer runs overdue events or continues unfinished runs.

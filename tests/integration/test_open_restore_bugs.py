@@ -118,8 +118,7 @@ def test_replaced_password_is_not_restored(make_cluster, is_damaged, has_later_s
         assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
 
 
-@pytest.mark.parametrize("is_dropped", [False, pytest.param(
-    True, marks=mark_open_bug("snapshot_restore_after_drop_repeats_event"))])
+@pytest.mark.parametrize("is_dropped", [False, True])
 def test_snapshot_restore_does_not_repeat_an_event(make_cluster, tmp_path, is_dropped):
     cluster = make_cluster(server_count=1)
     account = create_shop(cluster, "acme")

@@ -79,7 +79,11 @@ class Restore {
     const Sequence source_end =
         source_.account ? source_.account->get_progress().sequenced.sequence : Sequence{0};
     TDB_TRY(choose_target());
-    is_rewound_ = target_ < source_end;
+    // Only the original account can show that no event has run since the snapshot.
+    const bool has_original =
+        source_.account &&
+        (!manifest_ || replays_history() || manifest_->account_id == source_.status.record.id);
+    is_rewound_ = !has_original || target_ != source_end;
     TDB_TRY(open_feed());
     cluster::AccountSeed seed{.fill = [this](txn::Account& account) { return fill_copy(account); }};
     if (manifest_) {
@@ -299,7 +303,7 @@ class Restore {
   VerifiedSnapshot source_snapshot_;
   std::optional<CommitFeed> feed_;
   Sequence target_{};
-  bool is_rewound_ = false;  // The source has later commits.
+  bool is_rewound_ = false;  // The original account may have later commits.
   json::object result_;
 };
 
