@@ -175,11 +175,16 @@ def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, 
     assert read_ids(target, "acme") == [1]
 
 
-@pytest.mark.parametrize("is_lost", [False, pytest.param(
-    True, marks=mark_open_bug("purge_of_successor_leaves_lost_account_restorable"))])
-@pytest.mark.parametrize("erasure_command", [
-    pytest.param(("account", "drop", "acme", "--purge"), id="purge"),
-    pytest.param(("log", "discard", "acme", "--archive", "--accept-history-loss"), id="discard")])
+PURGE_COMMAND = ("account", "drop", "acme", "--purge")
+DISCARD_COMMAND = ("log", "discard", "acme", "--archive", "--accept-history-loss")
+
+
+@pytest.mark.parametrize("erasure_command, is_lost", [
+    pytest.param(PURGE_COMMAND, False, id="purge-False"),
+    pytest.param(PURGE_COMMAND, True, id="purge-True"),
+    pytest.param(DISCARD_COMMAND, False, id="discard-False"),
+    pytest.param(DISCARD_COMMAND, True, id="discard-True",
+                 marks=mark_open_bug("purge_of_successor_leaves_lost_account_restorable"))])
 def test_erased_row_is_not_restored(make_cluster, erasure_command, is_lost):
     cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
     account = create_packed_shop(cluster, "s1")
