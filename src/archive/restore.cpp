@@ -248,6 +248,18 @@ bool ArchivedAccount::choose_earlier_base() {
   return true;
 }
 
+std::set<std::string> ArchivedAccount::collect_extent_keys() const {
+  std::set<std::string> keys;
+  const auto add_keys = [&](const Chain& source) {
+    for (const Chain::Link& link : source.links) {
+      keys.insert(link.extent.key);
+    }
+  };
+  add_keys(chain);
+  std::ranges::for_each(successor_chains, add_keys);
+  return keys;
+}
+
 Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
   if (const auto marker = repository.read_object(kMarkerKey);
       !marker.has_error(ErrorCode::kCorruption)) {
@@ -380,6 +392,12 @@ Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, c
     if (!is_object_lost(result)) {
       TDB_TRY(result);
       continue;
+    }
+    if (link.extent.is_packed() &&
+        read_pack_index(repository, link.extent.key).has_error(ErrorCode::kNotFound)) {
+      return make_error(ErrorCode::kAborted,
+                        "a pack was deleted during the restore; repeat the command: key={}",
+                        link.extent.key);
     }
     lost_ranges.push_back({link.extent.after.sequence, link.through});
   }

@@ -26,6 +26,8 @@ struct ArchivedAccount {
   Head get_base_head() const { return base ? base->head : Head{}; }
   // Gives up a damaged base for an earlier one. Returns false if there is none.
   bool choose_earlier_base();
+  // The keys of the segments and packs in all its chains.
+  std::set<std::string> collect_extent_keys() const;
 };
 
 struct RestorePlan {
@@ -46,7 +48,8 @@ Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId acco
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time);
 // Visits the records of `database` after the commit `after`. Returns the ranges of expired, missing
-// or damaged commits that may have more of them, in ascending order.
+// or damaged commits that may have more of them, in ascending order. kAborted if a pack
+// of `chain` has been deleted since it was listed.
 Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, const Chain& chain,
                                                        Sequence after, DatabaseId database,
                                                        changelog::RecordVisitor visitor);

@@ -140,8 +140,7 @@ def test_snapshot_restore_does_not_repeat_an_event(make_cluster, tmp_path, is_dr
     assert read_ids(cluster, "copy") == [1]
 
 
-@pytest.mark.parametrize("is_pack_replaced", [False, pytest.param(
-    True, marks=mark_open_bug("restore_all_reports_replaced_pack_as_lost"))])
+@pytest.mark.parametrize("is_pack_replaced", [False, True])
 def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, is_pack_replaced):
     """The restore reads a copy of the archive, so that the source never waits for the lease."""
     cluster = make_cluster(server_count=1, settings=SETTINGS)

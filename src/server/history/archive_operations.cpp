@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "archive/archiver.h"
 #include "archive/commit_batch.h"
 #include "archive/placement.h"
@@ -17,6 +19,7 @@ namespace tenantdb::server {
 namespace {
 
 constexpr std::size_t kRestoreConcurrency = 8;
+constexpr int kMaxPlanCount = 5;
 constexpr Duration kUploadTimeout = 60s;
 
 Result<void> create_archived_account(const ServerParts& server, const Request& request,
@@ -125,6 +128,21 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
                                                                             : "restored"}};
 }
 
+bool is_read_failure(const OperationResult& result) {
+  return result.has_error(ErrorCode::kCorruption) || result.has_error(ErrorCode::kAborted);
+}
+
+// Whether `new_plan` has the account `name` of `old_plan`, without one of its packs or segments.
+bool has_replaced_extent(const archive::RestorePlan& old_plan, const archive::RestorePlan& new_plan,
+                         const std::string& name) {
+  const auto old_entry = old_plan.accounts.find(name);
+  const auto new_entry = new_plan.accounts.find(name);
+  return old_entry != old_plan.accounts.end() && new_entry != new_plan.accounts.end() &&
+         old_entry->second.id == new_entry->second.id &&
+         !std::ranges::includes(new_entry->second.collect_extent_keys(),
+                                old_entry->second.collect_extent_keys());
+}
+
 }  // namespace
 
 OperationResult get_archive_status(const ServerParts& server, Request& /*request*/) {
@@ -183,7 +201,7 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
   TDB_ASSIGN(const auto repository,
              archive::Repository::open(server.runtime, server.file_system, options,
                                        server.archive_options->encryption_key_file));
-  TDB_ASSIGN(const archive::RestorePlan plan, archive::plan_restore(*repository, time));
+  TDB_ASSIGN(archive::RestorePlan plan, archive::plan_restore(*repository, time));
   const cluster::Registry registry(*server.directory);
   if (!plan.accounts.empty()) {
     // The archive supplies the accounts that an emptied directory has lost.
@@ -195,16 +213,38 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
     names.push_back(name);
   }
   std::vector<OperationResult> results(names.size(), json::object());
-  run_in_parallel(server.runtime, names.size(), kRestoreConcurrency, [&](std::size_t index) {
-    const std::string& name = names[index];
-    results[index] = restore_archived_account(server, request, *repository, name, plan, time,
-                                              compute_hash64(name) % shard_count == shard_index);
-  });
-  json::array accounts;
   json::array problems;
   for (const Error& error : plan.errors) {
     problems.emplace_back(error.message);
   }
+  std::vector<std::size_t> pending_indexes(names.size());
+  std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
+  for (int plan_count = 1; !pending_indexes.empty(); ++plan_count) {
+    run_in_parallel(
+        server.runtime, pending_indexes.size(), kRestoreConcurrency, [&](std::size_t task) {
+          const std::size_t index = pending_indexes[task];
+          const std::string& name = names[index];
+          results[index] =
+              restore_archived_account(server, request, *repository, name, plan, time,
+                                       compute_hash64(name) % shard_count == shard_index);
+        });
+    std::erase_if(pending_indexes,
+                  [&](std::size_t index) { return !is_read_failure(results[index]); });
+    if (pending_indexes.empty() || plan_count == kMaxPlanCount) {
+      break;
+    }
+    // The archive's cluster may have replaced a listed pack with segments.
+    Result<archive::RestorePlan> new_plan = archive::plan_restore(*repository, time);
+    if (!new_plan.ok()) {
+      problems.emplace_back(new_plan.error().message);
+      break;
+    }
+    std::erase_if(pending_indexes, [&](std::size_t index) {
+      return !has_replaced_extent(plan, *new_plan, names[index]);
+    });
+    plan = std::move(*new_plan);
+  }
+  json::array accounts;
   for (std::size_t index = 0; index < names.size(); ++index) {
     if (!results[index].ok()) {
       problems.emplace_back(
