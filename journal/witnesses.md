@@ -102,7 +102,7 @@ just after a replacement, found the account stopped 77 commits short. The simula
 | Inherit every former log, at any length | Rejected. Commits would wait for logs that the record still names. |
 | Inherit only the gap, at any length | Chosen. It consists of the commits that waited, so the sessions bound it. |
 
-A recovery [fills a gap from the archive](bugs/recovery_ignores_archive_after_released_log.md). It extends the copy instead of restoring another, and only up to the hash at a log's start.
+A recovery [fills a gap from the archive](bugs/recovery_ignores_archive_after_released_log.md). It extends the copy instead of restoring another, up to the hash at a log's start. Without a witness, it takes the archive's end, but only if `min_owner_sequence` shows that the copy lacks commits.
 
 ## Rebuilding the directory without a member
 

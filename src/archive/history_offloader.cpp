@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/epoch.h"
 
 namespace tenantdb::archive {
 namespace {
@@ -118,19 +119,38 @@ Result<HistoryOffloader::FoundRange> HistoryOffloader::find_range(txn::Account& 
                     listing.confirmations};
 }
 
+Result<Chain> HistoryOffloader::find_latest_chain(AccountId account,
+                                                  const std::vector<std::string>& servers,
+                                                  Sequence min_sequence) {
+  const auto find_commits = [this, account, servers, min_sequence]() -> Result<Chain> {
+    TDB_TRY(repository_.check_marker());
+    TDB_ASSIGN(
+        ArchivedAccount source,
+        find_latest_state(repository_, account, {servers.begin(), servers.end()}, min_sequence));
+    return std::move(source.chain);
+  };
+  return run_lookup<Chain>(find_commits, runtime_.now() + kChainTimeout,
+                           [this] { return stopped_.is_set(); });
+}
+
+Result<Head> HistoryOffloader::find_last_commit(AccountId account,
+                                                const std::vector<std::string>& servers,
+                                                Epoch epoch) {
+  TDB_ASSIGN(const Chain chain, find_latest_chain(account, servers, /*min_sequence=*/{}));
+  if (chain.links.empty() ||
+      cluster::is_recovered_between(chain.links.back().extent.origin.epoch, epoch)) {
+    return make_error(ErrorCode::kNotFound,
+                      "the archive has no commit since the last recovery: epoch={}",
+                      to_number(epoch));
+  }
+  return chain.end;
+}
+
 Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
                                                             const std::vector<std::string>& servers,
                                                             Sequence min_sequence) {
-  const auto find_end = [this, account = copy.get_key().account, servers,
-                         min_sequence]() -> Result<Head> {
-    TDB_TRY(repository_.check_marker());
-    TDB_ASSIGN(
-        const ArchivedAccount source,
-        find_latest_state(repository_, account, {servers.begin(), servers.end()}, min_sequence));
-    return source.chain.end;
-  };
-  TDB_ASSIGN(const Head end, run_lookup<Head>(find_end, runtime_.now() + kChainTimeout,
-                                              [this] { return stopped_.is_set(); }));
+  TDB_ASSIGN(const Chain chain, find_latest_chain(copy.get_key().account, servers, min_sequence));
+  const Head end = chain.end;
   TDB_ASSIGN(const Head head, find_head(copy, end.sequence));
   if (head != end) {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -33,11 +33,16 @@ class HistoryOffloader final : public cluster::HistoryArchive {
   Result<Sequence> find_restorable_sequence(txn::Account& copy,
                                             const std::vector<std::string>& servers,
                                             Sequence min_sequence) override;
+  Result<Head> find_last_commit(AccountId account, const std::vector<std::string>& servers,
+                                Epoch epoch) override;
   Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
                            const Head& target) override;
   Result<Head> find_head(txn::Account& copy, Sequence sequence) override;
 
  private:
+  // As find_latest_state(), with a timeout.
+  Result<Chain> find_latest_chain(AccountId account, const std::vector<std::string>& servers,
+                                  Sequence min_sequence);
   // Commits of a copy that this server has found in segments.
   struct FoundRange {
     SequenceRange range;

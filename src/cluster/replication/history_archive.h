@@ -29,6 +29,11 @@ class HistoryArchive {
   virtual Result<Sequence> find_restorable_sequence(txn::Account& copy,
                                                     const std::vector<std::string>& servers,
                                                     Sequence min_sequence) = 0;
+  // The last archived commit. Fails with kNotFound if a recovery before `epoch` may have abandoned
+  // it.
+  virtual Result<changelog::Head> find_last_commit(AccountId account,
+                                                   const std::vector<std::string>& servers,
+                                                   Epoch epoch) = 0;
   // Makes the log of `copy` end in `target`, with the archived commits after its committed ones.
   // Changes nothing unless those lead to `target`. The result is durable.
   virtual Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,

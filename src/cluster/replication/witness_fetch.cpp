@@ -112,6 +112,36 @@ Result<OpenLog> open_log(ReplicationContext& context, const AccountRecord& recor
   return log;
 }
 
+// A recovery goes on without these, as without a log that does not answer.
+void add_archived_commits(HistoryArchive& archive, const AccountRecord& record, txn::Account& copy,
+                          const Result<changelog::Head>& target) {
+  const Result<void> result =
+      target.ok() ? archive.extend_copy(copy, get_copy_servers(record), *target) : target.error();
+  if (!result.ok()) {
+    log_warning("cannot continue the log from the archive: account={}: {}", record.name,
+                result.error().message);
+    return;
+  }
+  TDB_PROBE("cluster.log_continued_from_archive");
+  log_info("continued the log from the archive: account={} sequence={}", record.name,
+           to_number(target->sequence));
+}
+
+// Without a witness, the record shows how far the released logs have reached.
+void add_released_logs(ReplicationContext& context, const AccountRecord& record,
+                       txn::Account& copy) {
+  HistoryArchive* archive = context.options.history_archive;
+  const Sequence head = copy.get_progress().sequenced.sequence;
+  if (archive == nullptr || !has_unlogged_commits(record) || head >= record.min_owner_sequence) {
+    return;
+  }
+  if (const auto target =
+          archive->find_last_commit(record.id, get_copy_servers(record), record.epoch);
+      !target.ok() || target->sequence > head) {
+    add_archived_commits(*archive, record, copy, target);
+  }
+}
+
 // As open_log(). A recovery first takes the commits between the copy and the log from the archive,
 // which is their only holder once the owner has released a full log.
 Result<OpenLog> open_next_log(ReplicationContext& context, const AccountRecord& record,
@@ -124,16 +154,7 @@ Result<OpenLog> open_next_log(ReplicationContext& context, const AccountRecord& 
     return log;
   }
   log.stream.reset();
-  if (const Result<void> result =
-          archive->extend_copy(copy, get_copy_servers(record), from_wire(log.reply.start()));
-      result.ok()) {
-    TDB_PROBE("cluster.log_continued_from_archive");
-    log_info("continued the log from the archive: account={} sequence={}", record.name,
-             to_number(log.comparison.start));
-  } else {
-    log_warning("cannot continue the log from the archive: account={}: {}", record.name,
-                result.error().message);
-  }
+  add_archived_commits(*archive, record, copy, from_wire(log.reply.start()));
   return open_log(context, record, copy, purpose, location);
 }
 
@@ -237,6 +258,11 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
 
 }  // namespace
 
+bool has_unlogged_commits(const AccountRecord& record) {
+  return !record.witness && record.predecessor &&
+         record.predecessor->sequence < record.min_owner_sequence;
+}
+
 Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
                                txn::Account& copy, WitnessFetch purpose) {
   for (int attempt = 1;; ++attempt) {
@@ -245,7 +271,11 @@ Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord&
                                            : add_former_logs(context, record, copy, purpose);
     Result<bool> result = record.witness ? add_witness_log(context, record, copy, purpose) : false;
     const bool is_interrupted = !former_result.ok() || result.has_error(ErrorCode::kAborted);
-    if (purpose != WitnessFetch::kRecover || !is_interrupted || attempt == kMaxRecoveryAttempts) {
+    if (purpose != WitnessFetch::kRecover) {
+      return result;
+    }
+    if (!is_interrupted || attempt == kMaxRecoveryAttempts) {
+      add_released_logs(context, record, copy);
       return result;
     }
   }

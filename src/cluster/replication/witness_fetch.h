@@ -23,6 +23,10 @@ enum class WitnessFetch : std::uint8_t {
   kRecover,
 };
 
+// Whether the record has no witness, and shows commits after those of its predecessor and former
+// logs.
+bool has_unlogged_commits(const AccountRecord& record);
+
 // All but kExtend use the logs of the record's former witnesses to reach the witness's. Returns
 // whether the copy is then known to hold every acknowledged commit, unless a disk is an old image.
 // Fails with kFailedPrecondition if the witness's log is incomplete or does not continue the

@@ -438,7 +438,7 @@ bool RoleMachine::extend_log() {
   const WitnessFetch purpose = is_complete_copy(record_, {server_, command_->copy_id})
                                    ? WitnessFetch::kExtend
                                    : WitnessFetch::kRecover;
-  if ((!record_.witness && record_.former_witnesses.empty()) ||
+  if ((!record_.witness && record_.former_witnesses.empty() && !has_unlogged_commits(record_)) ||
       (has_recent_fetch(purpose) && witness_results_.copy_id == command_->copy_id)) {
     return true;
   }

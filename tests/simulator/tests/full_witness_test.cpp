@@ -122,24 +122,34 @@ TEST(FullWitnessTest, LogBeyondTheLimitLeavesTheHeadroomToOtherAccounts) {
   });
 }
 
+Scenario make_small_disk_scenario(bool allows_commits_alone) {
+  Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
+  scenario.cluster.allows_commits_alone = allows_commits_alone;
+  scenario.cluster.rebuild_delay = 600s;
+  scenario.disk.capacity_bytes = 256 << 20;
+  scenario.store.checkpoint_wal_bytes = 1 << 20;
+  return scenario;
+}
+
+// Begins an outage of the archive, and stops `writer` once the log leaves no space for a witness.
+void fill_witness_disk(ScriptedCluster& cluster, Machine& witness, Writer& writer) {
+  witness.get_disk().limit_free_bytes(80 << 20);
+  cluster.objects.set_fault("s0", ObjectService::HostFault::kOutage);
+  EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").witness; }, 120s));
+  writer.stop();
+  cluster.root.sleep_for(5s);
+  EXPECT_FALSE(cluster.get_record("shop").former_witnesses.empty());
+}
+
 TEST(FullWitnessTest, LogThatFilledItsDiskIsReleasedAfterTheOutageOfTheArchive) {
   for (const bool allows_commits_alone : {true, false}) {
     SCOPED_TRACE(fmt::format("allows_commits_alone={}", allows_commits_alone));
-    Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
-    scenario.cluster.allows_commits_alone = allows_commits_alone;
-    scenario.disk.capacity_bytes = 256 << 20;
-    scenario.store.checkpoint_wal_bytes = 1 << 20;
+    const Scenario scenario = make_small_disk_scenario(allows_commits_alone);
     ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
       create_shop(cluster).cut_power(std::nullopt);
       Machine& witness = wait_for_witness(cluster);
-      witness.get_disk().limit_free_bytes(80 << 20);
-      cluster.objects.set_fault("s0", ObjectService::HostFault::kOutage);
       Writer writer(cluster, "shop", 20ms, 32 << 10);
-      const auto has_witness = [&] { return cluster.get_record("shop").witness.has_value(); };
-      ASSERT_TRUE(cluster.wait_until(std::not_fn(has_witness), 120s));
-      writer.stop();
-      cluster.root.sleep_for(5s);
-      ASSERT_FALSE(cluster.get_record("shop").former_witnesses.empty());
+      fill_witness_disk(cluster, witness, writer);
       cluster.objects.set_fault("s0", ObjectService::HostFault::kNone);
       ASSERT_TRUE(cluster.wait_until(
           [&] {
@@ -156,6 +166,26 @@ TEST(FullWitnessTest, LogThatFilledItsDiskIsReleasedAfterTheOutageOfTheArchive) 
       EXPECT_EQ(writer.count_missing_keys(), 0);
     });
   }
+}
+
+TEST(FullWitnessTest, RecoveryWithoutAnyLogTakesTheCommitsFromTheArchive) {
+  const Scenario scenario = make_small_disk_scenario(/*allows_commits_alone=*/false);
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    Writer writer(cluster, "shop", 20ms, 32 << 10);
+    fill_witness_disk(cluster, witness, writer);
+    cluster.objects.set_fault("s0", ObjectService::HostFault::kNone);
+    ASSERT_TRUE(cluster.wait_until(
+        [&] { return cluster.get_record("shop").former_witnesses.empty(); }, 60s));
+    ASSERT_FALSE(cluster.get_record("shop").witness);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    standby.start();
+    cluster.root.sleep_for(5s);
+    recover_shop(cluster, standby);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
 }
 
 TEST(FullWitnessTest, RecoveryTakesTheReleasedLogsFromTheArchive) {
