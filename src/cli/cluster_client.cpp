@@ -153,8 +153,25 @@ Result<OwnerResponse> ClusterClient::call_owner(const std::string& account_name,
     if (!is_transient(body.error()) || runtime_.now() >= deadline) {
       return body.error();
     }
+    report_demand(record, body);
     runtime_.sleep_for(kRetryInterval);
   }
+}
+
+void ClusterClient::report_demand(const cluster::AccountRecord& record,
+                                  const Result<json::object>& owner_result) const {
+  const bool has_owner_answered = owner_result || owner_result.has_error(ErrorCode::kNotOwner);
+  const auto members = cluster::list_full_members(record);
+  run_in_parallel(runtime_, members.size(), kMaxParallelCalls, [&](std::size_t index) {
+    const std::string& server = members[index].server;
+    if (server != record.owner.server || has_owner_answered) {
+      std::string output;
+      std::ignore =
+          call_server(server, {.operation = "account/record",
+                               .parameters = {{"account", record.name}, {"reports_demand", true}},
+                               .on_output = append_output(output)});
+    }
+  });
 }
 
 std::vector<Result<json::object>> ClusterClient::call_servers(

@@ -58,6 +58,10 @@ class ClusterClient {
   // With `id`, the request goes to that account under whichever name it has by then.
   Result<OwnerResponse> call_owner(const std::string& account_name, AdminRequest request,
                                    std::optional<AccountId> id = {}) const;
+  // Makes the account's servers treat it as in use, so that its role changes precede those of idle
+  // accounts. Ignores errors, and skips an owner that `owner_result` shows to be unreachable.
+  void report_demand(const cluster::AccountRecord& record,
+                     const Result<json::object>& owner_result) const;
   // Calls all `servers` in parallel, and returns their results in order.
   std::vector<Result<json::object>> call_servers(const std::vector<cluster::ServerRecord>& servers,
                                                  const AdminRequest& request) const;

@@ -938,6 +938,12 @@ Result<CopyStatus> Node::get_copy_status(const std::string& account_name) const 
   return controller->get_state().status;
 }
 
+void Node::report_demand(AccountId id) {
+  if (const auto controller = implementation_->controllers.find_controller(id)) {
+    controller->record_use();
+  }
+}
+
 std::size_t Node::count_needed_witness_logs() const {
   return implementation_->witness_service.count_needed_logs();
 }

@@ -135,6 +135,8 @@ class Node {
   std::vector<CopyStatus> list_copies() const;
   // For any role; fails with kNotFound if this server has no copy.
   Result<CopyStatus> get_copy_status(const std::string& account_name) const;
+  // As a client's arrival: the copy's role changes precede those of idle accounts. For any role.
+  void report_demand(AccountId id);
   // The logs of witnesses on this server that a record may still name.
   std::size_t count_needed_witness_logs() const;
   NodeStatistics get_statistics() const;

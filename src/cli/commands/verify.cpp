@@ -102,6 +102,10 @@ Result<Report> verify_copies(const ClusterClient& cluster, const std::string& ac
       servers, {"account/verify",
                 {{"account", account_name}, {"has_snapshot", snapshot.file != nullptr}},
                 snapshot.file.get()});
+  if (std::ranges::any_of(
+          results, [](const auto& result) { return !result && is_transient(result.error()); })) {
+    cluster.report_demand(record, results[0]);
+  }
   for (std::size_t index = 1; index < results.size() && results[0]; ++index) {
     if (!results[index]) {
       continue;

@@ -87,6 +87,9 @@ OperationResult rejoin_cluster(const ServerParts& server, Request& /*request*/) 
 OperationResult read_record(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const cluster::CopyStatus copy,
              server.node.get_copy_status(get_text(request.get_parameters(), "account")));
+  if (get_flag(request.get_parameters(), "reports_demand")) {
+    server.node.report_demand(copy.record.id);
+  }
   TDB_TRY(request.write_output(cluster::to_wire(copy.record).SerializeAsString()));
   return json::object();
 }
