@@ -78,6 +78,8 @@ Six runs each on a loaded machine stalled for 1.85 to 2.01 s before, and 1.55 to
 - The check for old files still waits 1 s for a silent successor. A shorter timeout would weaken it.
 - The check for old files compares with a new peer in about four round trips, in the background. A removal before that waits for it: 2.3 s at a round trip of 400 ms. Only a creation waits for that comparison.
 - A server's first listing of its successors comes 1 to 3 s after its start. A failover before that waits for it.
-- Twice in about 330 isolations of a server under continuous moves, clients of a healthy server waited until the isolation ended, for 3.1 and 3.4 s. The code before these changes showed that in none of 208.
-  Each time, the isolated standby had been removed 3 ms before a switch, and etcd had answered promptly. In the one run whose history was kept, the clients were the source's reader and incrementer. The cause is unknown.
-  `python3 -m faults DIRECTORY --accounts=2 --max-stall=2 --faults=20 --fault-seconds 2.6 --kinds isolate_server` runs those faults.
+- The pacer cannot tell its peers' queue from an etcd that has just become slower for another reason. With replies delayed by 100 to 200 ms for the last 8 s, three servers took over 928 to 1,280 of 2,500 idle accounts
+  in 10 s, and all of them without the pacer. A standby that crashes before its takeover then waits for the lost owner (F10), so that exposure is longer: 430 to 569 accounts were left without an owner.
+  Larger rounds for a longer backlog were rejected unbuilt, since 160 peers with long backlogs would fill etcd's queue again.
+
+Two stalls of 3.1 and 3.4 s in the fault test were first attributed to these changes. [The test's firewall caused them](bugs/test_firewall_drops_reused_ports.md).

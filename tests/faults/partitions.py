@@ -33,6 +33,11 @@ class Firewall:
             f"set {name} {{ type inet_service . inet_service; flags dynamic; timeout 20s; }}\n"
             for name in member_names
         )
+        # A new connection may reuse the ports of another member's closed one.
+        deletions = "".join(
+            f"tcp flags syn meta skgid != {group_id} delete @{name} {{ tcp sport . tcp dport }}\n"
+            for name, group_id in self.group_ids.items()
+        )
         records = "".join(
             f"meta skgid {group_id} update @{name} {{ tcp sport . tcp dport }}\n"
             for name, group_id in self.group_ids.items()
@@ -44,7 +49,8 @@ class Firewall:
         # Dropping on input keeps the loss silent: on output, the sender's stack would see it.
         run_nft(
             f"table inet faults {{\n{sets}"
-            f"chain output {{ type filter hook output priority 0;\n{records}{senders}}}\n"
+            f"chain output {{ type filter hook output priority 0;\n"
+            f"{deletions}{records}{senders}}}\n"
             "chain input { type filter hook input priority 0; }\n}\n"
         )
 
