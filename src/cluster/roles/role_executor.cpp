@@ -372,9 +372,10 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
     options.peer_condition = {.key = make_incarnation_key(published_server),
                               .value = encode_incarnation(link->peer_incarnation)};
   }
-  // A start waits for its confirmations, and moves have a limit of their own.
+  // A start waits for its confirmations, and moves have a limit of their own. Commits depend on a
+  // candidate until its publication is answered, so that must not wait either.
   const bool is_paced = machine_.get_state() != RoleState::kConfirming && action.before.is_stored &&
-                        !action.before.move && action.after && !action.after->move;
+                        !action.before.move && action.after && !action.after->move && !link;
   start_request([&context = context_, &actor = actor_, action, published_server, link, options,
                  is_paced]() -> Event {
     const Result<DirectoryReply> reply = is_paced

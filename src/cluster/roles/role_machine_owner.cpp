@@ -25,13 +25,6 @@ bool must_leave(const ReplicaView& standby) {
   return standby.feed.is_peer_draining || standby.is_disk_degraded;
 }
 
-// An account without clients risks less by an older answer.
-bool has_directory_answered(const Observation& input, const ClusterOptions& options) {
-  const bool is_in_use = input.urgency == Urgency::kInUse;
-  return input.now < input.directory_answer_time +
-                         (is_in_use ? options.retry_interval : options.directory_timeout);
-}
-
 }  // namespace
 
 void RoleMachine::begin_ownership(bool follows_handover) {
@@ -255,7 +248,8 @@ void RoleMachine::apply_decision(const OwnerDecision& decision, const OwnerView&
                                       server, find_replica(server)->delay_reason));
     case OwnerAction::kBeginPromotion:
       // With the directory down, commits would depend on a candidate that cannot be removed.
-      if (has_directory_answered(input_, options_) || verify_directory()) {
+      if (input_.now < input_.directory_answer_time + options_.retry_interval ||
+          verify_directory()) {
         ownership_->promoted_candidate = find_replica(server)->location;
         update_quorum();
       }

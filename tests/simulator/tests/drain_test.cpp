@@ -115,6 +115,30 @@ TEST(DrainTest, SlowDirectoryBoundsTheMovesAndAnAccountInUseOvertakesThem) {
   });
 }
 
+// A candidate that is required cannot be released while its publication has no answer.
+TEST(DrainTest, CandidateThatCatchesUpAfterTheDirectoryHangsIsNotRequired) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    const std::string name = "shop";
+    cluster.create_account(name, "s0");
+    for (int index = 0; index < 12; ++index) {  // The copy takes 100 to 500 ms.
+      cluster.insert_key(name, std::to_string(index), 512 << 10).value();
+    }
+    cluster.root.sleep_for(5s);
+    const std::string standby = cluster.get_record(name).standbys.at(0).server;
+    const std::string candidate = standby == "s1" ? "s2" : "s1";
+    start_drain(cluster, standby);
+    ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_record(name).candidates.empty(); }));
+    cluster.root.sleep_for(10ms);
+    ASSERT_EQ(cluster.get_record(name).candidates.size(), 1);
+    cluster.cut_off_directory();
+    cluster.root.sleep_for(1s);
+    ASSERT_EQ(cluster.count_stored_copies(candidate), 1);
+    cluster.get_machine(candidate).kill(std::nullopt);
+    cluster.root.sleep_for(1s);
+    EXPECT_TRUE(cluster.insert_key(name, "later").ok());
+  });
+}
+
 TEST(DrainTest, CancelledDrainLeavesItsWaitingAccountsAndCanBeRepeated) {
   ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
     create_idle_accounts(cluster, "s0", kAccountCount);
