@@ -24,7 +24,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | | While the archive hangs, each account with a full witness holds one of the `ActorScheduler`'s request slots for up to 30 s, which could delay idle accounts. Later checks fail at once, but the comparison of the hash has no timeout of its own. |
 | | A takeover from the archive prefers uploaded commits that end in a former witness's log to a later snapshot, and stops if that witness is down. It needs a snapshot ahead of the uploaded commits. |
 | | With `allow_commits_alone = false`, witnesses that repeatedly fail while they inherit commits beyond the predecessor's sequence all stay in the record. |
-| | An owner that restarts during an outage of the archive forgets that a former log is full, so [that log can still block its successor](bugs/witness_log_that_filled_its_disk_is_never_released.md). Nor does it notice several logs that exceed the limit only together. |
+| | Several logs of one account that exceed `max_witness_bytes` only together may fill a disk and never be released. |
 | Failover | The check for old files of etcd adds about 1 s when the owner, etcd's leader and a third server are silent: stalls of 1.86 to 2.14 s. 25% packet loss stalled clients for 5.6 s. |
 | | A new owner does not know a transaction until its gateway replays it, so a trim may remove its history first. [Error 1213 just after a link returns](fault-testing.md#open-error-1213-in-a-move-just-after-a-link-returns) was seen once. |
 | Overload | One of 14 runs of 50 moves on a busy link lost a standby, on an overloaded machine and without logs. A hand-over to a standby timed out on full links in one simulator seed without faults, and two others stalled for up to 2.25 s at the end of a move; see [the sweep](replication-window.md#the-simulators-check). |

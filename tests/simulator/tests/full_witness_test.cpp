@@ -1,5 +1,6 @@
 // A witness's log is limited to `max_witness_bytes` only as far as the archive has its commits.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/tests/witness_scripts.h"
@@ -166,6 +167,23 @@ TEST(FullWitnessTest, LogThatFilledItsDiskIsReleasedAfterTheOutageOfTheArchive) 
       EXPECT_EQ(writer.count_missing_keys(), 0);
     });
   }
+}
+
+// The last check is expected to fail: journal/bugs/restarted_owner_keeps_full_witness_log.md.
+TEST(FullWitnessTest, LogThatFilledItsDiskIsReleasedAfterARestartOfTheOwner) {
+  const Scenario scenario = make_small_disk_scenario(/*allows_commits_alone=*/true);
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    create_shop(cluster).cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    Writer writer(cluster, "shop", 20ms, 32 << 10);
+    fill_witness_disk(cluster, witness, writer);
+    cluster.get_machine("s0").kill(100ms);
+    cluster.objects.set_fault("s0", ObjectService::HostFault::kNone);
+    ASSERT_TRUE(wait_until_writable(cluster));
+    const bool is_released = cluster.wait_until(
+        [&] { return cluster.get_record("shop").former_witnesses.empty(); }, 60s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_released), "is_released");
+  });
 }
 
 TEST(FullWitnessTest, RecoveryWithoutAnyLogTakesTheCommitsFromTheArchive) {
