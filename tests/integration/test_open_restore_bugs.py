@@ -47,7 +47,9 @@ def run_restore(target, archive_directory, *arguments):
 
 
 @pytest.mark.parametrize("fault, has_later_commit", [
-    (None, True), ("damaged", True), ("missing", True), ("damaged", False)])
+    (None, True), ("damaged", True), ("missing", True), ("damaged", False),
+    pytest.param("missing", False,
+                 marks=mark_open_bug("missing_undrop_manifest_restores_idle_account_as_dropped"))])
 def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_later_commit):
     cluster = make_cluster(server_count=1, settings=SETTINGS)
     account = create_packed_shop(cluster)
@@ -140,11 +142,17 @@ def test_snapshot_restore_does_not_repeat_an_event(make_cluster, tmp_path, is_dr
     assert read_ids(cluster, "copy") == [1]
 
 
-@pytest.mark.parametrize("is_pack_replaced", [False, True])
-def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, is_pack_replaced):
+@pytest.mark.parametrize("replaced_packs", ["none", "all", "after_target"])
+def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, replaced_packs):
     """The restore reads a copy of the archive, so that the source never waits for the lease."""
     cluster = make_cluster(server_count=1, settings=SETTINGS)
-    create_packed_shop(cluster)
+    account = create_packed_shop(cluster)
+    target_time = datetime.now(timezone.utc).isoformat()
+    insert_row(account, 2)  # The restore reads the log up to this commit.
+    wait_until_archived(cluster)
+    earlier_names = {path.name for path in list_objects(cluster, "packs/*/*")}
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    wait_until_archived(cluster)
     server, archive_copy = cluster.servers[0], tmp_path / "archive"
     server.terminate()
     shutil.copytree(cluster.directory / "archive", archive_copy)
@@ -159,19 +167,21 @@ def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, 
         # The lease suspends the restore when it opens the segment, which is after its listing.
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        restore = pool.submit(run_restore, target, archive_copy)
+        restore = pool.submit(run_restore, target, archive_copy, "--to-time", target_time)
         wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
-        if is_pack_replaced:
+        if replaced_packs != "none":
             for path in list_objects(cluster, "accounts/*/commits-*"):
                 copy_path = archive_copy / path.relative_to(cluster.directory / "archive")
                 if not copy_path.exists():
                     shutil.copy(path, copy_path)
             for path in list(archive_copy.glob("packs/*/*")):
-                path.unlink()
+                if replaced_packs == "all" or path.name not in earlier_names:
+                    path.unlink()
     first_result = restore.result()
-    run_restore(target, archive_copy).check_returncode()  # The archive lacks nothing.
+    # The archive lacks nothing.
+    run_restore(target, archive_copy, "--to-time", target_time).check_returncode()
     assert first_result.returncode == 0, first_result.stderr
-    assert read_ids(target, "acme") == [1]
+    assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
 
 
 PURGE_COMMAND = ("account", "drop", "acme", "--purge")
