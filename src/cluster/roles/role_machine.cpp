@@ -271,6 +271,10 @@ void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool 
     // The former owner's feed would keep this standby from watching the new one.
     if (state_ == kFollowing && role == CopyRole::kStandby && has_other_owner) {
       emit(action::CloseFeed{});
+    }
+    // A destination that has stored the hand-over is no longer silent, although its attach may wait
+    // for a full link. From here on it is watched like any owner.
+    if (has_other_owner || record_.is_stored) {
       takeover_time_ = kNoDeadline;
     }
     enter_state(kFollowing);

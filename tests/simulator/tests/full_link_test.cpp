@@ -61,6 +61,38 @@ TEST(FullLinkTest, MovesCompleteWhileANeighbourFillsTheLinkToTheirDestination) {
   });
 }
 
+// The destination answers with an attach, which waits behind a commit that its link is sending.
+TEST(FullLinkTest, HandOverCompletesWhileTheStandbyFillsItsLinkToTheSource) {
+  Scenario scenario = make_scripted_scenario(2, 2);
+  scenario.network.bytes_per_second = 2'000'000;
+  scenario.network.min_latency = 10ms;
+  scenario.network.max_latency = 11ms;
+  // Some of these commits begin in the round trip between the last probe and the attach.
+  for (Duration delay = 0ms; delay < 200ms; delay += 10ms) {
+    SCOPED_TRACE(fmt::format("delay_ms={}", to_milliseconds(delay)));
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.create_account("neighbour", "s1");
+      const RoleCheck role_check;
+      Writer writer(cluster, "shop", 50ms);
+      cluster.root.sleep_for(1s);
+      TaskGroup connection(cluster.root);
+      connection.spawn("connection", [&] {
+        cluster.root.sleep_for(delay);
+        EXPECT_TRUE(cluster.insert_key("neighbour", "large", 1'500'000).ok());
+      });
+      const cluster::MoveStatus status = cluster.move_account("shop", "s1").value();
+      EXPECT_EQ(status.phase, cluster::MovePhase::kCompleted) << status.detail;
+      connection.join();
+      cluster.root.sleep_for(2s);
+      writer.stop();
+      EXPECT_EQ(role_check.describe_changes(), "");
+      EXPECT_EQ(writer.get_error_count(), 0);
+      EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
 TEST(FullLinkTest, ReplacementOfManyWitnessesStallsNoWriter) {
   Scenario scenario = witness_scripts::make_scenario(4);
   scenario.network.bytes_per_second = 4'000'000;
