@@ -18,6 +18,8 @@
 namespace tenantdb::mysql {
 namespace {
 
+// Below a gateway's timeout for a handover report.
+constexpr Duration kServiceStartTimeout = 100ms;
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kClientCheckInterval = 1s;
 
@@ -126,8 +128,11 @@ class Server::Implementation {
 
   Result<std::string> answer_handover_report(std::string_view request) {
     TDB_ASSIGN(const HandoverReport report, decode_handover_report(request));
+    // A new owner publishes its route before it serves. After a refusal, the gateway's sessions
+    // would wait for the former owner until the next report.
     TDB_ASSIGN(const auto account,
-               context_.router.get_local_account(report.account_id, context_.runtime.now()));
+               context_.router.get_local_account(report.account_id,
+                                                 context_.runtime.now() + kServiceStartTimeout));
     TDB_ASSIGN(const HandoverReply reply,
                apply_handover_report(*account, context_.registry, report));
     return encode_handover_reply(reply);
