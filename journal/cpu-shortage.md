@@ -32,6 +32,7 @@ without sleeping. The policy changes only timing. Without the permission, or wit
 
 A loop that shares its CPU with a busy process waits for scheduler ticks of 4 ms. `real_time_priority` existed, but was off, and gave the policy up when no CPU was spare, which is this case.
 The governor now limits the threads' own load. If they queue, another process has real-time threads on these CPUs, and it backs off for 5 s. It is on by default.
+A loop that spins in a library cannot enforce the 20 ms itself, so the governor [also checks them](bugs/real_time_loop_spins_on_a_fair_threads_lock.md), every 25 ms.
 
 | Quiet, direct, with shedding | Median | p99 | Stall | Loops in the run queue, CPUs |
 |---|---|---|---|---|

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <fstream>
 #include <mutex>
@@ -19,6 +20,7 @@ constexpr int kThreadPriority = 1;
 constexpr int kGovernorPriority = 2;
 constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kIdleSampleInterval = 500ms;
+constexpr Duration kWatchInterval = 25ms;
 constexpr double kMaxIdleLoad = 0.05;
 // Shares of the process's CPUs, and of one CPU. The policy is gained only with a margin to both.
 constexpr double kMaxProcessShare = 0.8;
@@ -111,7 +113,7 @@ void RealTimeGovernor::run_governor() {
   }
   RealTimePolicy policy(list_usable_cpus().size());
   TimePoint sample_time = std::chrono::steady_clock::now();
-  for (Duration interval = kSampleInterval; !is_stopping_.wait_until(sample_time + interval);) {
+  for (Duration interval = kSampleInterval; watch_threads_until(sample_time + interval);) {
     const TimePoint now = std::chrono::steady_clock::now();
     const double load = update_policies(policy, now, now - std::exchange(sample_time, now));
     interval = load < kMaxIdleLoad ? kIdleSampleInterval : kSampleInterval;
@@ -120,6 +122,22 @@ void RealTimeGovernor::run_governor() {
   for (RealTimeThread* thread : get_registry().threads) {
     thread->set_policy(/*is_real_time=*/false);
   }
+}
+
+// A thread that spins in a library, as in pthread_rwlock_wrlock(), cannot call record_activity(),
+// and may keep the fair thread that it waits for from its CPU.
+bool RealTimeGovernor::watch_threads_until(TimePoint deadline) {
+  for (TimePoint now = std::chrono::steady_clock::now(); now < deadline;) {
+    if (is_stopping_.wait_until(std::min(deadline, now + kWatchInterval))) {
+      return false;
+    }
+    now = std::chrono::steady_clock::now();
+    const std::lock_guard guard(get_registry().mutex);
+    for (RealTimeThread* thread : get_registry().threads) {
+      thread->record_activity(now);
+    }
+  }
+  return !is_stopping_.is_set();
 }
 
 double RealTimeGovernor::update_policies(RealTimePolicy& policy, TimePoint now, Duration elapsed) {

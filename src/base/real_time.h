@@ -32,11 +32,13 @@ class RealTimeThread {
   RealTimeThread(const RealTimeThread&) = delete;
   ~RealTimeThread();
 
-  // A thread that may never sleep calls these two. If it stays awake for long, it returns to the
-  // fair policy at once, because kernel threads that are bound to its CPU could not run.
-  void record_sleep(TimePoint wake_time) { wake_time_ = wake_time; }
+  // A thread that may never sleep calls these two, with kNoDeadline as `wake_time` before it
+  // sleeps. If it stays awake for long, it returns to the fair policy at once, because kernel
+  // threads that are bound to its CPU could not run.
+  void record_sleep(TimePoint wake_time) { wake_time_.store(wake_time, std::memory_order_relaxed); }
   void record_activity(TimePoint now) {
-    if (is_real_time_.load(std::memory_order_relaxed) && now > wake_time_ + kMaxAwakeTime) {
+    if (is_real_time_.load(std::memory_order_relaxed) &&
+        now - kMaxAwakeTime > wake_time_.load(std::memory_order_relaxed)) {
       set_policy(/*is_real_time=*/false);
     }
   }
@@ -50,7 +52,7 @@ class RealTimeThread {
   const pthread_t thread_ = pthread_self();
   const pid_t thread_id_ = gettid();
   std::atomic<bool> is_real_time_ = false;
-  TimePoint wake_time_;
+  std::atomic<TimePoint> wake_time_ = kNoDeadline;
   ThreadTimes times_;  // At the governor's last sample.
 };
 
@@ -86,6 +88,8 @@ class RealTimeGovernor {
 
  private:
   void run_governor();
+  // Returns false if the governor stops before `deadline`.
+  bool watch_threads_until(TimePoint deadline);
   // Returns the threads' load, in CPUs.
   static double update_policies(RealTimePolicy& policy, TimePoint now, Duration elapsed);
 

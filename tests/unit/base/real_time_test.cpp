@@ -1,6 +1,7 @@
 #include "base/real_time.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 namespace tenantdb {
 namespace {
@@ -45,6 +46,28 @@ TEST(RealTimeTest, BacksOffFromOtherRealTimeThreads) {
   EXPECT_FALSE(policy.should_be_real_time(false, 0.3));
   policy.record_sample({.load = 3}, kStartTime + 6s);
   EXPECT_TRUE(policy.should_be_real_time(false, 0.3));
+}
+
+// Returns whether the calling thread gets `policy` within 5 s.
+bool wait_for_policy(int policy) {
+  for (int count = 0; count < 5000; ++count) {
+    if ((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == policy) {
+      return true;
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  return false;
+}
+
+// The thread uses almost no CPU time, so that the limits on its load do not apply.
+TEST(RealTimeTest, GovernorDemotesAThreadThatDoesNotReturnToItsLoop) {
+  const RealTimeGovernor governor;
+  RealTimeThread thread;
+  if (!wait_for_policy(SCHED_RR)) {
+    GTEST_SKIP() << "SCHED_RR is not available";
+  }
+  thread.record_sleep(std::chrono::steady_clock::now());
+  EXPECT_TRUE(wait_for_policy(SCHED_OTHER));
 }
 
 }  // namespace
