@@ -116,5 +116,6 @@ Three seeds of `f9e8a499` were traced there, with a log line for each wait of a 
 | 10096, 11534 | [The lagging checkpoint](bugs/lagging_checkpoint_removes_standby.md). The link waited for 1.95 s and 1.19 s when the standby was removed. |
 | 8014 | No role changed. Two bursts of 2,437 commits and two moves met transactions on hot rows, with 74 deadlocks, and about 100 statements left the lock queues over 0.9 s. The link waited three times for 0.2 s. Half the load, no moves and three other timings all pass. |
 
-A sweep of the seeds without faults up to 7,038, shortly after `e0408abe`, had three failures, which stay open. In seed 5692 a hand-over took 440 ms on links of 2 MB/s that were full in both
-directions, so the source took the account back. Its destination was a standby, and such a move does not yield to commits. Seeds 1843 and 6919 stalled for 2.01 and 2.25 s at the end of a move; they were not traced.
+A sweep of the seeds without faults up to 7,038, shortly after `e0408abe`, had three failures. In seed 5692 a hand-over took 440 ms on links of 2 MB/s that were full in both
+directions, so the source took the account back. Its destination was a standby, and such a move does not yield to commits. Seeds 1843 and 6919 stalled for 2.01 and 2.25 s at the end of a move.
+The first is [fixed](bugs/full_link_makes_source_take_account_back.md), and the others are [marginal overloads](bugs/simulated_hot_rows_stall_beside_moves.md).

@@ -26,6 +26,9 @@ add_test(NAME simulator_rejection_during_promotion COMMAND tenantdb-simulator --
 # Their full load exceeds the bound without any move: journal/bugs/simulated_transaction_exceeds_stall_bound.md.
 add_test(NAME simulator_stall_bound_1 COMMAND tenantdb-simulator --seed 32000980 --half-load)
 add_test(NAME simulator_stall_bound_2 COMMAND tenantdb-simulator --seed 32008703 --half-load)
+# At full load, 5% to 10% of their variations stall: journal/bugs/simulated_hot_rows_stall_beside_moves.md.
+add_test(NAME simulator_stall_bound_3 COMMAND tenantdb-simulator --seed 1843 --half-load)
+add_test(NAME simulator_stall_bound_4 COMMAND tenantdb-simulator --seed 6919 --half-load)
 # Separate processes, so that addresses and hash seeds differ between the two runs.
 add_test(NAME simulator_determinism
   COMMAND sh -c "first=$(\"$0\" --count 20) && test \"$first\" = \"$(\"$0\" --count 20)\""
