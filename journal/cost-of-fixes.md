@@ -344,6 +344,21 @@ bench/run dense-pause --repeats 1 --cpus 2 --scale 0.1 --idle-accounts 4000
 | Slowest first visit to an idle account, ms | 598; 490 | 1,054; 1,201 |
 
 - No change touches the path of a small commit on a link with room, so the higher rates of new are noise. In the first pair of failovers, new also had later commits.
-- **A first visit to an idle account in the 3 s after a machine's loss waits about twice as long, which misses T14's 500 ms.** Its takeover now begins only when a gateway asks the standby.
-  In the simulator, whose gateway has no login, that adds at most 15 ms. The real gateway apparently asks only after its own timeouts; that was not traced.
-  It should ask at once when it already knows that the owner is silent. Applying `get_idle_failure_delay` only to standbys would restore the old time, and the false takeovers.
+- The slowest first visit to an idle account took about twice as long, which missed T14's 500 ms. The next section traces that.
+
+### The first visit to an idle account
+
+The guess was that a gateway asks the standby only after its own timeouts. **That was wrong**: a new route asks it at once, and it took over 8 to 15 ms after the visit began.
+The same benchmark, with each visit timed and with further pauses in one run, showed two other causes:
+
+1. [The new owner refused the gateway's first handover report](bugs/handover_report_refused_before_service.md), which cost 100 ms. Every first visit in the 3 s now causes a takeover, and so met that race.
+2. The visits of over 500 ms began *after the paused server had resumed*. It now keeps its idle accounts, and [its loops spun on a lock](bugs/real_time_loop_spins_on_a_fair_threads_lock.md) for up to 0.94 s.
+   The two runs of over 1 s above kept no log, so that they had this cause is an inference.
+
+| One run each, at a load average of about 70 | Pauses | Visits of 100 to 200 ms | Slowest first visit, ms | Slowest busy client in the first pause, ms |
+|---|---|---|---|---|
+| Before | 1; 1; 11; 10 | 13; 31; 105; 65 | 328; 497; 741; 444 | 472; 508; 488; 465 |
+| The report waits | 10; 10 | 11; 18 | 360; 409 | 339; 395 |
+| The governor also checks the loops | 10 | 10 | 370 | 347 |
+
+These runs shared the machine, and did not alternate. The spin is too rare for them to show the second fix's gain: the last run had one, which ended after 43 ms of CPU time, and the one beside it had one of 90 ms.
