@@ -5,6 +5,11 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [The tests' firewall cuts a connection between two healthy members](test_firewall_drops_reused_ports.md)
+- [Two simulator seeds stall transactions on hot rows for just over 2 s](simulated_hot_rows_stall_beside_moves.md)
+- [A restarted owner never releases a log that has filled its witness's disk](restarted_owner_keeps_full_witness_log.md)
+- [A missing manifest makes `restore --all --to-time` restore an idle account as dropped](missing_undrop_manifest_restores_idle_account_as_dropped.md)
+- [`restore --all --to-time` revives a password that only a lost object replaces](lost_log_tail_revives_replaced_password.md)
 - [A move of a writer at five times the link's rate can send a long backlog](throttled_move_sends_long_backlog.md)
 - [A server's small commits wait for more than two checkpoints beside its replicas' records](replicas_records_delay_own_commits.md)
 - [`DEFAULT` reads NULL from a column whose default is a constant expression](default_reads_null_for_constant_expression.md)
@@ -21,11 +26,9 @@ independent checks. Each open bug has a test that is expected to fail.
 - [A `BEFORE INSERT` trigger changes the value of an omitted `TIMESTAMP`](trigger_changes_omitted_timestamp.md)
 - [Generated columns and default expressions ignore `div_precision_increment`](table_expressions_ignore_div_precision_increment.md)
 - [Snapshots pin memtables beyond the server's memory limit](snapshots_pin_memtables_beyond_server_memory.md)
-- [A snapshot's restore repeats an event if the original account is dropped](snapshot_restore_after_drop_repeats_event.md)
 - [A backslash converted to `sjis` has another code than in MariaDB](sjis_backslash_has_other_code.md)
 - [`SELECT ... INTO` reads an earlier target's old value](select_into_reads_variables_before_assignment.md)
 - [A `FLOAT(M,D)` default that rounds beyond its range blocks an import](rounded_float_default_blocks_import.md)
-- [`restore --all` reports lost sequences if a running cluster replaces a pack](restore_all_reports_replaced_pack_as_lost.md)
 - [A program's variable is not typed as a constant](program_variable_is_not_typed_as_constant.md)
 - [Open snapshots fill the disk beyond their account's storage limit](open_snapshots_fill_disk_beyond_storage_limit.md)
 - [MySQL's built-in functions hide stored functions](mysql_builtin_hides_stored_function.md)
@@ -39,8 +42,6 @@ independent checks. Each open bug has a test that is expected to fail.
 - [An event's interval in hours ignores daylight saving time](event_interval_shifts_with_daylight_saving.md)
 - [An event's small `DELETE` fails at the storage limit](event_delete_fails_at_storage_limit.md)
 - [An event logs its open cursor with each commit](event_cursor_multiplies_change_log.md)
-- [A damaged manifest makes `restore --all --to-time` restore a live account as dropped](damaged_undrop_manifest_restores_account_as_dropped.md)
-- [A damaged segment makes `restore --all --to-time` revive a replaced password](damaged_segment_revives_replaced_password.md)
 - [An image from during a delayed write of the directory serves without the last commits](image_after_delayed_takeover.md)
 - [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
 - [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
@@ -55,6 +56,9 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [A snapshot's restore repeats an event if the original account is dropped](snapshot_restore_after_drop_repeats_event.md)
+- [`account recover` dropped the commits that the archive held in place of a released log](recovery_ignores_archive_after_released_log.md)
+- [Commits were acknowledged after a gap in the second copy, although commits on one disk were forbidden](commits_are_acknowledged_after_a_gap.md)
 - [After a draining witness pauses or restarts, the account commits on one disk](returned_draining_witness_is_not_named_again.md)
 - [A resumed session got its OK before a second disk had the commit](resumed_session_learns_of_commit_on_one_disk.md)
 - [`remove-server` accepted the only other full copy of an account](remove_server_forgets_predecessor.md)
@@ -187,6 +191,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [A damaged manifest makes `restore --all --to-time` restore a live account as dropped](damaged_undrop_manifest_restores_account_as_dropped.md)
 - [A repeated `account recover` printed "Loss: none"](repeated_recovery_reports_no_loss.md)
 - [`archive status` reported a false gap after `log discard`](repeated_discard_reports_false_archive_gap.md)
 - [`OPEN` reset `ROW_COUNT()`](open_cursor_resets_row_count.md)
@@ -539,6 +544,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: hangs
 
+- [A real-time loop spun for up to a second on a lock of a fair thread](real_time_loop_spins_on_a_fair_threads_lock.md)
+- [The fibers of killed servers made later simulator tests refuse connections](killed_simulated_servers_exhaust_fibers.md)
 - [A recovered owner replaced its witness forever, and never served](recovered_owner_replaces_full_witness_forever.md)
 - [Locking statements get no reply from an owner that refuses commits](statements_hang_when_commits_alone_are_refused.md)
 - [One account's failed flush blocked all commits](one_accounts_failed_flush_blocks_all_commits.md)
@@ -612,6 +619,16 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [A wrong clock made `drain` and `account create` find no server](wrong_clock_prevents_drain_and_account_creation.md)
+- [A witness's log that filled its disk in an outage of the archive was never released](witness_log_that_filled_its_disk_is_never_released.md)
+- [`restore --all` reports lost sequences if a running cluster replaces a pack](restore_all_reports_replaced_pack_as_lost.md)
+- [An owner made its commits depend on a candidate after etcd had stopped answering](promotion_after_etcd_hangs_stalls_writes.md)
+- [An open connection of an idle account waits 3.3 s after its owner's machine is lost](open_connection_waits_for_idle_takeover.md)
+- [A new owner refused the report that frees its sessions from a silent owner](handover_report_refused_before_service.md)
+- [A full link made the source of a move take the account back](full_link_makes_source_take_account_back.md)
+- [Witnesses that failed before any commit grew the record without a bound](failing_witnesses_grow_the_record.md)
+- [A damaged segment makes `restore --all --to-time` revive a replaced password](damaged_segment_revives_replaced_password.md)
+- [A command for an idle account of a lost server waits behind the other idle accounts](command_waits_behind_idle_accounts.md)
 - [A clock that is wrong by over 60 s prevented every new standby](wrong_clock_prevents_new_standby.md)
 - [The replacement of many witnesses stalls all writes on a link](witness_replacement_stalls_all_writes.md)
 - [`verify` compared no histories with three copies](verify_compares_no_histories_with_three_copies.md)
