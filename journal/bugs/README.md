@@ -5,7 +5,6 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
-- [The tests' firewall cuts a connection between two healthy members](test_firewall_drops_reused_ports.md)
 - [Two simulator seeds stall transactions on hot rows for just over 2 s](simulated_hot_rows_stall_beside_moves.md)
 - [A restarted owner never releases a log that has filled its witness's disk](restarted_owner_keeps_full_witness_log.md)
 - [A missing manifest makes `restore --all --to-time` restore an idle account as dropped](missing_undrop_manifest_restores_idle_account_as_dropped.md)
@@ -855,6 +854,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## No bug
 
+- [The tests' firewall cuts a connection between two healthy members](test_firewall_drops_reused_ports.md)
 - [An import ended before the test's kill of the source](import_ends_before_source_is_killed.md)
 - [The test of the soak's leak check missed its planted leak](leak_test_measures_reused_heap.md)
 - [Some alterations recompute `STORED` columns that MariaDB leaves stale](alteration_evaluates_other_expressions.md)
