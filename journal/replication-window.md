@@ -118,4 +118,4 @@ Three seeds of `f9e8a499` were traced there, with a log line for each wait of a 
 
 A sweep of the seeds without faults up to 7,038, shortly after `e0408abe`, had three failures. In seed 5692 a hand-over took 440 ms on links of 2 MB/s that were full in both
 directions, so the source took the account back. Its destination was a standby, and such a move does not yield to commits. Seeds 1843 and 6919 stalled for 2.01 and 2.25 s at the end of a move.
-The first is [fixed](bugs/full_link_makes_source_take_account_back.md), and the others are [marginal overloads](bugs/simulated_hot_rows_stall_beside_moves.md).
+The first is [fixed](bugs/full_link_makes_source_take_account_back.md), and the others are [stalls on hot rows](bugs/simulated_hot_rows_stall_beside_moves.md).

@@ -29,6 +29,12 @@ add_test(NAME simulator_stall_bound_2 COMMAND tenantdb-simulator --seed 32008703
 # At full load, 5% to 10% of their variations stall: journal/bugs/simulated_hot_rows_stall_beside_moves.md.
 add_test(NAME simulator_stall_bound_3 COMMAND tenantdb-simulator --seed 1843 --half-load)
 add_test(NAME simulator_stall_bound_4 COMMAND tenantdb-simulator --seed 6919 --half-load)
+# Expected to fail, which CTest reports as skipped. It is not strict, since few schedules stall.
+add_test(NAME simulator_stall_beside_moves
+  COMMAND sh -c "for index in $(seq 20); do output=$(\"$0\" --seed 6919 --variation $index 2>&1) ||
+    { echo \"$output\" | tail -1 | grep 'P3: transaction stalled' && exit 77; exit 1; }; done"
+    $<TARGET_FILE:tenantdb-simulator>)
+set_tests_properties(simulator_stall_beside_moves PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 900)
 # Separate processes, so that addresses and hash seeds differ between the two runs.
 add_test(NAME simulator_determinism
   COMMAND sh -c "first=$(\"$0\" --count 20) && test \"$first\" = \"$(\"$0\" --count 20)\""
