@@ -28,6 +28,8 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Failover | The check for old files of etcd adds about 1 s when the owner, etcd's leader and a third server are silent: stalls of 1.86 to 2.14 s. 25% packet loss stalled clients for 5.6 s. |
 | | A new owner does not know a transaction until its gateway replays it, so a trim may remove its history first. [Error 1213 just after a link returns](fault-testing.md#open-error-1213-in-a-move-just-after-a-link-returns) was seen once. |
 | Overload | One of 14 runs of 50 moves on a busy link lost a standby, on an overloaded machine and without logs. A hand-over to a standby timed out on full links in one simulator seed without faults, and two others stalled for up to 2.25 s at the end of a move; see [the sweep](replication-window.md#the-simulators-check). |
+| Moves | By reading, a hand-over still changes roles if a full link holds the destination's attach for over a second, or if etcd also stores nothing for 0.4 s. On simulated links of 2 MB/s that neighbours fill with commits of 200 kB to 1 MB, moves to a standby failed after 60 s without a change of roles. |
+| | By count, [a move fails](hot-moves.md) if one commit of each writing connection adds up to over 0.75 s of the link. An orderly stop often takes 6 s longer than its hand-overs, also at `f6c4969b`. |
 | Backups | `verify --snapshot` failed twice during moves at `6ef244d5`. |
 | SQL | Seen once each, and not analyzed: a grouped `MAX` drops `ZEROFILL`; a multi-table `DELETE` lacks error 1093; a writing `IN (subquery)` or a recursive `UNION` gets error 1037 instead of continuing on disk; `ALTER EVENT` with `STARTS` after the old `ENDS` gets error 1589; an executed `SET STATEMENT last_insert_id` persists. |
 | | MariaDB gave error 1048 for an explicit NULL in a `NOT NULL` `ENUM` whose trigger read a generated column of it, and tenantdb did not. After an import, views work whose definer matches no login at the source. |
