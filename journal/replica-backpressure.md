@@ -20,8 +20,9 @@ Each heartbeat reply has a new field, which older releases ignore. *C* is `stora
 |---|---|
 | The WAL is over 2 *C*, with over *C*/4 from links | Delay commits of 64 KiB or more, and candidates' records |
 | A record queue is half as long as the one at which a link waits for its spill | The same |
-| The WAL is over 3 *C*, with over *C*/2 from links | Delay all commits |
-| A checkpoint has failed, or has caused backpressure for 10 s | Get no backpressure. The link waits at the server's own limits, so they replace it within the feed timeout. |
+| The WAL is over 3 *C*, with over *C*/2 from links | Delay all commits, except 16 KiB per heartbeat and link of those under 8 KiB |
+| Backpressure, and for 2 s each sync of the data directory takes 80 ms and eight times the WAL's | [Exclude it](bugs/slow_data_disk_of_standby_stalls_commits.md), if another peer is healthy |
+| A checkpoint has failed, or a checkpoint or spill has caused backpressure for 10 s | Get no backpressure. The link waits at the server's own limits, so they replace it within the feed timeout. |
 | The WAL is over 4 *C* + 64 MiB | The same. Only an owner that ignores the field gets there. |
 
 ## What was tried
@@ -32,6 +33,8 @@ Each heartbeat reply has a new field, which older releases ignore. *C* is `stora
 | Slow the link's receiver down | Not built. Small commits would queue behind large ones, and a commit of 4 MiB needs 2.3 MB/s on each link to stay within the feed timeout. |
 | Backpressure by the WAL's size alone | Not built. Own commits poll every 5 ms and heartbeats come every 40 ms, so own commits would take all the room that a checkpoint frees. |
 | A share for links, counted from each checkpoint's end | In the simulator, with a *C* of 100 kB, each checkpoint released a burst that was larger than 3 *C*. The replica's own small commit waited 4.7 s, until the load ended. |
+| Exclude any peer whose backpressure lasts 2 s | Not built. A healthy checkpoint of the default size lasts over 5 s under load. |
+| Exclude it unless the link is busy | Not built. The load may come from other owners, and a slow disk accepts records at any rate until its WAL is full. |
 | The share counts the links' bytes that are still in the WAL (chosen) | That commit waits for two checkpoints, 1.6 s. |
 
 On real processes, 128 accounts each inserted 7 MB into a server with a *C* of 1 GiB, whose standby had the default. Other work shared the machine.

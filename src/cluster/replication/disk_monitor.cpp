@@ -15,6 +15,10 @@ constexpr Duration kSyncTimeLifetime = 1s;
 constexpr Duration kDegradationLifetime = 1min;
 // The time that a write needs at 20 MB/s is the load's, and does not count against the disk.
 constexpr Duration kTransferTimePerByte = 50ns;
+// It exceeds PeerClassifier::kInterval, so one fast probe restarts each owner's count of slow ones.
+constexpr Duration kDataProbePause = 600ms;
+// A data disk that also holds the WAL is judged by the WAL's syncs.
+constexpr int kDataDiskSlowdownFactor = 8;
 // Moves need new connections, so they must end before the expiry.
 constexpr auto kCertificateExpiryMargin = 1min;
 
@@ -45,6 +49,7 @@ DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, txn::Store& 
       store_(store),
       probe_path_(data_directory + "/disk_probe"),
       disk_timeout_(options.disk_timeout),
+      slow_sync_time_(options.slow_sync_time),
       certificate_expiry_(options.certificate_expiry),
       on_change_(std::move(on_change)),
       classifier_(options.slow_sync_time) {}
@@ -129,6 +134,42 @@ Result<Duration> DiskMonitor::probe_disk() {
   TDB_TRY(file->write_at(0, "probe"));
   TDB_TRY(file->sync());
   return runtime_.now() - start_time;
+}
+
+Duration DiskMonitor::sample_data_sync_time(TaskGroup& tasks) {
+  const TimePoint now = runtime_.now();
+  const Duration threshold =
+      std::max(slow_sync_time_, kDataDiskSlowdownFactor * get_peak_sync_time());
+  std::unique_lock lock(lock_);
+  const bool is_probe_due = now >= next_data_probe_time_;
+  if (is_probe_due) {
+    if (now >= next_data_probe_time_ + kSyncTimeLifetime) {
+      data_sync_time_ = Duration::zero();
+    }
+    next_data_probe_time_ = kNoDeadline;
+  }
+  const Duration sync_time = std::max(data_sync_time_, now - data_probe_start_time_.value_or(now));
+  lock.unlock();
+  if (is_probe_due) {
+    tasks.spawn("data disk probe", [this] { probe_data_disk(); });
+  }
+  return sync_time >= threshold ? sync_time : Duration::zero();
+}
+
+void DiskMonitor::probe_data_disk() {
+  const Result<Duration> sync_time = runtime_.run_blocking([this] {
+    const TimePoint start_time = runtime_.now();
+    {
+      const std::lock_guard guard(lock_);
+      data_probe_start_time_ = start_time;
+    }
+    return probe_disk();
+  });
+  const TimePoint now = runtime_.now();
+  const std::lock_guard guard(lock_);
+  data_probe_start_time_.reset();
+  data_sync_time_ = sync_time.ok() ? *sync_time : Duration::zero();
+  next_data_probe_time_ = data_sync_time_ >= slow_sync_time_ ? now : now + kDataProbePause;
 }
 
 std::string DiskMonitor::describe_problem() const {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,10 @@ class DiskMonitor {
   static constexpr Duration kSyncSampleInterval = 250ms;
   void sample_sync_time();
 
+  // Call it at each heartbeat with backpressure. It probes the data directory in one of `tasks`.
+  // Returns the sync time if the data disk is slow and the WAL's syncs do not show that; else 0.
+  Duration sample_data_sync_time(TaskGroup& tasks);
+
   // Empty unless this server's disk is degraded or hangs.
   std::string describe_problem() const;
   bool is_degraded() const { return is_degraded_; }
@@ -54,6 +59,7 @@ class DiskMonitor {
 
   std::optional<Duration> measure_sync_time(const txn::StoreStatistics& statistics);
   Result<Duration> probe_disk();
+  void probe_data_disk();
   bool is_reported_degraded(const Peer& peer) const;
 
   Runtime& runtime_;
@@ -61,6 +67,7 @@ class DiskMonitor {
   txn::Store& store_;
   const std::string probe_path_;
   const Duration disk_timeout_;
+  const Duration slow_sync_time_;
   std::atomic<WallTime> certificate_expiry_;
   const std::function<void()> on_change_;
   std::atomic<bool> is_degraded_ = false;
@@ -76,6 +83,10 @@ class DiskMonitor {
   mutable SpinLock lock_;
   std::deque<Duration> sync_times_
       TDB_GUARDED_BY(lock_);  // Of the last few samples, newest first; 0 without a write.
+  // It is kNoDeadline while a probe runs.
+  TimePoint next_data_probe_time_ TDB_GUARDED_BY(lock_) = TimePoint::min();
+  std::optional<TimePoint> data_probe_start_time_ TDB_GUARDED_BY(lock_);
+  Duration data_sync_time_ TDB_GUARDED_BY(lock_){};  // Of the last completed probe.
   std::string problem_ TDB_GUARDED_BY(lock_);
   std::map<std::string, Peer> peers_ TDB_GUARDED_BY(lock_);
 };

@@ -13,21 +13,29 @@ namespace {
 constexpr Duration kMinCongestionDelay = 20ms;
 // More than one message of small commits.
 constexpr std::uint64_t kLargeFlightBytes = std::uint64_t{512} << 10;
+// Per heartbeat. It is 4 MB within ReplicaAdmission::kCheckpointTimeout, at the default interval.
+constexpr std::uint64_t kSmallCommitBudgetBytes = std::uint64_t{16} << 10;
 
 }  // namespace
 
 struct LinkWindow::Waiter {
   Share& share;
   const std::uint64_t byte_count;
-  const TimePoint start_time;
+  TimePoint start_time;          // Of its wait for room, which excludes the time of backpressure.
   std::uint64_t generation = 0;  // Of its reservation, if it gets one.
   Event released;
 };
 
 // An empty window admits a commit of any size.
 bool LinkWindow::has_room() const {
-  return reserved_bytes_ + unsent_bytes_ + in_flight_bytes_ < meter_.get_window_bytes() &&
-         backpressure_ != txn::Backpressure::kAllCommits;
+  return reserved_bytes_ + unsent_bytes_ + in_flight_bytes_ < meter_.get_window_bytes();
+}
+
+bool LinkWindow::is_held(std::uint64_t byte_count) const {
+  if (backpressure_ == txn::Backpressure::kAllCommits) {
+    return byte_count >= kSmallCommitBytes || byte_count > small_commit_budget_;
+  }
+  return backpressure_ != txn::Backpressure::kNone && byte_count >= txn::kLargeWriteBytes;
 }
 
 // Neither the waiting commits nor the background feeds starve.
@@ -39,13 +47,14 @@ LinkWindow::Shares LinkWindow::distribute_room() {
   while (!waiters_.empty() && has_room()) {
     auto entry = waiters_.extract(waiters_.begin());
     Waiter& waiter = *entry.mapped();
-    if (backpressure_ != txn::Backpressure::kNone && waiter.byte_count >= txn::kLargeWriteBytes) {
+    if (is_held(waiter.byte_count)) {
       TDB_PROBE("cluster.commit_waited_for_replica");
       held_waiters_.insert(std::move(entry));
       continue;
     }
     virtual_time_ = std::max(virtual_time_, entry.key());
     reserved_bytes_ += waiter.byte_count;
+    small_commit_budget_ -= std::min(small_commit_budget_, waiter.byte_count);
     if (const TimePoint now = runtime_.now(); now - waiter.start_time >= kMinCongestionDelay) {
       meter_.record_delayed_commit(now);
       pressure_->record_delayed_commit(now, meter_.estimate_bytes_per_second());
@@ -54,12 +63,23 @@ LinkWindow::Shares LinkWindow::distribute_room() {
     waiter.generation = generation_;
     waiter.released.set();
   }
-  if (const bool is_full = !has_room(); std::exchange(is_full_, is_full) != is_full) {
+  const bool is_full = !has_room() || backpressure_ == txn::Backpressure::kAllCommits;
+  if (std::exchange(is_full_, is_full) != is_full) {
     pressure_->count_full_window(is_full);
   }
   // During backpressure, only heartbeats wake the feeds.
   return has_background_room() && backpressure_ == txn::Backpressure::kNone ? take_deferred_shares()
                                                                             : Shares();
+}
+
+void LinkWindow::requeue_held_waiters(TimePoint now) {
+  for (auto entry = held_waiters_.begin(); entry != held_waiters_.end();) {
+    const auto current = entry++;
+    if (Waiter& waiter = *current->second; !is_held(waiter.byte_count)) {
+      waiter.start_time = now;
+      waiters_.insert(held_waiters_.extract(current));
+    }
+  }
 }
 
 LinkWindow::Shares LinkWindow::take_deferred_shares() {
@@ -91,9 +111,9 @@ bool LinkWindow::handle_heartbeat(txn::Backpressure backpressure) {
   Shares deferred_shares;
   update([&]() TDB_REQUIRES(lock_) {
     backpressure_ = backpressure;
-    if (backpressure == txn::Backpressure::kNone) {
-      waiters_.merge(held_waiters_);
-    } else {
+    small_commit_budget_ = kSmallCommitBudgetBytes;
+    requeue_held_waiters(now);
+    if (backpressure != txn::Backpressure::kNone) {
       backpressure_time_ = now;
       deferred_shares = take_deferred_shares();  // Commits may have come to need one.
     }
@@ -174,6 +194,11 @@ void LinkWindow::Share::release_bytes(std::uint64_t byte_count, std::uint64_t ge
     }
   });
   wake_feed_();
+}
+
+bool LinkWindow::Share::has_waiting_commit() const {
+  const std::lock_guard guard(window_->lock_);
+  return waiter_count_ > 0;
 }
 
 void LinkWindow::Share::open(Sequence sent_sequence, Sequence backlog_end) {

@@ -45,8 +45,11 @@ class LinkWindow : public std::enable_shared_from_this<LinkWindow> {
   using Waiters = std::multimap<std::uint64_t, Waiter*>;
 
   bool has_room() const TDB_REQUIRES(lock_);
+  // Whether `backpressure_` keeps a commit from being sequenced.
+  bool is_held(std::uint64_t byte_count) const TDB_REQUIRES(lock_);
   // Whether a feed may begin to send another commit that has not waited for this window.
   bool has_background_room() const TDB_REQUIRES(lock_);
+  void requeue_held_waiters(TimePoint now) TDB_REQUIRES(lock_);
   Shares take_deferred_shares() TDB_REQUIRES(lock_);
   // Call it after each change. Admits waiting commits, and returns the feeds that may send again.
   Shares distribute_room() TDB_REQUIRES(lock_);
@@ -73,10 +76,12 @@ class LinkWindow : public std::enable_shared_from_this<LinkWindow> {
   std::uint64_t acknowledged_message_ TDB_GUARDED_BY(lock_) = 0;  // The highest number.
   // Self-clocked fair queueing: the key is the waiter's virtual finish time, in bytes.
   Waiters waiters_ TDB_GUARDED_BY(lock_);
-  // Large commits whose turn has come during `backpressure_`.
+  // Commits whose turn has come while is_held() was true. Heartbeats return them to `waiters_`.
   Waiters held_waiters_ TDB_GUARDED_BY(lock_);
   txn::Backpressure backpressure_ TDB_GUARDED_BY(lock_) = txn::Backpressure::kNone;
   TimePoint backpressure_time_ TDB_GUARDED_BY(lock_) = TimePoint::min();  // Of its last report.
+  // What small commits may still use until the next heartbeat, during Backpressure::kAllCommits.
+  std::uint64_t small_commit_budget_ TDB_GUARDED_BY(lock_) = 0;
   std::uint64_t virtual_time_ TDB_GUARDED_BY(lock_) = 0;
   std::vector<std::weak_ptr<Share>> deferred_shares_ TDB_GUARDED_BY(lock_);
   bool is_full_ TDB_GUARDED_BY(lock_) = false;
@@ -111,6 +116,7 @@ class LinkWindow::Share : public std::enable_shared_from_this<Share> {
   // if nothing was reserved.
   std::uint64_t reserve_bytes(std::uint64_t byte_count);
   void release_bytes(std::uint64_t byte_count, std::uint64_t generation);
+  bool has_waiting_commit() const;
 
   // The feed's side. Commits wait for the window only between the first two calls.
 

@@ -62,6 +62,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void close();
 
   FeedStatus get_status() const;
+  // Whether a commit of the account waits for the link's window or for backpressure.
+  bool has_waiting_commit() const { return share_->has_waiting_commit(); }
   // Notifies the owner once the replica is durable through `sequence`.
   void watch_durable(Sequence sequence);
   // Whether each commit watermark is sent at once. Otherwise it waits for the next records or the

@@ -178,7 +178,8 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
         link.window->handle_heartbeat(static_cast<txn::Backpressure>(reply.backpressure()));
     context_.peer_classifier.add_sample(
         server, {round_trip, Duration(reply.disk().latest_sync_time_ns()),
-                 !reply.draining() && !reply.disk().is_degraded(), is_link_busy});
+                 !reply.draining() && !reply.disk().is_degraded(), is_link_busy,
+                 Duration(reply.data_sync_time_ns())});
     link.round_trip = round_trip;
     link.is_peer_draining = reply.draining();
     answered.set();

@@ -51,7 +51,8 @@ void PeerClassifier::measure_delay(Peer& peer, Duration own_sync_time) {
     const Duration sync_time = peer.last_sample.sync_time;
     const bool has_slow_disk =
         own_sync_time > Duration::zero() && sync_time >= kSlowdownFactor * own_sync_time;
-    peer.disk_delay = has_slow_disk ? sync_time - own_sync_time : Duration::zero();
+    peer.disk_delay = std::max(has_slow_disk ? sync_time - own_sync_time : Duration::zero(),
+                               peer.last_sample.data_sync_time);
     peer.delay = samples[3 * samples.size() / 4] + peer.disk_delay;
   }
   samples.clear();

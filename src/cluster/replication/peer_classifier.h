@@ -22,6 +22,7 @@ class PeerClassifier {
     Duration sync_time{};       // The peer's latest; 0 without writes.
     bool is_usable = true;      // It accepts copies.
     bool is_link_busy = false;  // This server's records may have delayed the heartbeat.
+    Duration data_sync_time{};  // See DiskMonitor::sample_data_sync_time().
   };
   struct Exclusion {
     std::string server;

@@ -303,7 +303,8 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .is_excluded =
               !is_destination_ &&
               context_.replication.peer_classifier.is_delaying_clients(get_location().server) &&
-              !actor_.defer_until_use(Urgency::kRecent),
+              (!actor_.defer_until_use(Urgency::kRecent) ||
+               (feed != nullptr && feed->has_waiting_commit())),
           .supports_member_lists = supports_member_lists_,
           .has_all_commits = status_.durable >= parameters_.account->get_progress().committed,
           .error = state == ReplicaState::kUnusable && !error_ ? corruption_ : error_,

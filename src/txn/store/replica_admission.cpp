@@ -52,4 +52,12 @@ Backpressure ReplicaAdmission::update_backpressure(TimePoint now, std::uint64_t 
   return is_full ? Backpressure::kAllCommits : Backpressure::kLargeCommits;
 }
 
+Backpressure ReplicaAdmission::update_spill_backpressure(TimePoint now, bool has_lagging_spill) {
+  const std::lock_guard guard(lock_);
+  spill_deadline_ =
+      has_lagging_spill ? std::min(spill_deadline_, now + kCheckpointTimeout) : kNoDeadline;
+  return has_lagging_spill && now < spill_deadline_ ? Backpressure::kLargeCommits
+                                                    : Backpressure::kNone;
+}
+
 }  // namespace tenantdb::txn

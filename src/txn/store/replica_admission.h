@@ -35,6 +35,9 @@ class ReplicaAdmission {
   // `wal_bytes` is the growth since the last checkpoint, and `checkpoint_bytes` starts one.
   Backpressure update_backpressure(TimePoint now, std::uint64_t wal_bytes,
                                    std::uint64_t checkpoint_bytes);
+  // The same for record queues. A spill that lags for kCheckpointTimeout causes no more of it, so
+  // links wait for the spill, and owners replace this server.
+  Backpressure update_spill_backpressure(TimePoint now, bool has_lagging_spill);
 
  private:
   std::atomic<std::uint64_t> link_bytes_ = 0;
@@ -42,6 +45,7 @@ class ReplicaAdmission {
   SpinLock lock_;
   std::uint64_t checkpointed_link_bytes_ TDB_GUARDED_BY(lock_) = 0;
   TimePoint checkpoint_deadline_ TDB_GUARDED_BY(lock_) = kNoDeadline;
+  TimePoint spill_deadline_ TDB_GUARDED_BY(lock_) = kNoDeadline;
 };
 
 }  // namespace tenantdb::txn

@@ -43,7 +43,7 @@ Backpressure StoreContext::update_backpressure() {
       (is_spilling_largest_queues &&
        unapplied_budget.get_used_bytes() > unapplied_budget.get_limit_bytes() / 2 * 3);
   return std::max(
-      has_lagging_spill ? Backpressure::kLargeCommits : Backpressure::kNone,
+      replica_admission.update_spill_backpressure(runtime.now(), has_lagging_spill),
       replica_admission.update_backpressure(
           runtime.now(), disk_budget.get_wal_bytes_since_checkpoint(), get_checkpoint_wal_bytes()));
 }

@@ -134,16 +134,18 @@ void Disk::drop_stale_cache(Inode& file) {
   }
 }
 
-void Disk::wait_for_sync() {
+void Disk::wait_for_sync(std::string_view path) {
+  const bool is_wal = path.find("/wal") != std::string_view::npos;
   scheduler_.get_current_process().sleep_for(
+      (is_wal ? Duration::zero() : data_sync_delay_) +
       sync_time_factor_ *
-      scheduler_.get_random().draw_duration(options_.min_sync_time, options_.max_sync_time));
+          scheduler_.get_random().draw_duration(options_.min_sync_time, options_.max_sync_time));
 }
 
 Result<void> Disk::sync_file(Inode& file, bool may_suspend, std::string_view path) {
   const std::uint64_t last_number = last_change_number_;
   if (may_suspend) {
-    wait_for_sync();
+    wait_for_sync(path);
   }
   Result<void> status = begin_change(path);
   std::vector<Inode::Change>& changes = file.unsynced_changes;
@@ -163,7 +165,7 @@ Result<void> Disk::sync_file(Inode& file, bool may_suspend, std::string_view pat
 Result<void> Disk::sync_directory(Inode& directory, bool may_suspend, std::string_view path) {
   const std::uint64_t last_number = last_change_number_;
   if (may_suspend) {
-    wait_for_sync();
+    wait_for_sync(path);
   }
   TDB_TRY(begin_change(path));
   // A rename between directories also makes the other one's earlier changes durable.

@@ -72,9 +72,12 @@ class Disk {
   // Lets other files take all but `byte_count` of the free space; nullopt removes them.
   void limit_free_bytes(std::optional<std::uint64_t> byte_count);
   void set_sync_time_factor(int factor) { sync_time_factor_ = factor; }
-  // Whether one of the three faults above is in effect.
+  // Lengthens each sync outside the WAL's directory, as a slow separate data disk does.
+  void set_data_sync_delay(Duration delay) { data_sync_delay_ = delay; }
+  // Whether one of the four faults above is in effect.
   bool has_fault() const {
-    return error_probability_ > 0 || foreign_bytes_ > 0 || sync_time_factor_ > 1;
+    return error_probability_ > 0 || foreign_bytes_ > 0 || sync_time_factor_ > 1 ||
+           data_sync_delay_ > Duration::zero();
   }
   // Flips one bit in the first half of a file whose name ends in `suffix`. Returns false if there
   // is no such file.
@@ -113,7 +116,7 @@ class Disk {
 
   Result<void> reserve_growth(const Inode& file, std::uint64_t size, std::string_view path);
   void release_if_unused(const Inode& inode);
-  void wait_for_sync();
+  void wait_for_sync(std::string_view path);
   // Applies a random part of `changes` to `contents`.
   void apply_torn_changes(std::span<const Inode::Change> changes, std::string& contents);
   std::shared_ptr<Inode> copy_after_power_loss(const Inode& inode,
@@ -131,6 +134,7 @@ class Disk {
   std::optional<std::pair<std::string, std::string>> broken_files_;
   double error_probability_ = 0;
   int sync_time_factor_ = 1;
+  Duration data_sync_delay_{};
 };
 
 // Returns the FileSystem of one process.

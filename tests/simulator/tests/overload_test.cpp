@@ -287,6 +287,103 @@ TEST(OverloadTest, LargeCommitsWaitAtTheOwnerForTheCheckpointOfItsStandby) {
   });
 }
 
+Scenario make_checkpoint_scenario(std::size_t server_count) {
+  Scenario scenario = make_scripted_scenario(server_count, 2);
+  scenario.store.checkpoint_wal_bytes = 1 << 20;
+  scenario.store.account_min_flush_bytes = 0;
+  scenario.store.large_commit_rate = 1 << 30;
+  return scenario;
+}
+
+TEST(OverloadTest, BackpressureDoesNotSlowAMoveToAnotherServer) {
+  ScriptedCluster::run(make_checkpoint_scenario(3), [](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts(cluster, 2, 1'100'000);
+    cluster.get_machine("s1").get_disk().set_data_sync_delay(50ms);
+    auto initial_counts = get_probe_counts();
+    const Connections writer(cluster, names[0], 1, 200'000, 20ms);
+    cluster.root.sleep_for(3s);
+    ASSERT_TRUE(cluster.start_move(names[1], "s2").ok());
+    EXPECT_TRUE(
+        cluster.wait_until([&] { return cluster.get_record(names[1]).owner.server == "s2"; }));
+    auto counts = get_probe_counts();
+    EXPECT_GT(counts["cluster.commit_waited_for_replica"],
+              initial_counts["cluster.commit_waited_for_replica"]);
+    EXPECT_EQ(counts["cluster.transfer_yielded_to_commits"],
+              initial_counts["cluster.transfer_yielded_to_commits"]);
+  });
+}
+
+// The commits of 30 kB are not large, so they fill the WAL until the backpressure covers them too.
+TEST(OverloadTest, SmallNeighbourDoesNotWaitForTheCheckpointOfItsStandby) {
+  for (const std::size_t value_bytes : {30'000, 4'000}) {
+    ScriptedCluster::run(make_checkpoint_scenario(2), [&](ScriptedCluster& cluster) {
+      const std::vector<std::string> names = create_accounts(cluster, 2);
+      cluster.get_machine("s1").get_disk().set_data_sync_delay(300ms);
+      const RoleCheck role_check;
+      const Connections importer(cluster, names[0], 8, value_bytes, 10ms);
+      const Connections neighbour(cluster, names[1], 1, 10, 20ms);
+      cluster.root.sleep_for(8s);
+      EXPECT_EQ(role_check.describe_changes(), "");
+      EXPECT_LT(neighbour.max_latency, 100ms);
+      cluster.get_machine("s1").call("sample", [&](Server& server) {
+        EXPECT_LT(server.store->get_disk_statistics().wal_bytes_since_checkpoint, 6 << 20);
+      });
+    });
+  }
+}
+
+TEST(OverloadTest, StandbyWithASlowDataDiskIsReplaced) {
+  for (const Duration delay : {700ms, 20'000ms}) {
+    ScriptedCluster::run(make_checkpoint_scenario(3), [&](ScriptedCluster& cluster) {
+      const std::string name = create_accounts(cluster, 1).front();
+      cluster.get_machine("s1").get_disk().set_data_sync_delay(delay);
+      Connections writer(cluster, name, 1, 100'000, 20ms);
+      cluster.root.sleep_for(5s);
+      writer.stop();
+      EXPECT_LT(writer.max_latency, 3s);
+      EXPECT_EQ(writer.error_count, 0);
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged(name); }));
+      EXPECT_EQ(cluster.get_record(name).standbys.at(0).server, "s2");
+      EXPECT_EQ(cluster.count_missing_keys(name, writer.keys), 0);
+      cluster.get_machine("s1").get_disk().set_data_sync_delay({});
+    });
+  }
+}
+
+// Returns the longest commit of an importer whose standby's checkpoints take seconds, since they
+// flush 60 accounts with syncs of 60 ms. Those are below ClusterOptions::slow_sync_time.
+Duration import_beside_long_checkpoints(ScriptedCluster& cluster,
+                                        const std::vector<std::string>& names) {
+  cluster.get_machine("s1").get_disk().set_data_sync_delay(60ms);
+  std::deque<Connections> neighbours;
+  for (const std::string& name : names) {
+    neighbours.emplace_back(cluster, name, 1, 100, 200ms);
+  }
+  Connections importer(cluster, names[0], 1, 100'000, 20ms);
+  cluster.root.sleep_for(8s);
+  importer.stop();
+  return importer.max_latency;
+}
+
+TEST(OverloadTest, StandbyWithLongCheckpointsStaysIfTheSpareIsNoFaster) {
+  ScriptedCluster::run(make_checkpoint_scenario(3), [](ScriptedCluster& cluster) {
+    const std::vector<std::string> names = create_accounts(cluster, 60);
+    cluster.get_machine("s2").get_disk().set_data_sync_delay(60ms);
+    const RoleCheck role_check;
+    EXPECT_GT(import_beside_long_checkpoints(cluster, names), 2500ms);
+    EXPECT_EQ(role_check.describe_changes(), "");
+  });
+}
+
+// Expected to fail: journal/bugs/moderately_slow_data_disk_delays_large_commits.md.
+TEST(OverloadTest, StandbyWithAModeratelySlowDataDiskIsReplaced) {
+  Duration max_latency{};
+  ScriptedCluster::run(make_checkpoint_scenario(3), [&](ScriptedCluster& cluster) {
+    max_latency = import_beside_long_checkpoints(cluster, create_accounts(cluster, 60));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency, 3s), "max_latency");
+}
+
 TEST(OverloadTest, StandbyWhoseCheckpointsFailDelaysNoCommitForLong) {
   Scenario scenario = make_scripted_scenario(3, 2);
   scenario.store.checkpoint_wal_bytes = 1 << 20;
