@@ -28,6 +28,9 @@ class DepartureQueue {
   // A move that lasts longer, and longer than a directory request may, is copying or failing. It no
   // longer counts as outstanding.
   static constexpr Duration kSlotTimeout = 1s;
+  // The same for a stop, which has a deadline. It starts at least 500 moves per second, so that
+  // full transactions are ready however long the directory's round trip is.
+  static constexpr Duration kStopSlotTimeout = 250ms;
 
   // The turn of an account that is not in use. It is outstanding from its admission until its
   // destruction.

@@ -230,8 +230,10 @@ TimePoint RoleExecutor::release_departure_ticket() {
   if (!departure_ticket_ || departure_ticket_->get_admission_time() == kNoDeadline) {
     return kNoDeadline;
   }
-  const Duration directory_timeout = context_.directory.get_timeout(DepartureQueue::kSlotTimeout);
-  const TimePoint deadline = departure_ticket_->get_admission_time() + directory_timeout;
+  const Duration slot_timeout = context_.replication.is_handing_over
+                                    ? DepartureQueue::kStopSlotTimeout
+                                    : context_.directory.get_timeout(DepartureQueue::kSlotTimeout);
+  const TimePoint deadline = departure_ticket_->get_admission_time() + slot_timeout;
   const bool may_be_moving = departure_time_ == kNoDeadline ||
                              machine_.get_move_status() != nullptr || !machine_.is_settled();
   if (context_.now() < deadline && may_be_moving) {

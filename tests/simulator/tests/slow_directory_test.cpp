@@ -113,5 +113,22 @@ TEST(SlowDirectoryTest, IdleServerSendsAboutOneRequestInTwoSeconds) {
   });
 }
 
+TEST(SlowDirectoryTest, StopHandsOverAHundredIdleAccountsPerRoundTrip) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    constexpr std::int64_t kAccountCount = 1200;
+    for (std::int64_t index = 0; index < kAccountCount; ++index) {
+      cluster.create_account(fmt::format("site{}", index), "s0");
+    }
+    cluster.root.sleep_for(70s);
+    const auto hand_over_accounts = [&] {
+      cluster
+          .call_node("s0", [](cluster::Node& node,
+                              TimePoint deadline) { return node.hand_over_accounts(deadline); })
+          .value();
+    };
+    EXPECT_LE(count_round_trips(cluster, hand_over_accounts), kAccountCount / 100);
+  });
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator
