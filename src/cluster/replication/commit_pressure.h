@@ -20,6 +20,14 @@ class CommitPressure {
     link_rate_ = bytes_per_second;
     delay_time_ = now;
   }
+  // A commit has waited from `start_time` to `now` for the windows of all its links.
+  void record_commit_wait(TimePoint start_time, TimePoint now) {
+    if (now - start_time >= kLongWait) {
+      long_wait_time_ = now;
+    }
+  }
+  // Whether commits have recently queued for longer than a full window explains.
+  bool has_long_wait(TimePoint now) const { return now < long_wait_time_.load() + kLongWait; }
   // Whether commits wait for a link. It spans the gaps between the acknowledgements of large ones.
   bool is_congested(TimePoint now) const { return now < delay_time_.load() + 500ms; }
   // The bytes per second that all placements may send, if commits have waited recently. It is never
@@ -35,11 +43,13 @@ class CommitPressure {
  private:
   static constexpr double kMinPlacementShare = 1.0 / 16;
   static constexpr Duration kRecoveryTime = 5s;
+  static constexpr Duration kLongWait = 400ms;
 
   // Each commit reads it, so it shares no cache line with the members that are written more often.
   alignas(64) std::atomic<std::ptrdiff_t> full_window_count_ = 0;
   alignas(64) std::atomic<double> link_rate_ = 0;
   std::atomic<TimePoint> delay_time_ = TimePoint::min();
+  std::atomic<TimePoint> long_wait_time_ = TimePoint::min();
 };
 
 }  // namespace tenantdb::cluster

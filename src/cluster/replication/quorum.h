@@ -22,7 +22,8 @@ class Quorum {
          std::shared_ptr<txn::Account> account, std::function<void()> on_wait)
       : account_(std::move(account)),
         confirmer_(std::make_shared<ReadConfirmer>(context, lease, std::move(on_wait))),
-        window_(std::make_shared<QuorumWindow>(context.transfers.get_commit_pressure())) {}
+        window_(std::make_shared<QuorumWindow>(context.runtime,
+                                               context.transfers.get_commit_pressure())) {}
 
   const std::shared_ptr<ReadConfirmer>& get_confirmer() const { return confirmer_; }
 

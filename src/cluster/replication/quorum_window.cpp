@@ -58,9 +58,11 @@ std::unique_ptr<QuorumWindow::Reservation> QuorumWindow::reserve_bytes(std::uint
   std::unique_lock lock(lock_);
   const Shares shares = shares_;
   lock.unlock();
+  const TimePoint start_time = runtime_.now();
   for (const auto& share : shares) {
     reservations->reserve_bytes(share);
   }
+  pressure_->record_commit_wait(start_time, runtime_.now());
   return reservations;
 }
 

@@ -16,8 +16,8 @@ class QuorumWindow final : public txn::ReplicationWindow {
  public:
   using Shares = absl::InlinedVector<std::shared_ptr<LinkWindow::Share>, 2>;
 
-  explicit QuorumWindow(std::shared_ptr<const CommitPressure> pressure)
-      : pressure_(std::move(pressure)) {}
+  QuorumWindow(Runtime& runtime, std::shared_ptr<CommitPressure> pressure)
+      : runtime_(runtime), pressure_(std::move(pressure)) {}
 
   // Those of the required replicas' feeds.
   void set_shares(Shares shares);
@@ -27,7 +27,8 @@ class QuorumWindow final : public txn::ReplicationWindow {
   std::unique_ptr<Reservation> reserve_bytes(std::uint64_t byte_count) override;
 
  private:
-  const std::shared_ptr<const CommitPressure> pressure_;
+  Runtime& runtime_;
+  const std::shared_ptr<CommitPressure> pressure_;
   SpinLock lock_;
   Shares shares_ TDB_GUARDED_BY(lock_);
 };

@@ -122,7 +122,9 @@ void TransferScheduler::yield_to_commits(std::size_t byte_count) {
     if (!placement_rate) {
       return;
     }
-    const double rate = *placement_rate + static_cast<double>(released_rate_);
+    // The throttle's delay is bounded, so writers can exceed their limit and queue for the link.
+    const bool has_long_wait = commit_pressure_->has_long_wait(runtime_.now());
+    const double rate = *placement_rate + (has_long_wait ? 0 : static_cast<double>(released_rate_));
     std::unique_lock lock(mutex_);
     const TimePoint now = runtime_.now();
     const double new_bytes = rate * to_seconds(now - std::exchange(grant_time_, now));

@@ -67,7 +67,7 @@ class TransferScheduler {
   // Delays the caller so that all transfers keep to ClusterOptions::transfer_bytes_per_second.
   void pace_transfer(std::size_t byte_count);
   // Delays the sender of a placement's bytes to CommitPressure::get_placement_rate() plus the
-  // released rates, which cost the other accounts nothing.
+  // released rates. The latter do not apply during CommitPressure::has_long_wait().
   void yield_to_commits(std::size_t byte_count);
   const std::shared_ptr<CommitPressure>& get_commit_pressure() const { return commit_pressure_; }
 

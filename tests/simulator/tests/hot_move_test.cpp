@@ -4,6 +4,8 @@
 #include <algorithm>
 
 #include "cluster/ownership.h"
+#include "cluster/replication/quorum_window.h"
+#include "cluster/replication/transfer_scheduler.h"
 #include "simulator/role_check.h"
 #include "simulator/tests/scripted_cluster.h"
 
@@ -147,6 +149,49 @@ TEST(ThrottledMoveTest, TheQueueOfANeighboursCommitsStartsNoLimit) {
     is_stopped = true;
     EXPECT_EQ(status.write_rate_limit, std::nullopt);
     EXPECT_EQ(status.phase, cluster::MovePhase::kCompleted) << status.detail;
+  });
+}
+
+// The simulated link serves its senders in order, so no copy starves a commit on it.
+TEST(ThrottledMoveTest, ACopyGetsNoReleasedRateAfterACommitsLongWait) {
+  constexpr std::size_t kCommitBytes = 200'000;
+  constexpr std::size_t kChunkBytes = 10'000;
+  constexpr std::uint64_t kReleasedBytesPerSecond = 10'000'000;
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [&](ScriptedCluster& cluster) {
+    cluster.get_machine("s0").call("script", [&](Server& server) {
+      Process& runtime = server.process;
+      cluster::TransferScheduler scheduler(runtime, *server.store, {});
+      cluster::TransferScheduler::ReleasedRate released_rate(scheduler);
+      released_rate.set_size(kReleasedBytesPerSecond);
+      const auto& pressure = scheduler.get_commit_pressure();
+      const auto share = std::make_shared<cluster::LinkWindow::Share>(
+          std::make_shared<cluster::LinkWindow>(runtime, cluster::LinkId{1}, pressure), [] {});
+      share->open({}, {});
+      cluster::QuorumWindow window(runtime, pressure);
+      window.set_shares({share});
+
+      // Returns the bytes per second that a copy may send after a commit has waited `wait_time`.
+      const auto measure_copy_rate = [&](Duration wait_time) {
+        const std::uint64_t generation = share->reserve_bytes(kCommitBytes);
+        TaskGroup commits(runtime);
+        commits.spawn("commit", [&] { window.reserve_bytes(kCommitBytes); });
+        runtime.sleep_for(wait_time);
+        share->release_bytes(kCommitBytes, generation);
+        share->record_send({}, 0, /*is_at_end=*/true);
+        commits.join();
+        share->record_send({}, 0, /*is_at_end=*/true);
+        std::size_t byte_count = 0;
+        for (const TimePoint deadline = runtime.now() + 250ms; runtime.now() < deadline;) {
+          scheduler.yield_to_commits(kChunkBytes);
+          byte_count += kChunkBytes;
+        }
+        return 4 * byte_count;
+      };
+      EXPECT_GT(measure_copy_rate(200ms), kReleasedBytesPerSecond * 9 / 10);
+      EXPECT_LT(measure_copy_rate(500ms), kReleasedBytesPerSecond / 10);
+      EXPECT_GT(measure_copy_rate(200ms), kReleasedBytesPerSecond * 9 / 10);
+      share->close();
+    });
   });
 }
 
