@@ -154,7 +154,7 @@ TEST(ThrottledMoveTest, TheQueueOfANeighboursCommitsStartsNoLimit) {
 
 // The simulated link serves its senders in order, so no copy starves a commit on it.
 TEST(ThrottledMoveTest, ACopyGetsNoReleasedRateAfterACommitsLongWait) {
-  constexpr std::size_t kCommitBytes = 200'000;
+  constexpr std::size_t kCommitBytes = 2'000'000;  // It fills the initial window.
   constexpr std::size_t kChunkBytes = 10'000;
   constexpr std::uint64_t kReleasedBytesPerSecond = 10'000'000;
   ScriptedCluster::run(make_scripted_scenario(1, 1), [&](ScriptedCluster& cluster) {
