@@ -5,6 +5,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [A standby with a moderately slow data disk delays large commits for more than 3 s](moderately_slow_data_disk_delays_large_commits.md)
 - [Two simulator seeds stall transactions on hot rows for just over 2 s](simulated_hot_rows_stall_beside_moves.md)
 - [A restarted owner never releases a log that has filled its witness's disk](restarted_owner_keeps_full_witness_log.md)
 - [A missing manifest makes `restore --all --to-time` restore an idle account as dropped](missing_undrop_manifest_restores_idle_account_as_dropped.md)
@@ -618,6 +619,12 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [A stop behind a slow etcd handed over only three quarters of 6,000 accounts](stop_behind_slow_directory_misses_deadline.md)
+- [Backpressure from a lagging spill has no timeout](spill_backpressure_has_no_timeout.md)
+- [A standby with a slow data disk stalls commits at each checkpoint](slow_data_disk_of_standby_stalls_commits.md)
+- [A move's copy delayed each commit of its account for 3.4 s](copy_starves_throttled_commits.md)
+- [A standby's backpressure slows moves to other servers](backpressure_slows_moves_to_other_servers.md)
+- [A small commit waits for the checkpoint that other accounts' records delay on its standby](backpressure_delays_small_neighbours.md)
 - [A wrong clock made `drain` and `account create` find no server](wrong_clock_prevents_drain_and_account_creation.md)
 - [A witness's log that filled its disk in an outage of the archive was never released](witness_log_that_filled_its_disk_is_never_released.md)
 - [`restore --all` reports lost sequences if a running cluster replaces a pack](restore_all_reports_replaced_pack_as_lost.md)
