@@ -152,6 +152,42 @@ TEST(ThrottledMoveTest, TheQueueOfANeighboursCommitsStartsNoLimit) {
   });
 }
 
+// The last check is expected to fail: journal/bugs/copy_stalls_writers_of_one_row.md.
+TEST(ThrottledMoveTest, LargeTransactionsThatLockOneRowTakeUnderTwoSeconds) {
+  constexpr int kConnectionCount = 32;
+  constexpr Duration kThinkTime = 800ms;
+  Duration max_latency{};
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [&](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", 50'000'000);
+    cluster.fabric.set_link_rate(12'500'000);
+    const auto write_row = [&](txn::Transaction& transaction) -> Result<void> {
+      constexpr txn::Space kSpace{kSystemDatabase, SpaceId{9}};
+      std::string buffer;
+      TDB_ASSIGN(const auto old_value,
+                 transaction.get(kSpace, "shared", buffer, {txn::LockMode::kExclusive}));
+      return transaction.put(kSpace, "shared", old_value, cluster.generate_bytes(200'000));
+    };
+    bool is_stopped = false;
+    TaskGroup connections(cluster.root);
+    for (int index = 0; index < kConnectionCount; ++index) {
+      connections.spawn("connection", [&, index] {
+        for (cluster.root.sleep_for(index * kThinkTime / kConnectionCount); !is_stopped;
+             cluster.root.sleep_for(kThinkTime)) {
+          const TimePoint start_time = cluster.root.now();
+          EXPECT_TRUE(cluster.run_transaction("shop", write_row).ok());
+          max_latency = std::max(max_latency, cluster.root.now() - start_time);
+        }
+      });
+    }
+    cluster.root.sleep_for(3s);
+    EXPECT_LT(to_seconds(max_latency), 1);
+    cluster.start_move("shop", find_server_without_copy(cluster)).value();
+    wait_for_move(cluster, 15s);
+    is_stopped = true;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(max_latency), 2), "max_latency");
+}
+
 // The simulated link serves its senders in order, so no copy starves a commit on it.
 TEST(ThrottledMoveTest, ACopyGetsNoReleasedRateAfterACommitsLongWait) {
   constexpr std::size_t kCommitBytes = 2'000'000;  // It fills the initial window.
