@@ -226,6 +226,8 @@ TEST(OverloadTest, StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint) {
   Scenario scenario = make_scripted_scenario(2, 2);
   scenario.store.checkpoint_wal_bytes = 100 << 10;
   scenario.disk.min_sync_time = scenario.disk.max_sync_time = 20ms;
+  constexpr Duration kLatencyLimit = 2s;    // Two checkpoints of s0.
+  Duration best_latency = Duration::max();  // Each seed contributes its slowest commit.
   Duration max_latency{};
   const auto script = [&](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
@@ -242,12 +244,15 @@ TEST(OverloadTest, StandbyAcceptsRecordsWhileItsOwnCommitsWaitForACheckpoint) {
     cluster.root.sleep_for(4s);
     neighbours.clear();
     EXPECT_EQ(role_check.describe_changes(), "");
-    max_latency = writer.max_latency;
+    best_latency = std::min(best_latency, writer.max_latency);
+    max_latency = std::max(max_latency, writer.max_latency);
   };
-  for (std::uint64_t seed = 1; seed <= 24 && max_latency < 2s; ++seed) {
+  for (std::uint64_t seed = 1;
+       seed <= 24 && (best_latency >= kLatencyLimit || max_latency < kLatencyLimit); ++seed) {
     ScriptedCluster::run(scenario, script, seed);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency, 2s), "max_latency");  // Two checkpoints of s0.
+  EXPECT_LT(best_latency, kLatencyLimit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency, kLatencyLimit), "max_latency");
 }
 
 // The checkpoints of s1 flush 60 accounts, which takes longer than the feed timeout.
