@@ -116,6 +116,7 @@ TEST(ThrottledMoveTest, AWriterOfFiveTimesTheLinkRateBuildsNoLongBacklog) {
     const cluster::MoveStatus status = wait_for_move(cluster, 60s);
     is_stopped = true;
     EXPECT_EQ(status.phase, cluster::MovePhase::kCompleted) << status.detail;
+    EXPECT_LT(status.copied_bytes, 65'000'000);  // The open bug's backlog is 62 MB.
     copied_bytes = status.copied_bytes;
   };
   for (std::uint64_t seed = 1; seed <= 24 && copied_bytes < 60'000'000; ++seed) {
