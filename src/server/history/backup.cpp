@@ -83,7 +83,8 @@ class Restore {
     const bool has_original =
         source_.account &&
         (!manifest_ || replays_history() || manifest_->account_id == source_.status.record.id);
-    is_rewound_ = !has_original || target_ != source_end;
+    is_rewound_ =
+        !has_original || (replays_history() ? target_ < source_end : target_ != source_end);
     TDB_TRY(open_feed());
     cluster::AccountSeed seed{.fill = [this](txn::Account& account) { return fill_copy(account); }};
     if (manifest_) {
