@@ -133,7 +133,7 @@ std::string describe_name(Repository& repository, const AccountListing& listing,
 
 Result<void> add_account(Repository& repository, AccountId id, AccountListing listing,
                          const std::vector<PackEntry>& packed, const RestoreEvidence& evidence,
-                         bool is_successor_purged, WallTime time, RestorePlan& plan) {
+                         WallTime time, RestorePlan& plan) {
   if (listing.is_purged || listing.creation_time > time) {
     return {};
   }
@@ -183,8 +183,7 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
   TDB_ASSIGN(name, find_name(repository, listing, packed, evidence, time,
                              {name, account.base ? account.base->upload_time : last->last_time,
                               lost_snapshot, last}));
-  if (listing.supersession_time && (*listing.supersession_time <= time || is_successor_purged) &&
-      !is_dropped_name(name)) {
+  if (listing.supersession_time && *listing.supersession_time <= time && !is_dropped_name(name)) {
     return {};
   }
   const WallTime known_time = last != nullptr                     ? last->first_time
@@ -204,23 +203,13 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
 
 using ObjectsByAccount = std::map<AccountId, std::vector<ObjectInfo>>;
 
-// The accounts that have replaced `id` after a loss, oldest first.
-std::vector<std::pair<AccountId, AccountListing>> list_successors(ObjectsByAccount& objects,
-                                                                  AccountId id) {
-  std::vector<std::pair<AccountId, AccountListing>> successors;
-  std::set<AccountId> visited{id};
-  AccountListing listing = parse_listing(id, objects[id]);
-  while (listing.supersession_time && visited.insert(listing.successor).second) {
-    id = listing.successor;
-    listing = parse_listing(id, objects[id]);
-    successors.emplace_back(id, listing);
-  }
-  return successors;
-}
-
 Result<void> add_successor_chains(Repository& repository, ObjectsByAccount& objects,
                                   PackCatalog& catalog, ArchivedAccount& account) {
-  for (auto& [id, listing] : list_successors(objects, account.id)) {
+  std::set<AccountId> visited{account.id};
+  AccountListing listing = parse_listing(account.id, objects[account.id]);
+  while (listing.supersession_time && visited.insert(listing.successor).second) {
+    const AccountId id = listing.successor;
+    listing = parse_listing(id, objects[id]);
     for (const PackEntry& entry : catalog.accounts[id]) {
       listing.extents.push_back(entry.extent);
     }
@@ -287,12 +276,8 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
   }
   for (const auto& [id, packed] : catalog.accounts) {
     const AccountListing listing = parse_listing(id, account_objects[id]);
-    const bool is_successor_purged =
-        listing.supersession_time &&
-        std::ranges::any_of(list_successors(account_objects, id),
-                            [](const auto& successor) { return successor.second.is_purged; });
     const Result<void> result =
-        add_account(repository, id, listing, packed, evidence[id], is_successor_purged, time, plan);
+        add_account(repository, id, listing, packed, evidence[id], time, plan);
     if (!result.ok()) {
       plan.errors.push_back(make_error(result.error().code, "{}account_id={:016x}: {}",
                                        describe_name(repository, listing, packed, evidence[id]),

@@ -17,6 +17,7 @@ from test_archived_accounts import restore_lost_account
 from test_restored_events import wait_for_due_events
 
 SETTINGS = {"archive.upload_interval": "100ms"}
+GRANT_STATEMENT = "GRANT SELECT ON shop.* TO app IDENTIFIED BY 'test-password'"
 
 
 def mark_open_bug(name):
@@ -83,14 +84,18 @@ def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_
         assert "account=acme" in result.stderr and "may record its undrop" in result.stderr
 
 
-@pytest.mark.parametrize("is_damaged, has_later_snapshot", [
-    (False, True), (True, True),
-    pytest.param(True, False, marks=mark_open_bug("lost_log_tail_revives_replaced_password"))])
-def test_replaced_password_is_not_restored(make_cluster, is_damaged, has_later_snapshot):
+LOST_PASSWORD_BUG = mark_open_bug("lost_log_tail_revives_replaced_password")
+
+
+@pytest.mark.parametrize("is_damaged, has_later_snapshot, login", [
+    (False, True, "acme"), (False, True, "dropped"), (True, True, "acme"),
+    pytest.param(True, True, "dropped", marks=LOST_PASSWORD_BUG),
+    pytest.param(True, False, "acme", marks=LOST_PASSWORD_BUG)])
+def test_replaced_password_is_not_restored(make_cluster, is_damaged, has_later_snapshot, login):
     cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": "100ms"})
     account = create_packed_shop(cluster)
-    account.execute(*(f"GRANT SELECT ON shop.* TO {login} IDENTIFIED BY 'test-password'"
-                      for login in ("dropped", "unchanged")))
+    account.execute(*(f"GRANT SELECT ON shop.* TO {name} IDENTIFIED BY 'test-password'"
+                      for name in ("dropped", "unchanged")))
     target_time = datetime.now(timezone.utc).isoformat()
     insert_row(account, 2)  # The restore reads the log up to this commit.
     wait_for_segments(cluster)
@@ -108,16 +113,70 @@ def test_replaced_password_is_not_restored(make_cluster, is_damaged, has_later_s
 
     target = make_cluster(server_count=1)
     result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
-    for login in ("acme", "dropped"):
-        try:
-            ids = read_ids(target, login)  # Logs in with the replaced password.
-        except pymysql.OperationalError:
-            ids = None
-        assert ids is None, f"the replaced password is valid: {login=} {result.returncode=}"
+    try:
+        ids = read_ids(target, login)  # Logs in with the replaced password.
+    except pymysql.OperationalError:
+        ids = None
+    assert ids is None, f"the replaced password is valid: {login=} {result.returncode=}"
     if has_later_snapshot:
         assert result.returncode == 0, result.stderr
         assert read_ids(target, "unchanged") == [1]
         assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
+
+
+def test_unrelated_missing_segment_keeps_a_dropped_logins_password(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": "100ms"})
+    account = create_packed_shop(cluster)
+    account.execute(GRANT_STATEMENT)
+    target_time = datetime.now(timezone.utc).isoformat()
+    account.execute("DROP USER app")
+    wait_for_segments(cluster)
+    earlier_paths = list_objects(cluster, "accounts/*/commits-*")
+    insert_row(account, 2)
+    wait_for_segments(cluster)
+    segment_paths = list_objects(cluster, "accounts/*/commits-*") - earlier_paths
+    upload_snapshot(cluster, "drop")
+    upload_snapshot(cluster, "undrop")
+    cluster.stop()
+    assert segment_paths
+    for path in segment_paths:
+        path.unlink()
+
+    target = make_cluster(server_count=1)
+    run_restore(target, cluster.directory / "archive", "--to-time", target_time).check_returncode()
+    assert read_ids(target, "app") == [1]
+
+
+def test_login_that_the_successor_lacks_keeps_its_password(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    account.execute(GRANT_STATEMENT)
+    target_time = datetime.now(timezone.utc).isoformat()
+    account.execute("DROP USER app")
+    wait_until_archived(cluster)
+    restore_lost_account(cluster, account)
+    insert_row(account, 2)
+    # The successor's chain then starts at a snapshot.
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    wait_until_archived(cluster)
+    cluster.stop()
+
+    target = make_cluster(server_count=1)
+    run_restore(target, cluster.directory / "archive", "--to-time", target_time).check_returncode()
+    assert read_ids(target, "app") == [1]
+
+
+def test_restore_is_repeatable_after_a_purge_of_its_result(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    target_time = datetime.now(timezone.utc).isoformat()
+    restore_lost_account(cluster, account)
+    wait_until_archived(cluster)
+    cluster.run("account", "drop", "acme", "--purge")
+    wait_until(lambda: list_objects(cluster, "accounts/*/purged"), "the purge is archived")
+    wait_until_archived(cluster)
+    run_restore(cluster, cluster.directory / "archive", "--to-time", target_time).check_returncode()
+    assert account.execute("SELECT id FROM shop.t") == [(1,)]
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])
@@ -184,16 +243,11 @@ def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, 
     assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
 
 
-PURGE_COMMAND = ("account", "drop", "acme", "--purge")
-DISCARD_COMMAND = ("log", "discard", "acme", "--archive", "--accept-history-loss")
-
-
-@pytest.mark.parametrize("erasure_command, is_lost", [
-    pytest.param(PURGE_COMMAND, False, id="purge-False"),
-    pytest.param(PURGE_COMMAND, True, id="purge-True"),
-    pytest.param(DISCARD_COMMAND, False, id="discard-False"),
-    pytest.param(DISCARD_COMMAND, True, id="discard-True",
-                 marks=mark_open_bug("purge_of_successor_leaves_lost_account_restorable"))])
+@pytest.mark.parametrize("is_lost", [False, pytest.param(
+    True, marks=mark_open_bug("purge_of_successor_leaves_lost_account_restorable"))])
+@pytest.mark.parametrize("erasure_command", [
+    pytest.param(("account", "drop", "acme", "--purge"), id="purge"),
+    pytest.param(("log", "discard", "acme", "--archive", "--accept-history-loss"), id="discard")])
 def test_erased_row_is_not_restored(make_cluster, erasure_command, is_lost):
     cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
     account = create_packed_shop(cluster, "s1")

@@ -24,7 +24,7 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
     // The replay applies no record, so it never calls this expander.
     archive::AccountHistory expander(&repository, restored, /*pack_servers=*/{});
     TDB_ASSIGN(const auto replay, server.store.open_replay(expander, files.get_directory()));
-    return changes.reset_to_snapshot(replay->get_snapshot());
+    return changes.add_snapshot(replay->get_snapshot());
   };
   const auto add_chain = [&](const archive::Chain& chain, Sequence after) -> Result<void> {
     TDB_ASSIGN(const auto lost_ranges, add_records(chain, after));

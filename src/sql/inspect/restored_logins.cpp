@@ -55,9 +55,6 @@ void apply_credential_changes(const CredentialChanges& changes, LoginStore store
     if (login.is_main ? changes.main_login.has_value() : entry != changes.by_name_and_host.end()) {
       login.credentials = login.is_main ? *changes.main_login : entry->second;
       changed_names.insert(login.name);
-    } else if (changes.are_other_logins_unknown) {
-      login.credentials = Credentials{kUnusablePassword};
-      changed_names.insert(login.name);
     }
     logins_by_name[login.name].push_back(login);
   }
@@ -116,7 +113,7 @@ Result<void> CredentialChanges::add_record(const changelog::Record& record) {
   return {};
 }
 
-Result<void> CredentialChanges::reset_to_snapshot(const engine::Snapshot& snapshot) {
+Result<void> CredentialChanges::add_snapshot(const engine::Snapshot& snapshot) {
   return catch_errors([&] {
     std::vector<Login> logins;
     const auto cursor =
@@ -125,7 +122,6 @@ Result<void> CredentialChanges::reset_to_snapshot(const engine::Snapshot& snapsh
       decode_logins(cursor->key().substr(txn::kSpacePrefixBytes + kLoginKeyPrefix.size()),
                     cursor->value(), logins);
     }
-    *this = {.are_other_logins_unknown = true};
     add_credentials(logins, *this);
   });
 }

@@ -25,13 +25,11 @@ struct LatestCredentials {
 struct CredentialChanges {
   // Requires: `record` is of the system database, and follows those that were added before.
   Result<void> add_record(const changelog::Record& record);
-  // Replaces the contents with the logins of `snapshot`, which follows unreadable commits.
-  Result<void> reset_to_snapshot(const engine::Snapshot& snapshot);
+  // Adds every login of `snapshot`.
+  Result<void> add_snapshot(const engine::Snapshot& snapshot);
 
   std::optional<Credentials> main_login;
   std::map<std::pair<std::string, std::string>, Credentials> by_name_and_host;
-  // Unreadable commits may have changed, and then dropped, each login that is not listed.
-  bool are_other_logins_unknown = false;
 };
 
 // Requires: this server owns `account`.
