@@ -5,6 +5,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [A copy on a slow link stalls large transactions that lock one row](copy_stalls_writers_of_one_row.md)
 - [A standby with a moderately slow data disk delays large commits for more than 3 s](moderately_slow_data_disk_delays_large_commits.md)
 - [Two simulator seeds stall transactions on hot rows for just over 2 s](simulated_hot_rows_stall_beside_moves.md)
 - [A restarted owner never releases a log that has filled its witness's disk](restarted_owner_keeps_full_witness_log.md)
