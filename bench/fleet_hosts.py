@@ -37,7 +37,7 @@ def issue_certificate(directory: Path, name: str, role: str, host: str) -> dict[
 
 def make_etcd_environment(directory: Path, host: str, etcd_hosts: list[str]) -> dict[str, str]:
     lines = (REPOSITORY / "packaging/etcd.env").read_text().splitlines()
-    environment = dict(line.split("=", 1) for line in lines if line.startswith("ETCD_"))
+    environment = dict(line.split("=", 1) for line in lines if line[:1].isupper())
     tls = issue_certificate(directory, host, "etcd", host)
     for prefix in ("ETCD_", "ETCD_PEER_"):
         environment |= {f"{prefix}TRUSTED_CA_FILE": tls["authority"],
