@@ -44,6 +44,11 @@ std::shared_ptr<StoredWitness> WitnessService::open_witness(const AccountRecord&
   return witness;
 }
 
+WitnessService::WitnessList WitnessService::list_witnesses() const {
+  const std::lock_guard guard(mutex_);
+  return {witnesses_.begin(), witnesses_.end()};
+}
+
 void WitnessService::handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
                                    AccountRecord record, wire::Attach attach) {
   std::unique_lock lock(mutex_);
@@ -118,10 +123,7 @@ Result<void> WitnessService::check_log_size(AccountId account) const {
 }
 
 void WitnessService::reject_oversized_logs() {
-  std::unique_lock lock(mutex_);
-  const auto witnesses = witnesses_;
-  lock.unlock();
-  for (const auto& [key, witness] : witnesses) {
+  for (const auto& [key, witness] : list_witnesses()) {
     if (const Result<void> result = check_log_size(key.account); !result.ok()) {
       witness->reject_feed(result.error());
     }
@@ -134,12 +136,9 @@ void WitnessService::review_witnesses(
     reject_oversized_logs();
   }
   const TimePoint now = context_.runtime.now();
-  std::vector<std::pair<txn::CopyKey, std::shared_ptr<StoredWitness>>> due_witnesses;
-  {
-    const std::lock_guard guard(mutex_);
-    std::ranges::copy_if(witnesses_, std::back_inserter(due_witnesses),
-                         [&](const auto& entry) { return entry.second->is_review_due(now); });
-  }
+  WitnessList due_witnesses = list_witnesses();
+  std::erase_if(due_witnesses,
+                [&](const auto& entry) { return !entry.second->is_review_due(now); });
   run_in_parallel(context_.runtime, due_witnesses.size(), kMaxWorkerCount, [&](std::size_t index) {
     const auto& [key, witness] = due_witnesses[index];
     const std::optional<Revision> revision = witness->review_record();
@@ -165,8 +164,7 @@ std::optional<AccountRecord> WitnessService::find_current_record(txn::CopyKey ke
 
 std::vector<std::string> WitnessService::list_diverged_accounts() const {
   std::vector<std::string> names;
-  const std::lock_guard guard(mutex_);
-  for (const auto& [key, witness] : witnesses_) {
+  for (const auto& [key, witness] : list_witnesses()) {
     if (std::optional<std::string> name = witness->find_diverged_account()) {
       names.push_back(std::move(*name));
     }
@@ -175,9 +173,7 @@ std::vector<std::string> WitnessService::list_diverged_accounts() const {
 }
 
 Result<void> WitnessService::discard_diverged_logs(const std::string& name) {
-  std::unique_lock lock(mutex_);
-  auto witnesses = witnesses_;
-  lock.unlock();
+  WitnessList witnesses = list_witnesses();
   std::erase_if(witnesses,
                 [&](const auto& entry) { return entry.second->find_diverged_account() != name; });
   for (const auto& [key, witness] : witnesses) {
@@ -187,9 +183,8 @@ Result<void> WitnessService::discard_diverged_logs(const std::string& name) {
 }
 
 std::size_t WitnessService::count_needed_logs() const {
-  const std::lock_guard guard(mutex_);
   return std::ranges::count_if(
-      witnesses_, [](const auto& entry) { return !entry.second->find_diverged_account(); });
+      list_witnesses(), [](const auto& entry) { return !entry.second->find_diverged_account(); });
 }
 
 std::size_t WitnessService::get_witness_count() const {

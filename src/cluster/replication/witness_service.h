@@ -35,6 +35,10 @@ class WitnessService {
   std::size_t count_needed_logs() const;  // All but those of list_diverged_accounts().
 
  private:
+  using WitnessList = std::vector<std::pair<txn::CopyKey, std::shared_ptr<StoredWitness>>>;
+
+  // A witness's methods can suspend, so they must not be called under `mutex_`.
+  WitnessList list_witnesses() const;
   std::shared_ptr<StoredWitness> open_witness(const AccountRecord& record) TDB_REQUIRES(mutex_);
   Result<void> serve_request(net::RpcStream& stream);
   // Beyond ClusterOptions::max_witness_bytes, an account's logs grow only into the disk space that

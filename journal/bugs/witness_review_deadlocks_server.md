@@ -1,0 +1,11 @@
+# The review of witnesses deadlocked a server
+
+- Status: fixed
+- Kind: hang
+- Reproducer: None on one machine. In [the fleet](../fleet-time-tables.md), 3 of 402 servers with hundreds of witnesses hung within ten minutes.
+- Found by: the fleet's run on `0ffc2a4c`. The cause dates from `3163e7c1`, and no release has it.
+- Symptom: The event loop and a bulk loop waited for `WitnessService::mutex_` for ever. The server still took accounts over, and they did not serve until its restart. Nothing was lost.
+- Cause: A debugger showed that the waiting bulk thread owned that mutex itself. By reading, `review_witnesses` held it while `CopyTable::find` suspended on a contended fiber mutex, and the next fiber of that thread then blocked.
+- Fix: The service copies its list of witnesses, and calls none of them under its mutex.
+- Test: None. The simulator has one thread, so that fiber mutex is never contended there, and the fleet was not run again. No check finds other suspensions under a `ThreadMutex`.
+- Cost: One copy of that list for each review.
