@@ -164,8 +164,7 @@ Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
                                            const std::vector<std::string>& servers,
                                            const Head& target) {
   constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
-  TDB_ASSIGN(const Head start, copy.find_head(copy.get_progress().committed));
-  const auto find_commits = [this, account = copy.get_key().account, servers, start,
+  const auto find_commits = [this, account = copy.get_key().account, servers,
                              target]() -> Result<Chain> {
     TDB_ASSIGN(AccountListing listing, repository_.list_checked_account(account));
     TDB_TRY(add_packed_extents(repository_, {servers.begin(), servers.end()}, account,
@@ -174,25 +173,31 @@ Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
   };
   TDB_ASSIGN(const Chain chain, run_lookup<Chain>(find_commits, runtime_.now() + kChainTimeout,
                                                   [this] { return stopped_.is_set(); }));
-  const auto stream = open_chain_stream(repository_, chain, start.sequence);
-  std::string records;
-  if (chain.get_contiguous_start() <= start.sequence) {
-    TDB_TRY(stream->read_records(records, kChunkBytes));
+  // A read can fail halfway, so only a tail that does not lead to `target` may be discarded.
+  const Head head = copy.get_progress().sequenced;
+  TDB_ASSIGN(const Head committed_head, copy.find_head(copy.get_progress().committed));
+  for (const Head& start : {head, committed_head}) {
+    const auto stream = open_chain_stream(repository_, chain, start.sequence);
+    std::string records;
+    if (chain.get_contiguous_start() <= start.sequence) {
+      TDB_TRY(stream->read_records(records, kChunkBytes));
+    }
+    if (std::string_view rest = records;
+        rest.empty() || changelog::take_record(rest).header.previous_hash != start.hash) {
+      continue;
+    }
+    TDB_TRY(copy.discard_after(start.sequence));
+    while (!records.empty()) {
+      TDB_TRY(copy.append_records(std::exchange(records, {})));
+      TDB_TRY(copy.wait_until_durable(copy.get_progress().sequenced.sequence,
+                                      runtime_.now() + kChainTimeout));
+      TDB_TRY(stream->read_records(records, kChunkBytes));
+    }
+    return {};
   }
-  if (std::string_view rest = records;
-      rest.empty() || changelog::take_record(rest).header.previous_hash != start.hash) {
-    return make_error(ErrorCode::kNotFound,
-                      "the archive does not continue the copy: sequence={} target={}",
-                      to_number(start.sequence), to_number(target.sequence));
-  }
-  TDB_TRY(copy.discard_after(start.sequence));
-  while (!records.empty()) {
-    TDB_TRY(copy.append_records(std::exchange(records, {})));
-    TDB_TRY(copy.wait_until_durable(copy.get_progress().sequenced.sequence,
-                                    runtime_.now() + kChainTimeout));
-    TDB_TRY(stream->read_records(records, kChunkBytes));
-  }
-  return {};
+  return make_error(ErrorCode::kNotFound,
+                    "the archive does not continue the copy: sequence={} target={}",
+                    to_number(committed_head.sequence), to_number(target.sequence));
 }
 
 Result<Head> HistoryOffloader::find_head(txn::Account& copy, Sequence sequence) {

@@ -1,0 +1,69 @@
+"""`account recover` with an archive that cannot be read to its end."""
+
+import os
+import shutil
+import time
+
+from harness import wait_until
+
+ROW_COUNT = 20  # Of 1 MiB, so that no later witness inherits them.
+DAMAGED_ROW_INDEX = 3
+
+
+def test_damaged_archive_does_not_discard_a_former_witness_log(make_cluster, tmp_path):
+    cluster = make_cluster(server_count=3, settings={
+        "archive.url": f"file://{tmp_path}", "archive.upload_interval": "500ms",
+        "replication.rebuild_delay": "10min", "replication.restore_delay": "10min"})
+    account = cluster.create_account("shop", server="s0")
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, b LONGBLOB)")
+
+    def get_placement(field):
+        return cluster.run_json("account", "show", "shop", "--placement").get(field)
+
+    def insert_rows(indexes):
+        for index in indexes:
+            account.execute(f"INSERT INTO d.t VALUES ({index}, x'{os.urandom(1 << 20).hex()}')")
+
+    def list_archived_objects():
+        """Waits until they are at least as large as the rows."""
+        (row_count,), = account.execute("SELECT COUNT(*) FROM d.t")
+
+        def list_complete_objects():
+            try:
+                sizes = {path: path.stat().st_size for path in tmp_path.rglob("*")}
+            except FileNotFoundError:  # An upload has renamed its temporary file.
+                return None
+            paths = {path for path, size in sizes.items() if size > 500_000}
+            return paths if sum(map(sizes.get, paths)) >= row_count << 20 else None
+
+        time.sleep(2)
+        return wait_until(list_complete_objects)
+
+    standby = cluster.get_server(wait_until(lambda: get_placement("standby")))
+    standby.kill()
+    witness = cluster.get_server(wait_until(lambda: get_placement("witness")))
+    insert_rows(range(DAMAGED_ROW_INDEX))
+    earlier_objects = list_archived_objects()
+    insert_rows([DAMAGED_ROW_INDEX])
+    damaged_objects = list_archived_objects() - earlier_objects
+    insert_rows(range(DAMAGED_ROW_INDEX + 1, ROW_COUNT))
+    # Only the archive has the commits between this log and the next.
+    witness.kill()
+    wait_until(lambda: get_placement("commits_alone"))
+    insert_rows(range(ROW_COUNT, 2 * ROW_COUNT))
+    witness.start()
+    wait_until(lambda: get_placement("witness") and not get_placement("commits_alone"))
+    insert_rows([2 * ROW_COUNT])
+    list_archived_objects()
+
+    cluster.servers[0].kill()
+    shutil.rmtree(cluster.servers[0].data_directory)
+    for path in filter(os.path.exists, damaged_objects):
+        with open(path, "r+b") as file:
+            file.seek(path.stat().st_size // 2)
+            file.write(b"damage")
+    standby.start()
+    wait_until(lambda: cluster.run("account", "recover", "--lost-server", "s0",
+                                   "--accept-data-loss", check=False).returncode == 0)
+    rows = account.execute(f"SELECT COUNT(*) FROM d.t WHERE id < {ROW_COUNT}")
+    assert rows[0][0] == ROW_COUNT
