@@ -133,8 +133,8 @@ DEFECTS = [
         "if (false && state == WitnessState::kSought &&"),
     Defect(
         "delete_full_witness_log", MACHINE_WITNESS,
-        "input_.sequenced > record_.witness->start;",
-        "input_.sequenced > record_.witness->start &&"
+        "&& !is_surplus;",
+        "&& !is_surplus &&"
         " !(previous != nullptr && previous->witness_bytes > options_.max_witness_bytes);"),
     Defect(
         "release_log_that_the_archive_lacks", MACHINE_WITNESS,
