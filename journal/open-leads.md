@@ -30,6 +30,10 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Overload | One of 14 runs of 50 moves on a busy link lost a standby, on an overloaded machine and without logs. A hand-over to a standby timed out on full links in one simulator seed without faults, and two others stalled for up to 2.25 s at the end of a move; see [the sweep](replication-window.md#the-simulators-check). |
 | Moves | By reading, a hand-over still changes roles if a full link holds the destination's attach for over a second, or if etcd also stores nothing for 0.4 s. On simulated links of 2 MB/s that neighbours fill with commits of 200 kB to 1 MB, moves to a standby failed after 60 s without a change of roles. |
 | | By count, [a move fails](hot-moves.md) if one commit of each writing connection adds up to over 0.75 s of the link. An orderly stop often takes 6 s longer than its hand-overs, also at `f6c4969b`. |
+| | A move at 50 Mbit/s with 40 large writers failed once with "does not catch up". A drain behind an etcd with a round trip of 300 ms moves only about 150 idle accounts a second. |
+| Fleet | After false takeovers on `0ffc2a4c`, about 60,000 standbys and 57 owners that no record named stayed on their servers for over 12 minutes; on `f6c4969b` the counts ended equal. By reading, the one record that is sent after a removal was lost, and a standby never reads its record. No such owner served. |
+| | A machine without CPU time refuses TLS handshakes for tens of seconds, and loses most of its accounts. |
+| | A suspension under a `ThreadMutex` [deadlocked servers](bugs/witness_review_deadlocks_server.md), and nothing checks for others. |
 | Backups | `verify --snapshot` failed twice during moves at `6ef244d5`. |
 | SQL | Seen once each, and not analyzed: a grouped `MAX` drops `ZEROFILL`; a multi-table `DELETE` lacks error 1093; a writing `IN (subquery)` or a recursive `UNION` gets error 1037 instead of continuing on disk; `ALTER EVENT` with `STARTS` after the old `ENDS` gets error 1589; an executed `SET STATEMENT last_insert_id` persists. |
 | | MariaDB gave error 1048 for an explicit NULL in a `NOT NULL` `ENUM` whose trigger read a generated column of it, and tenantdb did not. After an import, views work whose definer matches no login at the source. |

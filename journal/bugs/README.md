@@ -57,6 +57,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [A damaged archive object made `account recover` discard commits that it had already fetched](damaged_archive_truncates_recovered_copy.md)
 - [A snapshot's restore repeats an event if the original account is dropped](snapshot_restore_after_drop_repeats_event.md)
 - [`account recover` dropped the commits that the archive held in place of a released log](recovery_ignores_archive_after_released_log.md)
 - [Commits were acknowledged after a gap in the second copy, although commits on one disk were forbidden](commits_are_acknowledged_after_a_gap.md)
@@ -545,6 +546,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: hangs
 
+- [The review of witnesses deadlocked a server](witness_review_deadlocks_server.md)
 - [A real-time loop spun for up to a second on a lock of a fair thread](real_time_loop_spins_on_a_fair_threads_lock.md)
 - [The fibers of killed servers made later simulator tests refuse connections](killed_simulated_servers_exhaust_fibers.md)
 - [A recovered owner replaced its witness forever, and never served](recovered_owner_replaces_full_witness_forever.md)
