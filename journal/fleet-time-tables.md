@@ -121,7 +121,7 @@ the partition itself took 0.6 s to apply. There were false takeovers in every sc
 - **A machine that runs short of CPU time collapses.** 94% of the drain's false takeovers came from two machines, and 90% of the large moves' from one. For 20 s each had 46 to 57% steal
   and 2 to 3% idle time, and it refused 10,000 to 22,000 connections as "timed out behind other TLS handshakes". Its blocking threads, which run the handshakes, took 1.1 to 2.1 of its servers' 4 cores.
   So its peers' reconnections probably prolong the shortage. The 3 s of extra delay for idle accounts do not cover such an episode, which costs up to 18,600 owners and 38,000 standbys.
-- **Three servers deadlocked.** `WitnessService::review_witnesses` holds a thread mutex while `CopyTable::find` suspends on a task mutex, and the next task of that thread then blocks on the first.
+- **Three servers [deadlocked](bugs/witness_review_deadlocks_server.md).** `WitnessService::review_witnesses` holds a thread mutex while `CopyTable::find` suspends on a task mutex, and the next task of that thread then blocks on the first.
   Stack traces show the bulk thread and the event loop waiting for that mutex, and in the one that was inspected, the bulk thread as its owner. The code is older than `f6c4969b`, whose run did not show it. Such a server still takes accounts over,
   which then do not serve. That caused most waits of 30 s and more, and most client errors, in the last two columns.
 - **The last ones wait for a starved machine.** The last large move had the collapsed machine as its destination, and only its last 28 s sent the snapshot that was installed. The last drained server held
