@@ -127,12 +127,12 @@ void add_archived_commits(HistoryArchive& archive, const AccountRecord& record, 
            to_number(target->sequence));
 }
 
-// Without a witness, the record shows how far the released logs have reached.
+// Without a witness's log, the record shows how far the released logs have reached.
 void add_released_logs(ReplicationContext& context, const AccountRecord& record,
                        txn::Account& copy) {
   HistoryArchive* archive = context.options.history_archive;
   const Sequence head = copy.get_progress().sequenced.sequence;
-  if (archive == nullptr || !has_unlogged_commits(record) || head >= record.min_owner_sequence) {
+  if (archive == nullptr || head >= record.min_owner_sequence) {
     return;
   }
   if (const auto target =
@@ -275,7 +275,9 @@ Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord&
       return result;
     }
     if (!is_interrupted || attempt == kMaxRecoveryAttempts) {
-      add_released_logs(context, record, copy);
+      if (record.witness ? !result.ok() : has_unlogged_commits(record)) {
+        add_released_logs(context, record, copy);
+      }
       return result;
     }
   }

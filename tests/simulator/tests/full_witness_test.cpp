@@ -226,5 +226,24 @@ TEST(FullWitnessTest, RecoveryTakesTheReleasedLogsFromTheArchive) {
   });
 }
 
+TEST(FullWitnessTest, RecoveryTakesTheCommitsFromTheArchiveIfTheWitnessIsDown) {
+  ScriptedCluster::run(make_full_log_scenario(/*has_archive=*/true), [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    Writer writer(cluster, "shop", 20ms, 4 << 10);
+    cluster.root.sleep_for(10s);
+    writer.stop();
+    cluster.root.sleep_for(5s);
+    ASSERT_TRUE(cluster.get_record("shop").witness);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    witness.cut_power(std::nullopt);
+    standby.start();
+    cluster.root.sleep_for(5s);
+    recover_shop(cluster, standby);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator
