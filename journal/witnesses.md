@@ -94,7 +94,8 @@ just after a replacement, found the account stopped 77 commits short. The simula
 
 ## Gaps
 
-14. With `allow_commits_alone = false`, a new witness continues the predecessor and the former logs without a gap, unless the archive has replaced a log or the owner cannot read its own.
+14. With `allow_commits_alone = false`, a new witness continues the predecessor and the former logs without a gap, unless the owner cannot read its own log.
+    Once the archive has replaced a log, the witness [inherits the last log too](bugs/commits_are_acknowledged_after_a_gap_behind_a_released_log.md), whose end the record does not show.
 
 | Option for [the commits that a restart leaves on one disk](bugs/commits_are_acknowledged_after_a_gap.md) | Verdict |
 |---|---|
@@ -102,7 +103,7 @@ just after a replacement, found the account stopped 77 commits short. The simula
 | Inherit every former log, at any length | Rejected. Commits would wait for logs that the record still names. |
 | Inherit only the gap, at any length | Chosen. It consists of the commits that waited, so the sessions bound it. |
 
-A recovery [fills a gap from the archive](bugs/recovery_ignores_archive_after_released_log.md). It extends the copy instead of restoring another, up to the hash at a log's start. Without a witness, it takes the archive's end, but only if `min_owner_sequence` shows that the copy lacks commits.
+A recovery [fills a gap from the archive](bugs/recovery_ignores_archive_after_released_log.md). It extends the copy instead of restoring another, up to the hash at a log's start. Without [a witness's log](bugs/recovery_ignores_archive_if_witness_is_gone.md), it takes the archive's end, but only if `min_owner_sequence` shows that the copy lacks commits.
 
 ## Rebuilding the directory without a member
 

@@ -71,12 +71,16 @@ std::optional<Sequence> RoleMachine::find_required_start(const AccountRecord& ne
   if (!ownership_ || !next.predecessor) {
     return std::nullopt;
   }
-  const Sequence end = next.predecessor->sequence;
-  // If a log begins later, the archive has taken the place of those before it.
-  const auto begins_later = [end](const Witness& witness) { return witness.start > end; };
-  if (ownership_->unreplicated <= std::max(end, ownership_->archived) ||
-      (record_.witness && begins_later(*record_.witness)) ||
-      std::ranges::any_of(next.former_witnesses, begins_later)) {
+  // If a log begins later, the archive has taken the place of those before it. The record does not
+  // show where such a log ends, so the new witness inherits all of it.
+  Sequence end = next.predecessor->sequence;
+  if (record_.witness) {
+    end = std::max(end, record_.witness->start);
+  }
+  for (const Witness& former : next.former_witnesses) {
+    end = std::max(end, former.start);
+  }
+  if (ownership_->unreplicated <= std::max(end, ownership_->archived)) {
     return std::nullopt;
   }
   return std::min(end, input_.committed);

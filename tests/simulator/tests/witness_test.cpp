@@ -467,6 +467,39 @@ TEST(WitnessTest, NoCommitIsAcknowledgedAfterAGapUnlessCommitsAloneAreAllowed) {
   }
 }
 
+TEST(WitnessTest, NoCommitIsAcknowledgedAfterAGapThatFollowsAReleasedLog) {
+  Scenario scenario = make_waiting_commit_scenario(256 << 10);
+  scenario.cluster.rebuild_delay = 600s;
+  scenario.has_object_store = true;
+  scenario.archive.store.url = "simulated";
+  scenario.archive.upload_interval = 500ms;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    wait_for_witness(cluster);
+    cluster.insert_key("shop", "released", 300 << 10).value();
+    ASSERT_TRUE(cluster.wait_until([&] {
+      const cluster::AccountRecord record = cluster.get_record("shop");
+      return record.witness && record.former_witnesses.empty() &&
+             record.witness->start > record.predecessor.value().sequence;
+    }));
+    cluster.objects.set_fault("s0", ObjectService::HostFault::kOutage);
+    // This exceeds the limit of an optional inheritance, which is half of `max_witness_bytes`.
+    cluster.insert_key("shop", "logged", 200 << 10).value();
+    restart_owner_with_waiting_commit(cluster, standby, 1 << 10).start();
+    ASSERT_TRUE(wait_until_writable(cluster));
+    Writer writer(cluster, "shop", 50ms);
+    cluster.root.sleep_for(1s);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    standby.start();
+    const bool is_writable = wait_until_writable(cluster);
+    writer.stop();
+    ASSERT_TRUE(is_writable);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"released", "logged"}), 0);
+  });
+}
+
 TEST(WitnessTest, ServerThatHasReturnedIsEligibleAtOnce) {
   // After a minute, its registration is out of date too.
   for (const Duration downtime :
