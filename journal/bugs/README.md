@@ -57,6 +57,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [`account recover` ignored the archive if the recorded witness was gone too](recovery_ignores_archive_if_witness_is_gone.md)
+- [After a released log, commits were still acknowledged after a gap in the second copy](commits_are_acknowledged_after_a_gap_behind_a_released_log.md)
 - [A damaged archive object made `account recover` discard commits that it had already fetched](damaged_archive_truncates_recovered_copy.md)
 - [A snapshot's restore repeats an event if the original account is dropped](snapshot_restore_after_drop_repeats_event.md)
 - [`account recover` dropped the commits that the archive held in place of a released log](recovery_ignores_archive_after_released_log.md)
