@@ -166,3 +166,35 @@ with named locks, a cut of 1.5 to 3.5 s in both directions between the gateway a
 
 So that commit had the wait which the explanation needs, and the present code lacks it. The error itself did not recur, so its cause is likely but not shown.
 [The stall after a healed link](bugs/healed_gateway_link_stalls_for_three_seconds.md) is the same backoff, on a stream that is already open.
+
+### The tests' firewall is not the cause
+
+The failed run had [the firewall that cut connections on reused ports](bugs/test_firewall_drops_reused_ports.md). With the test's seed, `cut_link` separates `s0` and `s1`: the gateway and the destination.
+That defect could then drop only their replies on connections that `s2` or the CLI had opened, and only until the link returned.
+
+These are runs of the test's own command, on a machine with a load average of 50 to 135. Each has five faults, one of them the cut. None failed.
+A counter showed in how many faults the former firewall dropped a packet that the fixed one would have passed.
+
+| Server's code | Source ports | Runs, former firewall | Its faults with such a packet | Runs, fixed firewall |
+|---|---|---|---|---|
+| `d80b0252` | 600 | 22 | 25 of 110 | 22 |
+| 0.4.0 | 600 | 23 | 16 of 115 | 24 |
+| 0.4.0 | Default | 10 | 0 of 50 | |
+| `c4dc983`, with its own harness | 600 | 20 | 9 of 100 | 19 |
+| `c4dc983`, with its own harness | Default | 18 | 0 of 90 | |
+
+Further runs had only cuts: `python3 -m faults DIRECTORY --accounts=4 --copies=1 --fault-seconds=2 --faults=12 --kinds cut_link`, with the default ports.
+"Forced" imitates the defect in each cut: it also drops both servers' replies on half of the third server's connections.
+
+| Server's code | Firewall | Cuts | Violations |
+|---|---|---|---|
+| `c4dc983` | Fixed | 120 | **One error 1213** |
+| `c4dc983` | Forced | 108 | One client's timeout after 15 s, across five cuts; not traced |
+| 0.4.0 | Forced | 156 | 0 |
+
+That error matches the recorded one in every detail. `s0` and `s1` were cut. About 0.35 s after the link had returned, the account moved from `s2` to `s1`. An increment of a client of `s0` was replayed,
+`s1` logged `a reply differs`, and no write was lost. **So the firewall is refuted as the explanation**: the error occurs without its defect.
+
+The recurrence also contradicts the likely cause above. The whole transaction took 112 ms, and its replay failed 61 ms after the switch. Neither a ping's timeout of 250 ms
+nor the carried transaction's expiry after 1 s fits into that. The error's text was `The transaction was lost when the account changed servers`, and the client had sent its `COMMIT`.
+**The cause is still open**, and so is whether the present code has it: one error in 120 cuts is too rare for the counts of later versions to show a fix.
