@@ -191,10 +191,12 @@ Further runs had only cuts: `python3 -m faults DIRECTORY --accounts=4 --copies=1
 | `c4dc983` | Fixed | 120 | **One error 1213** |
 | `c4dc983` | Forced | 108 | One client's timeout after 15 s, across five cuts; not traced |
 | 0.4.0 | Forced | 156 | 0 |
+| `d80b0252` | Fixed | 192 | 0 |
 
 That error matches the recorded one in every detail. `s0` and `s1` were cut. About 0.35 s after the link had returned, the account moved from `s2` to `s1`. An increment of a client of `s0` was replayed,
 `s1` logged `a reply differs`, and no write was lost. **So the firewall is refuted as the explanation**: the error occurs without its defect.
 
-The recurrence also contradicts the likely cause above. The whole transaction took 112 ms, and its replay failed 61 ms after the switch. Neither a ping's timeout of 250 ms
-nor the carried transaction's expiry after 1 s fits into that. The error's text was `The transaction was lost when the account changed servers`, and the client had sent its `COMMIT`.
+The whole transaction took 112 ms, and its replay failed 61 ms after the switch. So the carried transaction did not expire, which takes 1 s, and no ping that began with the request timed out, which takes 250 ms.
+One lead is untested: at that commit, `recover_session` discards a carried transaction if the gateway reports a request with an unknown outcome. An earlier ping to `s1`, or a connection that failed
+after the cut, may have made the gateway abandon its first stream to `s1`.
 **The cause is still open**, and so is whether the present code has it: one error in 120 cuts is too rare for the counts of later versions to show a fix.
