@@ -123,3 +123,128 @@ forwards the account's statements and receives its copy at once. Its CPUs were s
 
 The disk had 79 GB free. With `--mover-megabytes 9000`, the copies, their history and the archive left 13 GB of it; with 7000 they left 27.
 Two runs of six moves gave no figures, because a timeout of 540 s ended the first during its moves, and the second during the final `verify`.
+
+## After the speed work: `3ef429e5`
+
+These runs did not alternate with those above, and their host withheld more CPU time. Differences between the two sets are therefore no measured gains or losses.
+
+### The standard move
+
+Three runs of `bench/run move --moves 67`, 201 moves in all. Each passed its checks of the data.
+
+| Run | Steal | Stall: median | Worst | Median without a move | CPU-s per GB |
+|---|---|---|---|---|---|
+| 1 | 1.05 | 54 | 6,369 | 33 | 5.5 |
+| 2 | 0.14 | 13.1 | 48 | 9.9 | 5.7 |
+| 3 | 0.02 | 11.4 | 524 | 8.2 | 4.2 |
+
+| All runs | Half | 90% | 99% | Last | Limit | Half divided by the limit |
+|---|---|---|---|---|---|---|
+| Duration | 1,345 | 1,846 | 3,797 | 4,375 | 213 | 6.3 |
+| Stall | 14.3 | 315 | 5,943 | 6,369 | 0.4 | 36 |
+| Stall without a move | 10.3 | 279 | 5,336 | 6,727 | | |
+
+The tables had 378 MB, and a move copied 427. The limit is the disk's, at 1,778 MB/s; loopback needs 175 ms and the CPUs 45.
+
+| Phase | Duration: half | 90% | Last | Longest wait in it: half | 90% | Last | Moves whose stall fell here |
+|---|---|---|---|---|---|---|---|
+| The command starts (not part of the duration) | 144 | 162 | 235 | 7.0 | 186 | 6,369 | 12 |
+| Prepare | 12.4 | 26 | 76 | 5.4 | 171 | 6,258 | 1 |
+| Snapshot | 178 | 296 | 659 | 6.6 | 212 | 6,225 | 10 |
+| Send | **745** | 1,049 | 2,923 | **13.7** | 315 | 5,972 | **133** |
+| Install | 35 | 60 | 179 | 5.6 | 151 | 5,949 | 0 |
+| Catch up | 274 | 544 | 1,313 | 8.4 | 185 | 6,164 | 17 |
+| Switch | 3.5 | 5.5 | 16.6 | 7.3 | 160 | 6,164 | 9 |
+| Finish | 1.6 | 3.2 | 9.4 | 7.3 | 160 | 6,173 | 0 |
+| Until 100 ms after the command (not part of the duration) | 118 | 121 | 135 | 7.9 | 169 | 6,221 | 19 |
+
+| Single requests, runs 1; 2; 3 | Median | p99 | Median without a move | p99 without a move |
+|---|---|---|---|---|
+| The moving account's transactions | 5.44; 3.37; 3.14 | 5,684; 9.6; 191 | 4.57; 3.08; 2.91 | 6,013; 7.0; 160 |
+| The neighbours' writes | 1.85; 1.50; 1.40 | 13.5; 4.5; 35 | 1.47; 1.31; 1.23 | 12.3; 3.4; 55 |
+
+| Percent of the CPUs | Computing | TCP and TLS | File system | Other kernel | Idle, waiting for the disk | Idle | Threads waiting for a CPU |
+|---|---|---|---|---|---|---|---|
+| s0 without a move | 34 | 22 | 2 | 9 | 4 | 28 | 1.1 |
+| s0 as source | 39 | 24 | 3 | 12 | 3 | 19 | 2.9 |
+| s0 as destination | 35 | 28 | 6 | 12 | 6 | 14 | 3.9 |
+| A peer without a move | 13 | 6 | 4 | 4 | 7 | 65 | 0.2 |
+| A peer as source | 22 | 15 | 4 | 7 | 6 | 45 | 0.9 |
+| A peer as destination | 12 | 6 | 7 | 4 | 11 | 60 | 0.6 |
+| The third server | 8 | 6 | 2 | 6 | 10 | 68 | 0.1 |
+
+| Why the last were last | ms | Source | Phase | Steal, CPUs | Disk, MB/s | Disk's queue | Threads waiting for a CPU | Longest service | Neighbours' longest wait |
+|---|---|---|---|---|---|---|---|---|---|
+| Median move | 1,345 | | | 0.0 | 399 | 4.2 | 4.2 | | |
+| Slowest moves | 4,375 | s0 | Send | 6.3 | 161 | 3.7 | 7.1 | | |
+| | 3,920 | s0 | Send | 5.2 | 178 | 3.6 | 6.3 | | |
+| | 3,797 | s2 | Send | 8.8 | 164 | 3.5 | 7.2 | | |
+| | 3,537 | s2 | Send | 0.0 | 198 | 4.6 | 2.4 | | |
+| Median stall | 14.3 | | | 0.0 | 623 | 4.9 | 5.1 | | |
+| Longest stalls | 6,369 | s0 | Command | 2.0 | 98 | 2.9 | 2.4 | 24 | 4.4 |
+| | 6,221 | s2 | After | 6.3 | 25 | 2.4 | 2.0 | 67 | 18.1 |
+| | 5,943 | s0 | Catch up | 0.2 | 100 | 2.5 | 2.0 | 30 | 5.8 |
+| | 5,135 | s2 | After | 7.2 | 115 | 4.9 | 1.9 | 51 | 17.9 |
+
+- The stalls of seconds are backlogs in run 1, whose steal came in bursts of up to 9 CPUs. No transaction in those four took over 67 ms from its actual start.
+- Run 3 had no steal, yet a stall of 524 ms, a move of 3.5 s, and a p99 of 160 ms without a move. The neighbours waited too. The cause was not traced.
+- **No shorter move is shown.** `catch up` is 59 ms shorter than before, but `snapshot` and `send` are 193 ms longer. Whether the host or the code lengthened them needs alternating runs.
+
+### The same beside two busy processes on each server's CPUs
+
+Only one run, of 18 moves, with a steal of 1.3 CPUs. The limit for its 336 MB is 182 ms, on loopback.
+
+| | Half | 90% | Last |
+|---|---|---|---|
+| Duration | 1,473 | 2,704 | 3,915 |
+| Snapshot; send; catch up | 220; 973; 267 | 479; 1,714; 622 | 799; 2,250; 788 |
+| Switch | 3.6 | 7.2 | 8.5 |
+| Stall | 21 | 240 | 406 |
+| Stall without a move | 12.1 | 269 | 470 |
+
+The stall fell in `send` in 11 moves. The three longest met a steal of 4.2 to 5.5 CPUs, and none of their transactions took over 36 ms from its actual start.
+The longest without steal was 76 ms. The busy processes got 9 to 11% of s0's CPUs, against 15 to 16% before.
+
+### The real network
+
+`unshare --net bench/run move --real-network` of `8418d401`, alternating with the server program of `c7f2cd31` under the same benchmark. Times are in seconds.
+A backlog grows with a run's length, so compare the two by their rates; the schedule has 3,000 transactions a second.
+
+| Program, moves | Steal | Stall: median | Worst | Without a move: median | Worst | Transactions/s | Longest service | Duration | Round trip in ms: median, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| `c7f2cd31`, 4 | 4.75 | 8.4 | 15.2 | 10.3 | 15.8 | 2,104 | 0.07 | 5.1 | 0.50, 2.3 |
+| `8418d401`, 8 | 4.86 | 6.5 | 26.7 | 8.4 | 29.0 | 2,119 | 0.09 | 4.8 | 0.53, 3.5 |
+| `c7f2cd31`, 4 | 6.22 | 7.7 | 22.5 | 12.3 | 25.9 | 1,682 | 0.09 | 5.2 | 0.58, 3.8 |
+| `8418d401`, 8 | 1.55 | 2.2 | 8.0 | 2.9 | 8.0 | 3,005 | 0.06 | 4.5 | 0.46, 1.9 |
+| `c7f2cd31`, 4 | 1.32 | 2.9 | 3.4 | 3.3 | 3.6 | 2,981 | 0.06 | 4.8 | 0.44, 1.8 |
+| `8418d401`, 8 | 3.89 | 16.8 | 25.5 | 17.7 | 26.5 | 2,177 | 0.08 | 4.7 | 0.51, 2.8 |
+
+**That no move stalls for 2 s at a steal under 1 CPU is not shown**: no run had so little steal, and every run stalled for longer. At a similar steal, the two programs reach the same rate.
+The load's own wake-ups may cause some of the steal, which was under 0.1 in the saturated writes that followed five of the six runs.
+
+### Saturated commits through a gateway
+
+`bench/run standard --copies 2 --seconds 4 --gateway --gateway-cpus server`. The first two rows alternated, and so did the last two. Runs marked * had a steal of 0.8 to 1.8; the others had at most 0.3.
+
+| | Autocommit writes/s | Their p99 | Transactions/s | Their p99 | Pages/s |
+|---|---|---|---|---|---|
+| `c7f2cd31` | 74,100; 63,400*; 85,100 | 24; 26*; 22 | 22,800; 16,100*; 24,800 | 95; 127*; 84 | 5,220; 4,070*; 4,920 |
+| `8418d401` | 66,500; 37,500; 52,000 | 51; 55; 43 | 19,000; 15,400; 18,300 | 175; 183; 166 | 4,740; 4,040; 5,250 |
+| `3ef429e5` | 40,500*; 72,600; 64,200 | 59*; 47; 61 | 15,400*; 23,200; 19,400 | 214*; 129; 156 | |
+| The same with `real_time_priority = false` | 81,000; 87,800; 71,800 | 25; 23; 27 | 22,600; 24,900; 21,500 | 94; 84; 91 | |
+
+**The real-time policy costs throughput when a gateway shares the server's CPUs.** In the two pairs without steal it cost 11 and 17% of the writes and 7 and 10% of the transactions,
+and doubled the writes' p99. Without it, the figures are those of `c7f2cd31`.
+
+### Verdicts
+
+| Target | Verdict | What stands in the way | Measurement |
+|---|---|---|---|
+| T1: 1.25 times the stall without a move, and a p99 of 10 ms | **Missed.** The median is 1.6, 1.3 and 1.4 times, and 1.7 beside busy processes. The best run's worst stall is 48 ms. | s0 is two-thirds busy without a move, and the copy competes for the rest. With 10.7 ms for each transaction of a connection, steal becomes a backlog. | The median stall without a move is already 8 to 10 ms. 133 of 201 stalls fell in `send`, and 3.9 threads wait on s0 as a destination. See [the waits of a transaction](cpu-shortage.md) and [the flat profile](request-cpu.md). |
+| T2: 0.6 s, 70% of the disk or 80% of the link, 1.5 CPU-s per GB | **Missed**, with 1.35 s, 18% of the disk, 62 to 65% of the link and 4.2 to 5.7 s. The bytes meet it, at 1.13 times the tables without archive traffic. | The phases run in turn, and only `send` moves the tables. TCP and encryption alone exceed the CPU target. | The other phases take about 0.5 s, and `send` reaches 32% of the disk's rate. TCP and AES-GCM need 1.9 CPU-s per GB here. See [the copy's phases](copy-phases.md#what-stands-in-the-way). |
+| T11: a drain in 4 s, with a stall of 30 ms | **Missed** when last measured, during the speed work: 7.8 to 9.3 s, with stalls of 16 to 211 ms, in single runs of four variants. Not run on this commit. | Probably the drained server's discards on the shared disk; pacing them was not tried. | [Discards were outstanding](copy-phases.md#what-stands-in-the-way) for 4.5 to 8.5 s of each drain. |
+
+### Not measured
+
+The largest account has no table, before or after. The final code was not compared with the baseline `ec553a3`, nor on loopback moves with `c7f2cd31`.
+`bench/run drain`, `bench/drain.py` and `bench/hot_move.py` did not run on this machine at this commit.
