@@ -83,6 +83,7 @@ Each server has a link of its own, with a queue of 10 ms and at least 150 kB. Th
 | 1,000 | 300% | 84% | 1 | 14 s | 33 ms | 3.4 s |
 
 Each row is one run. None changed a role, committed alone, lost a commit or gave a client an error, and all moves and the rebuild completed.
+On `f7d6e633`, after the later changes to backpressure and the throttle, the same held at 50% and 300% of both links, and with the owner killed at 150% of 100 Mbit/s. The longest pause was 24 ms.
 
 | Build, and the owner's fate at the peak | Link, offered | Role changes | Of those, to commits alone | Result |
 |---|---|---|---|---|
