@@ -4,10 +4,10 @@
 - Kind: promise
 - Reproducer: the test
 - Found by: a stress test of [the fix for full disks](kill_query_fails_on_full_disk.md)
-- Symptom: After a server's kills have used a sixteenth of the free-space margin, some thousands by default, later ones get error 1021 until space returns. The target is still killed on this owner.
+- Symptom: After an account's kills have used its allowance, later ones get error 1021 until space returns. The target is still killed on this owner. By default that takes tens of thousands of kills, or about 7,000 if another program has left less than an eighth of the margin.
 - Cause: A kill commits a revocation, which needs disk space.
-- Fix: Exempting kills from the disk budget let one account use up the margin of all deletions, and with 1 MiB free the WAL still refused them after 4,081 kills. A success without a commit could be undone by a failover.
-- Test: `tests/integration/test_full_disk_sessions.py::test_many_kills_succeed_on_a_full_disk`, expected to fail
+- Fix: Partial. A repeated kill of a statement commits nothing. A kill no longer costs a WAL block while checkpoints have room, and [no account can use up the others' allowance](aborts_on_full_disk_block_other_accounts_dump.md). No fix can admit every kill: each needs a record in the change log, which has no gaps, and a success without a commit could be undone by a failover. Exempting kills from the disk budget let one account use up the margin of all deletions.
+- Test: `tests/integration/test_full_disk_sessions.py::test_many_kills_succeed_on_a_full_disk`, and `test_kills_of_many_statements_succeed_on_a_full_disk`, which is expected to fail with 1 MiB free
 - Cost: None.
 
 `test_kills_leave_the_margin_to_deletions` once got error 1021 for its `DELETE`. By reading, the test filled the disk while the

@@ -19,6 +19,9 @@ struct WalOptions {
   std::uint64_t max_spare_bytes = 0;
   // Whether an entry counts as durable only after a sync of the EndMark too.
   bool syncs_end_mark = false;
+  // If set and true, the next segment is recycled instead of created, unless the writer needs it
+  // first. It must not suspend.
+  std::function<bool()> is_disk_short;
   // If set, gets the duration of each group's write and sync, on the writer's thread.
   std::function<void(Duration)> on_sync;
 };

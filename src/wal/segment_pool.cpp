@@ -145,12 +145,19 @@ void SegmentPool::stop() {
   tasks_.join();
 }
 
+bool SegmentPool::should_wait_for_release() const {
+  const bool is_only_spare_missing =
+      end_index_ >= std::max(active_index_ + 1, requested_end_index_);
+  return is_only_spare_missing && first_index_ < active_index_ && options_.is_disk_short &&
+         options_.is_disk_short();
+}
+
 void SegmentPool::run_maintenance() {
   std::unique_lock lock(mutex_);
   while (!is_stopped_) {
     const bool has_released = first_index_ < released_index_;
     const bool needs_segment = end_index_ < std::max(active_index_ + 2, requested_end_index_);
-    if (!has_released && !needs_segment) {
+    if (!has_released && (!needs_segment || should_wait_for_release())) {
       lacks_space_ = false;
       changed_.wait(lock);
       continue;

@@ -50,6 +50,8 @@ class SegmentPool {
  private:
   // Repeats `operation` for as long as the process has no free file descriptor.
   auto run_with_descriptor(auto operation);
+  // Whether the spare segment should be one that the next checkpoint releases.
+  bool should_wait_for_release() const TDB_REQUIRES(mutex_);
   void run_maintenance();
   Result<void> create_segment(std::uint64_t index, const char* temporary_name);
   // Replaces an unused segment that has been removed or truncated since it was prepared.

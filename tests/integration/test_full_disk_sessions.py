@@ -35,6 +35,18 @@ def fill_disk(cluster, server):
             f"a DELETE on server={server.name} gets error {DISK_FULL}")
 
 
+def lock_after_abort(connection):
+    """Aborts the open transaction, and returns the error number of a new one's locking read."""
+    connection.close()
+    connection.connect()
+    connection.begin()
+    return get_error_number(connection, "SELECT * FROM stock FOR UPDATE")
+
+
+def kill_own_statement(connection):
+    return get_error_number(connection, f"KILL QUERY {connection.thread_id()}")
+
+
 def test_replay_is_rolled_back_after_a_conflicting_lock_on_a_full_disk(make_cluster):
     cluster = make_cluster(start=False, server_count=2, gateway_count=1)
     intermediate_owner = cluster.servers[1]
@@ -72,10 +84,7 @@ def test_kill_query_succeeds_on_a_full_disk(make_cluster):
 
 
 @pytest.mark.parametrize("free_bytes, expected_error", [
-    (34 << 20, None), (1 << 20, ROLLED_BACK),
-    pytest.param(15 << 20, None, marks=pytest.mark.xfail(
-        strict=False, reason="journal/bugs/aborts_on_full_disk_block_other_accounts_dump.md")),
-])
+    (34 << 20, None), (15 << 20, None), (1 << 20, ROLLED_BACK)])
 def test_abort_receipts_are_bounded_beyond_the_margin_of_deletions(
     make_cluster, free_bytes, expected_error
 ):
@@ -113,11 +122,10 @@ def test_kills_leave_the_margin_to_deletions(make_cluster):
             f"an INSERT gets error {DISK_FULL}")
         for _ in range(20):
             for _ in range(250):
-                get_error_number(connection, f"KILL QUERY {connection.thread_id()}")
+                kill_own_statement(connection)
             assert get_error_number(connection, "DELETE FROM stock LIMIT 1") is None
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/kill_fails_without_wal_space.md")
 def test_many_kills_succeed_on_a_full_disk(make_cluster):
     cluster = make_cluster(start=False, server_count=1, gateway_count=1)
     with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):
@@ -129,7 +137,37 @@ def test_many_kills_succeed_on_a_full_disk(make_cluster):
             assert get_error_number(killer, f"KILL QUERY {victim.thread_id()}") is None
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/abort_receipts_consume_deletion_margin.md")
+def test_account_that_uses_up_its_allowance_leaves_a_neighbour_its_share(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):
+        cluster.start()
+        connection, neighbour = [open_session(create_shop(cluster)) for _ in range(2)]
+        fill_disk(cluster, cluster.servers[0])
+        assert any(lock_after_abort(connection) == ROLLED_BACK for _ in range(600))
+        assert lock_after_abort(neighbour) is None
+        assert kill_own_statement(neighbour) == INTERRUPTED
+
+
+@pytest.mark.parametrize("free_bytes", [
+    15 << 20,
+    pytest.param(1 << 20, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="journal/bugs/kill_fails_without_wal_space.md")),
+])
+def test_kills_of_many_statements_succeed_on_a_full_disk(make_cluster, free_bytes):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with mount_small_file_system(cluster.servers[0].data_directory, FILE_SYSTEM_BYTES):
+        cluster.start()
+        connection = open_session(create_shop(cluster))
+        wait_until(
+            lambda: fill_file_system(cluster.servers[0].data_directory, free_bytes) is None,
+            "the filler file is allocated", ignored=(OSError,))
+        wait_until(
+            lambda: get_error_number(connection, "INSERT INTO orders VALUES ()") == DISK_FULL,
+            f"an INSERT gets error {DISK_FULL}")
+        for _ in range(1500):
+            assert kill_own_statement(connection) == INTERRUPTED
+
+
 def test_aborts_leave_the_margin_to_deletions(make_cluster):
     cluster = make_cluster(start=False, server_count=1, gateway_count=1)
     with mount_small_file_system(cluster.servers[0].data_directory, 640 << 20):
@@ -140,8 +178,5 @@ def test_aborts_leave_the_margin_to_deletions(make_cluster):
             "40 MiB of the margin of 64 MiB are free", ignored=(OSError,))
         for _ in range(20):
             for _ in range(300):
-                connection.close()
-                connection.connect()
-                connection.begin()
-                get_error_number(connection, "SELECT * FROM stock FOR UPDATE")
+                lock_after_abort(connection)
             assert get_error_number(neighbour, "DELETE FROM stock LIMIT 1") is None

@@ -119,8 +119,8 @@ def test_witness_log_leaves_space_for_the_servers_own_accounts(make_cluster):
         assert not account.get_status()["commits_alone"]
 
 
-@mark_open_bug("flush_of_small_tails_fills_the_disk")
-def test_flush_of_small_tails_leaves_the_margin_to_deletions(make_cluster):
+@pytest.mark.parametrize("are_accounts_closed", [False, True])
+def test_flush_of_small_tails_leaves_the_margin_to_deletions(make_cluster, are_accounts_closed):
     cluster = make_cluster(start=False, server_count=1, settings=SETTINGS | NO_ARCHIVE | {
         "storage.min_free_space": "2MiB"})
     server = cluster.servers[0]
@@ -130,6 +130,10 @@ def test_flush_of_small_tails_leaves_the_margin_to_deletions(make_cluster):
         # The change log of each database takes a block of 4 KiB at its first flush.
         for _ in range(40):
             cluster.create_account().execute(*(f"CREATE DATABASE d{index}" for index in range(40)))
+        if are_accounts_closed:
+            server.kill()
+            server.start()
+            writer = account.connect("d")
         try_insert_rows(writer, DISK_BYTES // ROW_BYTES)
         server.terminate()
         server.start()

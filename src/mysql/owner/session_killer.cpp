@@ -117,7 +117,13 @@ Result<void> SessionKiller::cancel_and_commit(const sql::KillRequest& request,
                                               const sql::KillTarget& target) {
   TDB_ASSIGN(const txn::Gate::Entry entry,
              transactions_.get_cutover_guard().get_outer_gate().enter());
-  if (target.statement_number == 0U) {  // The session is idle.
+  // A kill that changes nothing needs no commit, and may be repeated on another owner.
+  TDB_ASSIGN(
+      const bool is_idle_or_revoked,
+      target.statement_number == 0U
+          ? Result<bool>(true)
+          : sql::is_statement_revoked(transactions_, target.session_id, *target.statement_number));
+  if (is_idle_or_revoked) {
     return transactions_.confirm_ownership();
   }
   const auto commit = std::make_shared<KillCommit>();

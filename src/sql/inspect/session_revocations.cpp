@@ -173,6 +173,13 @@ Result<void> revoke_target(txn::TransactionManager& transactions, const KillRequ
       kRevocationLimits);
 }
 
+Result<bool> is_statement_revoked(txn::TransactionManager& transactions, txn::SessionId session_id,
+                                  std::uint64_t statement_number) {
+  TDB_ASSIGN(const auto value, find_entry(transactions, kSessionKeyPrefix,
+                                          compute_statement_id(session_id, statement_number)));
+  return value.has_value();
+}
+
 Result<std::optional<KillTarget>> find_kill_target(txn::TransactionManager& transactions,
                                                    const KillOrigin& origin) {
   TDB_ASSIGN(const auto value,

@@ -39,6 +39,9 @@ enum class KillOrder : std::uint8_t { kNone, kQuery, kConnection };
 // without a session revokes every session that matches `request` and has logged in by now.
 Result<void> revoke_target(txn::TransactionManager& transactions, const KillRequest& request,
                            const KillTarget& target, const std::optional<KillOrigin>& origin);
+// Whether a committed KILL QUERY has revoked the statement.
+Result<bool> is_statement_revoked(txn::TransactionManager& transactions, txn::SessionId session_id,
+                                  std::uint64_t statement_number);
 Result<std::optional<KillTarget>> find_kill_target(txn::TransactionManager& transactions,
                                                    const KillOrigin& origin);
 Result<void> revoke_all_sessions(txn::TransactionManager& transactions);

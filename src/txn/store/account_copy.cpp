@@ -83,8 +83,14 @@ Result<bool> AccountCopy::try_close_storage(bool must_flush) {
   if (!try_close_sequencer()) {
     return false;
   }
-  if (log_.check_health().ok() && (must_flush || !storage_manager_.capture_deferrable_tail())) {
-    TDB_TRY(storage_manager_.flush_before_closing());
+  if (log_.check_health().ok()) {
+    const std::optional<AccountLog::Capture> tail = storage_manager_.capture_deferrable_tail();
+    const std::unique_ptr<DiskReservation> reservation =
+        tail && must_flush ? context_.disk_budget.reserve_for_optional_flush(tail->image.chunks)
+                           : nullptr;
+    if (!tail || reservation != nullptr) {
+      TDB_TRY(storage_manager_.flush_before_closing());
+    }
   }
   return storage_manager_.try_close();
 }

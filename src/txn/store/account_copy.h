@@ -37,8 +37,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   std::optional<OpenCost> estimate_open_cost() const;
   // Returns false while a transaction is open.
   bool try_release_idle_reservations();
-  // Returns whether the copy is closed, or the error of its flush. Without `must_flush`, a small
-  // tail stays unflushed. Suspends.
+  // Returns whether the copy is closed, or the error of its flush. A small tail stays unflushed
+  // without `must_flush`, or if the disk lacks room for its files. Suspends.
   Result<bool> try_close_storage(bool must_flush);
   Result<void> remove_unfinished_files() { return storage_manager_.remove_unfinished_files(); }
   // Writes the deletion to the WAL, and fails all later calls.

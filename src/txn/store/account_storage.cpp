@@ -129,7 +129,8 @@ AccountStorage::AccountStorage(StoreContext& context, std::string directory,
 }
 
 Result<void> AccountStorage::prepare(const CommitSummary& summary, std::uint64_t data_quota) {
-  const PrepareRequest request{summary, data_bytes_.load(std::memory_order_relaxed), data_quota};
+  const PrepareRequest request{summary, key_.account, data_bytes_.load(std::memory_order_relaxed),
+                               data_quota};
   for (Participant* participant : participants_) {
     TDB_TRY(participant->prepare(request));
   }

@@ -83,11 +83,10 @@ bool Checkpointer::flush_tails(TimePoint deadline) {
   run_in_parallel(
       context_.runtime, copies.size(), kFullSpeedConcurrency,
       [&](std::size_t index) {
-        if (context_.runtime.now() >= deadline) {
+        if (context_.runtime.now() >= deadline ||
+            (!context_.is_stopping && !copies[index]->get_log().is_deleted() &&
+             !copies[index]->get_checkpointer().try_flush_applied())) {
           ++skipped_count;
-        } else if (!context_.is_stopping && !copies[index]->get_log().is_deleted()) {
-          // The checkpoint repeats a flush that has failed, and reports its error.
-          std::ignore = copies[index]->get_checkpointer().flush_applied();
         }
       },
       Placement::kBulkLoop);
@@ -129,9 +128,11 @@ Result<void> Checkpointer::run(bool shares_tails) {
   checkpoint.lsn = context_.wal.get_durable_lsn();
   const std::uint64_t link_bytes = context_.replica_admission.get_link_bytes();
   CopyTable::Copies copies = copies_.list();
+  SharedCheckpoint::Reservations reservations;
   if (shares_tails) {
-    TDB_ASSIGN(copies, context_.runtime.run_blocking(
-                           [&] { return shared_.write_tails(copies, checkpoint.copies); }));
+    TDB_ASSIGN(copies, context_.runtime.run_blocking([&] {
+      return shared_.write_tails(copies, checkpoint.copies, reservations);
+    }));
   }
   TDB_TRY(flush_copies(copies, /*tolerates_full_disk=*/shares_tails, checkpoint));
   // The images may reflect entries that are still queued, deletions among them.

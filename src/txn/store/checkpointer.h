@@ -36,7 +36,7 @@ class Checkpointer {
 
   bool is_due() TDB_REQUIRES(mutex_);
   Result<void> run(bool shares_tails) TDB_REQUIRES(mutex_);
-  // Returns whether it has reached every copy by `deadline`.
+  // Returns whether it has reached every copy by `deadline`, and had disk space for it.
   bool flush_tails(TimePoint deadline) TDB_REQUIRES(mutex_);
   Result<void> flush_copies(const CopyTable::Copies& copies, bool tolerates_full_disk,
                             Checkpoint& checkpoint) TDB_REQUIRES(mutex_);

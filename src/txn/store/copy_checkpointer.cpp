@@ -26,12 +26,13 @@ bool CopyCheckpointer::has_work() {
   if (backlog_image_.has_value()) {
     return !is_backlog_image_current();
   }
-  return !capture_small_tail().has_value();
+  const std::optional<AccountLog::Capture> capture = capture_small_tail();
+  return !capture || reserve_for_expired_tail(*capture) != nullptr;
 }
 
 std::optional<AccountLog::Capture> CopyCheckpointer::capture_small_tail() {
   std::optional<AccountLog::Capture> capture = storage_manager_.capture_deferrable_tail();
-  if (!capture || is_tail_expired(*capture) || storage_manager_.is_retention_due()) {
+  if (!capture || storage_manager_.is_retention_due()) {
     return std::nullopt;
   }
   capture->image.age_marks = storage_manager_.get_retention().get_age_marks();
@@ -50,6 +51,13 @@ bool CopyCheckpointer::is_tail_expired(const AccountLog::Capture& capture) {
   return now - tail_time_ >=
              std::min(context_.options.idle_timeout, context_.get_max_segment_age()) &&
          log_.check_health().ok();
+}
+
+std::unique_ptr<DiskReservation> CopyCheckpointer::reserve_for_expired_tail(
+    const AccountLog::Capture& capture) {
+  return is_tail_expired(capture)
+             ? context_.disk_budget.reserve_for_optional_flush(capture.image.chunks)
+             : nullptr;
 }
 
 void CopyCheckpointer::adopt_parts(const AccountLog::Capture& capture,
@@ -129,6 +137,18 @@ Result<void> CopyCheckpointer::flush_applied() {
   Result<void> result = storage_manager_.open_and_flush();
   storage_manager_.try_close();
   return result;
+}
+
+bool CopyCheckpointer::try_flush_applied() {
+  std::unique_ptr<DiskReservation> reservation;
+  if (const auto tail = capture_small_tail(); tail && tail->applied > tail->start) {
+    reservation = context_.disk_budget.reserve_for_optional_flush(tail->image.chunks);
+    if (reservation == nullptr) {
+      return false;
+    }
+  }
+  std::ignore = flush_applied();
+  return true;
 }
 
 Result<std::vector<Chunk>> CopyCheckpointer::copy_from_change_logs(Sequence after,

@@ -20,6 +20,9 @@ class CopyCheckpointer {
   // Returns an image that reflects all of the copy's earlier WAL entries, and whose chunks may go
   // to a shared file, or nullopt if the copy needs run().
   std::optional<AccountLog::Capture> capture_small_tail();
+  // Returns the disk space for a flush if the small tail in `capture` is due for one by its age,
+  // and the disk has room. Otherwise nullptr.
+  std::unique_ptr<DiskReservation> reserve_for_expired_tail(const AccountLog::Capture& capture);
   // Call it once the chunks of `capture` that are in the shared file `path` are durable.
   void adopt_parts(const AccountLog::Capture& capture, const ScratchSpace::Path& path);
   // Returns an image that reflects all of the copy's earlier WAL entries. Applied commits are
@@ -28,6 +31,9 @@ class CopyCheckpointer {
   Result<CopyImage> run(bool tolerates_full_disk);
   // The first step of run(). It leaves a closed copy closed. Suspends.
   Result<void> flush_applied();
+  // As flush_applied(), but returns false for a small tail for whose files the disk lacks room. The
+  // next checkpoint repeats a flush that has failed, and reports its error.
+  bool try_flush_applied();
 
  private:
   bool is_backlog_image_current() const;

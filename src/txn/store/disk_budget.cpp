@@ -19,9 +19,9 @@ constexpr std::uint64_t kUnlimitedInodes = std::uint64_t{1} << 48;
 constexpr std::uint64_t kHeadroomMarginCount = 16;
 // Compactions leave this fraction of the margin free.
 constexpr std::uint64_t kCompactionMarginDivisor = 4;
-constexpr std::uint64_t kAllowanceMarginDivisor = 16;
-// A commit that is synced alone occupies a whole block of the WAL.
-constexpr std::uint64_t kWalPaddingBytes = 4096;
+constexpr std::uint64_t kAllowanceMarginDivisor = 8;
+// The directories and engine files of a copy's first flush.
+constexpr std::uint64_t kCopyFileCount = 8;
 // An account may start logs while this many times its own files remain usable.
 constexpr std::uint64_t kInodeShareDivisor = 4;
 
@@ -69,7 +69,9 @@ void DiskBudget::update_space(DiskSpace space, Lsn lsn) {
   inodes_.available = limit_inodes(space.available_inodes);
   measured_lsn_ = lsn;
   if (get_usable_bytes() > 0 && get_usable_inodes() > 0) {
+    const std::lock_guard guard(allowance_lock_);
     used_allowance_bytes_ = 0;
+    account_allowance_bytes_.clear();
   }
 }
 
@@ -82,10 +84,15 @@ std::uint64_t DiskBudget::get_margin_bytes() const {
   return std::min(min_free_bytes_, total_bytes_ / 10);
 }
 
+// However few bytes a file has, it takes a block.
+std::int64_t DiskBudget::get_pending_file_bytes() const {
+  return inodes_.pending * static_cast<std::int64_t>(kBlockBytes);
+}
+
 std::int64_t DiskBudget::get_usable_bytes() const {
   const Lsn measured_lsn = measured_lsn_;
   const std::uint64_t wal_growth = to_number(wal_.get_durable_lsn()) - to_number(measured_lsn);
-  return available_bytes_ + compaction_bytes_ -
+  return available_bytes_ + compaction_bytes_ - get_pending_file_bytes() -
          static_cast<std::int64_t>(get_margin_bytes() + reserved_bytes_ + wal_growth +
                                    kCheckpointAmplification *
                                        (get_wal_bytes_since_checkpoint() + shared_bytes_));
@@ -113,8 +120,12 @@ std::int64_t DiskBudget::get_usable_inodes() const {
 }
 
 Result<void> DiskBudget::check_write(std::uint64_t byte_count, bool frees_space) const {
-  const std::int64_t usable_bytes =
-      get_usable_bytes() + static_cast<std::int64_t>(frees_space ? get_margin_bytes() / 2 : 0);
+  std::int64_t usable_bytes = get_usable_bytes();
+  if (frees_space) {
+    // Reads make files pending too, by opening copies, and no optional flush creates them now.
+    usable_bytes += get_pending_file_bytes() +
+                    static_cast<std::int64_t>(get_margin_bytes() / 2 + used_allowance_bytes_);
+  }
   if (usable_bytes < 0 || static_cast<std::uint64_t>(usable_bytes) < byte_count) {
     TDB_PROBE("store.write_refused_for_space");
     return make_error(ErrorCode::kNoSpace,
@@ -128,14 +139,24 @@ Result<void> DiskBudget::check_write(std::uint64_t byte_count, bool frees_space)
   return {};
 }
 
-Result<void> DiskBudget::charge_allowance(std::uint64_t byte_count) {
+Result<void> DiskBudget::charge_allowance(AccountId account, std::uint64_t byte_count) {
   Result<void> result = check_write(byte_count);
-  const std::uint64_t charged_bytes = kCheckpointAmplification * (byte_count + kWalPaddingBytes);
-  if (!result &&
-      (used_allowance_bytes_ += charged_bytes) <= get_margin_bytes() / kAllowanceMarginDivisor) {
-    return {};
+  if (result.ok()) {
+    return result;
   }
-  return result;
+  const std::uint64_t allowance_bytes = get_margin_bytes() / kAllowanceMarginDivisor;
+  // Without room for checkpoints, a commit that is synced alone keeps a whole block of the WAL.
+  const std::uint64_t padding_bytes =
+      std::cmp_less(available_bytes_.load(), allowance_bytes) ? kBlockBytes : 0;
+  const std::uint64_t charged_bytes = kCheckpointAmplification * (byte_count + padding_bytes);
+  const std::lock_guard guard(allowance_lock_);
+  std::uint64_t& account_bytes = account_allowance_bytes_[account];
+  if (account_bytes + used_allowance_bytes_ + 2 * charged_bytes > allowance_bytes) {
+    return result;
+  }
+  account_bytes += charged_bytes;
+  used_allowance_bytes_ += charged_bytes;
+  return {};
 }
 
 Result<void> DiskBudget::check_new_log(std::uint64_t account_file_count) const {
@@ -163,6 +184,7 @@ std::int64_t DiskBudget::get_spare_bytes() const {
 Result<void> DiskBudget::check_headroom(std::uint64_t byte_count, std::uint64_t file_count) const {
   const std::int64_t spare_bytes = get_spare_bytes();
   const std::int64_t spare_inodes = get_spare_inodes();
+  byte_count += file_count * kBlockBytes;
   if (std::cmp_less(spare_bytes, byte_count) || std::cmp_less(spare_inodes, file_count)) {
     return make_error(ErrorCode::kNoSpace,
                       "the server's disk is nearly full, and the rest is kept for its accounts: "
@@ -179,6 +201,15 @@ Result<std::unique_ptr<DiskReservation>> DiskBudget::reserve_for_transfer(
   const std::lock_guard guard(transfer_lock_);
   TDB_TRY(check_headroom(byte_count, file_count));
   return std::make_unique<Reservation>(*this, byte_count, file_count);
+}
+
+std::unique_ptr<DiskReservation> DiskBudget::reserve_for_optional_flush(
+    std::span<const Chunk> tail) {
+  const std::uint64_t tail_bytes = count_chunk_bytes(tail);
+  // Each record may start the change log of another database.
+  const std::uint64_t file_count = kCopyFileCount + tail_bytes / sizeof(changelog::RecordHeader);
+  auto reservation = reserve_for_transfer(tail_bytes, file_count);
+  return reservation.ok() ? std::move(*reservation) : nullptr;
 }
 
 Result<std::unique_ptr<DiskReservation>> DiskBudget::reserve(std::uint64_t byte_count,

@@ -1,14 +1,18 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 #include "base/file_system.h"
 #include "base/result.h"
 #include "base/sync.h"
 #include "changelog/log_set.h"
 #include "txn/store.h"
+#include "txn/store/record_queue.h"
 #include "wal/wal.h"
 
 namespace tenantdb::txn {
@@ -40,9 +44,10 @@ class DiskBudget final : public engine::CompactionBudget {
 
   // A write that frees space may use half of the margin, so that customers can make room.
   Result<void> check_write(std::uint64_t byte_count, bool frees_space = false) const;
-  // As check_write(), but admits small commits beyond it until they have used a sixteenth of the
-  // margin. A measurement with usable space renews that allowance.
-  Result<void> charge_allowance(std::uint64_t byte_count);
+  // As check_write(), but admits small commits beyond it from an allowance of an eighth of the
+  // margin, which deletions do not depend on. An account may use at most as much as remains, so the
+  // others keep a share. A measurement with usable space renews the allowance.
+  Result<void> charge_allowance(AccountId account, std::uint64_t byte_count);
   // For a commit that starts a change log, in an account that has `account_file_count` log files.
   // The fewer inodes remain, the fewer an account may have, so no account can take the last ones.
   Result<void> check_new_log(std::uint64_t account_file_count) const;
@@ -51,6 +56,8 @@ class DiskBudget final : public engine::CompactionBudget {
   // For data from elsewhere, which must leave headroom for the commits of the resident accounts.
   Result<std::unique_ptr<DiskReservation>> reserve_for_transfer(std::uint64_t byte_count,
                                                                 std::uint64_t file_count);
+  // The same for the flush of a tail that can also stay in a shared file. nullptr without room.
+  std::unique_ptr<DiskReservation> reserve_for_optional_flush(std::span<const Chunk> tail);
   // The pending ones are for the next flushes and the running transfers.
   changelog::InodeCounters& get_inode_counters() { return inodes_; }
 
@@ -58,6 +65,7 @@ class DiskBudget final : public engine::CompactionBudget {
   class Reservation;
 
   std::uint64_t get_margin_bytes() const;
+  std::int64_t get_pending_file_bytes() const;
   std::int64_t get_margin_inodes() const;
   std::int64_t get_spare_inodes() const;
   Result<void> check_headroom(std::uint64_t byte_count, std::uint64_t file_count) const;
@@ -74,6 +82,9 @@ class DiskBudget final : public engine::CompactionBudget {
   std::atomic<std::int64_t> compaction_bytes_ = 0;
   std::atomic<std::int64_t> total_inodes_ = 0;
   changelog::InodeCounters inodes_;
+  SpinLock allowance_lock_;  // Serializes the changes of `used_allowance_bytes_`.
+  absl::flat_hash_map<AccountId, std::uint64_t> account_allowance_bytes_
+      TDB_GUARDED_BY(allowance_lock_);
   SpinLock transfer_lock_;  // Serializes reserve_for_transfer().
 };
 

@@ -51,7 +51,7 @@ Result<void> ChangeLogParticipant::prepare(const PrepareRequest& request) {
     return {};
   }
   if (request.summary.uses_disk_allowance) {
-    return disk_budget_.charge_allowance(request.summary.record_bytes);
+    return disk_budget_.charge_allowance(request.account, request.summary.record_bytes);
   }
   Result<void> may_start_log = disk_budget_.check_new_log(logs_.get_segment_count());
   if (!may_start_log && std::ranges::any_of(request.summary.databases, [&](DatabaseId database) {

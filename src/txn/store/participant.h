@@ -13,6 +13,7 @@ namespace tenantdb::txn {
 
 struct PrepareRequest {
   const CommitSummary& summary;
+  AccountId account{};
   std::uint64_t data_bytes = 0;  // The account's, before the commit.
   std::uint64_t data_quota = UINT64_MAX;
 };

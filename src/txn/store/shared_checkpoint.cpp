@@ -15,6 +15,9 @@ namespace {
 constexpr std::uint64_t kMergeRatio = 2;
 // The parts of flushed and deleted copies leave the disk after this time.
 constexpr Duration kMaxUnusedPartAge = std::chrono::minutes(10);
+// After a start, all tails expire at once. Each checkpoint flushes this many, so that neither the
+// WAL nor a stop waits for the rest.
+constexpr std::size_t kMaxExpiredTailCount = 256;
 
 }  // namespace
 
@@ -70,7 +73,7 @@ void SharedCheckpoint::record_checkpoint(std::span<const CopyImage> images) {
 }
 
 std::vector<SharedCheckpoint::Tail> SharedCheckpoint::capture_tails(
-    const CopyTable::Copies& copies, CopyTable::Copies& others) const {
+    const CopyTable::Copies& copies, CopyTable::Copies& others, Reservations& reservations) const {
   std::vector<Tail> tails;
   tails.reserve(copies.size());
   std::uint64_t total_bytes = 0;
@@ -79,8 +82,14 @@ std::vector<SharedCheckpoint::Tail> SharedCheckpoint::capture_tails(
     if (copy->get_log().is_deleted()) {
       continue;
     }
-    if (std::optional<AccountLog::Capture> capture =
-            copy->get_checkpointer().capture_small_tail()) {
+    CopyCheckpointer& checkpointer = copy->get_checkpointer();
+    std::optional<AccountLog::Capture> capture = checkpointer.capture_small_tail();
+    if (auto reservation = capture ? checkpointer.reserve_for_expired_tail(*capture) : nullptr;
+        reservation != nullptr && reservations.size() < kMaxExpiredTailCount) {
+      reservations.push_back(std::move(reservation));
+      capture.reset();
+    }
+    if (capture) {
       const std::uint64_t byte_count = count_chunk_bytes(capture->image.chunks);
       tails.push_back({copy, std::move(*capture), byte_count});
       total_bytes += byte_count;
@@ -125,14 +134,15 @@ std::size_t SharedCheckpoint::choose_kept_file_count(std::span<const Tail> tails
 }
 
 Result<CopyTable::Copies> SharedCheckpoint::write_tails(const CopyTable::Copies& copies,
-                                                        std::vector<CopyImage>& images) {
+                                                        std::vector<CopyImage>& images,
+                                                        Reservations& reservations) {
   const std::string directory = get_shared_directory(context_.options);
   TDB_ASSIGN(const bool was_missing, recreate_missing_directory(context_.file_system, directory));
   if (was_missing) {
     files_.clear();  // No part is kept, so the copies whose parts are lost find that out.
   }
   CopyTable::Copies others;
-  std::vector<Tail> tails = capture_tails(copies, others);
+  std::vector<Tail> tails = capture_tails(copies, others, reservations);
   const std::size_t kept_count = choose_kept_file_count(tails);
   const auto is_kept = [&](const Chunk& chunk) {
     const auto kept_files = std::span(files_).first(kept_count);

@@ -16,15 +16,17 @@ namespace tenantdb::txn {
 // journal/shared-checkpoint.md has the invariant. Used by one task at a time.
 class SharedCheckpoint {
  public:
+  using Reservations = std::vector<std::unique_ptr<DiskReservation>>;
+
   // Adopts the shared files of the durable `checkpoint`. Blocks.
   SharedCheckpoint(StoreContext& context, const Checkpoint& checkpoint);
 
   // Whether a file is due for a rewrite that removes its unused parts.
   bool has_work() const;
   // Appends the images of the copies that need no flush to `images`, and returns the other
-  // copies. Blocks.
+  // copies. Keep `reservations` until those are flushed. Blocks.
   Result<CopyTable::Copies> write_tails(const CopyTable::Copies& copies,
-                                        std::vector<CopyImage>& images);
+                                        std::vector<CopyImage>& images, Reservations& reservations);
   // Updates the files' use from the images of a durable checkpoint.
   void record_checkpoint(std::span<const CopyImage> images);
   std::uint64_t get_used_bytes() const { return used_bytes_; }
@@ -43,7 +45,8 @@ class SharedCheckpoint {
     std::uint64_t byte_count = 0;
   };
 
-  std::vector<Tail> capture_tails(const CopyTable::Copies& copies, CopyTable::Copies& others) const;
+  std::vector<Tail> capture_tails(const CopyTable::Copies& copies, CopyTable::Copies& others,
+                                  Reservations& reservations) const;
   void count_used_bytes(const CopyImage& image);
   bool is_due_for_rewrite(const SharedFile& file) const;
   // The number of oldest files that stay. The parts in all others are written again.

@@ -288,6 +288,7 @@ class LocalStore final : public Store {
                     .incarnation = checkpoint.incarnation,
                     .max_spare_bytes = 2 * get_checkpoint_wal_bytes(options_, space.total_bytes),
                     .syncs_end_mark = options_.guards_wal_end,
+                    .is_disk_short = [this] { return is_disk_short_.load(); },
                     .on_sync = std::bind_front(&IoScheduler::record_wal_sync, &io_scheduler_)},
                    checkpoint.lsn,
                    [&recovery](std::string_view entry) { return recovery.apply_entry(entry); }));
@@ -345,6 +346,7 @@ class LocalStore final : public Store {
     const Lsn lsn = wal_->get_durable_lsn();
     TDB_ASSIGN(const DiskSpace space, file_system_.get_disk_space(options_.directory));
     disk_budget_->update_space(space, lsn);
+    is_disk_short_ = disk_budget_->get_usable_bytes() < 0;
     return {};
   }
 
@@ -423,6 +425,7 @@ class LocalStore final : public Store {
   ReserveFile reserve_file_;
   ReserveFile snapshot_reserve_;
   engine::Environment environment_;
+  std::atomic<bool> is_disk_short_ = false;  // The WAL exists before `disk_budget_`.
   std::unique_ptr<wal::Wal> wal_;
   std::optional<DiskBudget> disk_budget_;
   std::unique_ptr<StoreContext> context_;

@@ -124,6 +124,33 @@ TEST_F(SharedCheckpointTest, AnOldTailIsFlushed) {
   EXPECT_THAT(read_rows(replica), SizeIs(1));
 }
 
+TEST_F(SharedCheckpointTest, TailsThatExpireTogetherAreFlushedInTurnsWhileTheDiskHasRoom) {
+  StoreOptions* options = nullptr;
+  constexpr Duration kIdleTimeout = 300ms;
+  TestServer server(runtime_, [&](StoreOptions& value) { options = &value; });
+  for (std::uint64_t number = 1; number <= 260; ++number) {
+    commit_row(server.create_owner(make_key(number)), "key").value();
+  }
+  const auto count_flushed_after_checkpoint = [&] {
+    server.get_store().run_checkpoint(/*flush_deadline=*/runtime_.now()).value();
+    return server.find_files(".sst").size();
+  };
+  ASSERT_EQ(count_flushed_after_checkpoint(), 0);
+  server.crash();
+  options->idle_timeout = kIdleTimeout;
+  server.get_file_system().set_disk_space(DiskSpace{.total_bytes = 1 << 30, .available_bytes = 0});
+  server.restart().value();
+  ASSERT_EQ(count_flushed_after_checkpoint(), 0);
+  runtime_.sleep_for(kIdleTimeout);
+  EXPECT_EQ(count_flushed_after_checkpoint(), 0);
+
+  server.get_file_system().set_disk_space(
+      DiskSpace{.total_bytes = 1 << 30, .available_bytes = 1 << 30});
+  wait_until([&] { return server.get_store().get_statistics().disk_spare_bytes > 0; });
+  EXPECT_EQ(count_flushed_after_checkpoint(), 256);
+  EXPECT_EQ(count_flushed_after_checkpoint(), 260);
+}
+
 TEST_F(SharedCheckpointTest, TheLargestTailsAreFlushedBeyondTheBudget) {
   TestServer server(runtime_, [](StoreOptions& options) {
     enable_checkpoints(options);
