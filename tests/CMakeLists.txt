@@ -1,5 +1,12 @@
 find_package(GTest REQUIRED)
 
+# Fails the current directory's tests on a report of src/base/suspension_check.h.
+function(fail_tests_on_suspension_report)
+  get_directory_property(tests TESTS)
+  set_tests_properties(${tests} PROPERTIES
+    FAIL_REGULAR_EXPRESSION "suspension under a thread lock")
+endfunction()
+
 # tests/unit/<module>[_<part>]/ becomes the executable <module>[_<part>]_test.
 file(GLOB suites CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit
   unit/*)
@@ -20,6 +27,7 @@ target_link_libraries(base_test PRIVATE ${TENANTDB_ALLOCATOR})
 # This suite injects a fault before each call of txn::Gate::enter().
 target_link_options(mysql_failover_test PRIVATE -Wl,--wrap=_ZN8tenantdb3txn4Gate5enterEv)
 target_sources(mysql_failover_test PRIVATE unit/txn_transaction/fixture.cpp)
+fail_tests_on_suspension_report()
 
 foreach(directory simulator model fuzz)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)

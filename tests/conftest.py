@@ -57,6 +57,10 @@ def manage_clusters(
         for created_cluster in clusters:
             running_clusters.remove(created_cluster)
             created_cluster.close()
+        for created_cluster in clusters:
+            for member in [*created_cluster.servers, *created_cluster.gateways]:
+                _, report, remainder = member.read_log().partition("suspension under a thread lock")
+                assert not report, f"{member.log_path}: {report}{remainder[:3000]}"
 
 
 @pytest.fixture

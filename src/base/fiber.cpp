@@ -15,6 +15,7 @@
 #include "base/prefetch.h"
 #include "base/resources/process_memory.h"
 #include "base/stack_limit.h"
+#include "base/suspension_check.h"
 #include "base/sync.h"
 
 // Sanitizers must be told of stack switches. These symbols are null unless one is linked.
@@ -200,6 +201,7 @@ void Fiber::prefetch_stack() const {
 }
 
 void Fiber::suspend() {
+  check_suspension();
   suspended_frame_ = static_cast<const char*>(__builtin_frame_address(0));
   switch_stack(context_->fiber, context_->scheduler, nullptr, /*is_final=*/false);
 }

@@ -135,11 +135,13 @@ bool Event::is_set() const {
 }
 
 bool Event::wait_until(TimePoint deadline) {
+  check_suspension();
   const std::lock_guard guard(lock_);
   return is_set_ || waiters_.wait(lock_, deadline);
 }
 
 bool Semaphore::acquire_until(TimePoint deadline) {
+  check_suspension();
   const std::lock_guard guard(lock_);
   if (permit_count_ == 0) {
     return waiters_.wait(lock_, deadline);  // release() hands its permit to the first waiter.

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/suspension_check.h"
 #include "base/task.h"
 #include "base/thread_annotations.h"
 #include "base/time.h"
@@ -22,8 +23,15 @@ class TDB_MUTEX_TYPE SpinLock {
       lock_contended();
     }
   }
-  bool try_lock() TDB_TRY_ACQUIRE { return !locked_.exchange(true, std::memory_order_acquire); }
-  void unlock() TDB_RELEASE() { locked_.store(false, std::memory_order_release); }
+  bool try_lock() TDB_TRY_ACQUIRE {
+    const bool is_acquired = !locked_.exchange(true, std::memory_order_acquire);
+    thread_lock_count += is_acquired ? 1 : 0;
+    return is_acquired;
+  }
+  void unlock() TDB_RELEASE() {
+    --thread_lock_count;
+    locked_.store(false, std::memory_order_release);
+  }
 
  private:
   void lock_contended() TDB_NO_LOCK_ANALYSIS;
@@ -35,9 +43,19 @@ class TDB_MUTEX_TYPE SpinLock {
 // sections never suspend.
 class TDB_MUTEX_TYPE ThreadMutex {
  public:
-  void lock() TDB_ACQUIRE() { mutex_.lock(); }
-  bool try_lock() TDB_TRY_ACQUIRE { return mutex_.try_lock(); }
-  void unlock() TDB_RELEASE() { mutex_.unlock(); }
+  void lock() TDB_ACQUIRE() {
+    mutex_.lock();
+    ++thread_lock_count;
+  }
+  bool try_lock() TDB_TRY_ACQUIRE {
+    const bool is_acquired = mutex_.try_lock();
+    thread_lock_count += is_acquired ? 1 : 0;
+    return is_acquired;
+  }
+  void unlock() TDB_RELEASE() {
+    --thread_lock_count;
+    mutex_.unlock();
+  }
 
  private:
   std::mutex mutex_;
@@ -66,6 +84,7 @@ class TDB_MUTEX_TYPE Mutex {
   ~Mutex();
 
   void lock() TDB_ACQUIRE() TDB_NO_LOCK_ANALYSIS {
+    check_suspension();
     if (!try_lock()) [[unlikely]] {
       lock_contended();
     }

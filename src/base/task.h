@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/suspension_check.h"
 #include "base/time.h"
 
 namespace tenantdb {
@@ -29,6 +30,7 @@ void set_current_task(Task* task);
 
 // Costs a clock read: call it every few hundred iterations of a long loop.
 inline void yield_if_due() {
+  check_suspension();
   get_current_task().yield_if_due();
 }
 

@@ -41,3 +41,4 @@ add_test(NAME simulator_determinism
     $<TARGET_FILE:tenantdb-simulator>)
 add_test(NAME simulator_defects_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_defects.py --check)
 set_tests_properties(simulator_seeds simulator_determinism PROPERTIES TIMEOUT 900)
+fail_tests_on_suspension_report()

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/sync.h"
 #include "cluster/directory/registry.h"
 
 namespace tenantdb::cluster {
@@ -56,7 +57,7 @@ class AddressBook {
                                     const DirectoryEntry& holder);
 
   Directory& directory_;
-  mutable std::mutex mutex_;
+  mutable ThreadMutex mutex_;
   std::map<std::string, Entry> entries_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/runtime.h"
+#include "base/sync.h"
 #include "cluster/batcher.h"
 #include "cluster/directory/directory.h"
 #include "cluster/directory/records.h"
@@ -127,7 +128,7 @@ class DirectoryWriter {
   const std::string server_;
   const Duration timeout_;
   RecordObserver* const observer_;
-  std::mutex
+  ThreadMutex
       incarnation_mutex_;  // Held to change `key_revision_`, and to show `observer_` a record.
   std::atomic<Revision> key_revision_ = kAbsent;         // Of the incarnation key.
   std::atomic<Revision> latest_key_revision_ = kAbsent;  // Stays after suspend_requests().

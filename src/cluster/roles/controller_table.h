@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/sync.h"
 #include "cluster/roles/account_controller.h"
 
 namespace tenantdb::cluster {
@@ -33,7 +34,7 @@ class ControllerTable {
   void update_name(const AccountRecord& record);
 
   NodeContext& context_;
-  mutable std::mutex mutex_;
+  mutable ThreadMutex mutex_;
   mutable std::map<std::pair<std::string, AccountId>, std::shared_ptr<AccountController>>
       controllers_;
   mutable std::map<AccountId, std::string> names_;  // Of the keys of `controllers_`.

@@ -159,7 +159,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   std::atomic<TimePoint> next_read_time_ = TimePoint::min();
   std::atomic<TimePoint> next_wait_report_time_ = TimePoint::min();
 
-  std::mutex callbacks_mutex_;  // Held while the callbacks run.
+  ThreadMutex callbacks_mutex_;  // Held while the callbacks run.
   std::list<std::function<void()>> callbacks_;
 };
 
