@@ -33,7 +33,6 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | | A move at 50 Mbit/s with 40 large writers failed once with "does not catch up". A drain behind an etcd with a round trip of 300 ms moves only about 150 idle accounts a second. |
 | Fleet | After false takeovers on `0ffc2a4c`, about 60,000 standbys and 57 owners that no record named stayed on their servers for over 12 minutes; on `f6c4969b` the counts ended equal. By reading, the one record that is sent after a removal was lost, and a standby never reads its record. No such owner served. |
 | | A machine without CPU time refuses TLS handshakes for tens of seconds, and loses most of its accounts. |
-| | A suspension under a `ThreadMutex` [deadlocked servers](bugs/witness_review_deadlocks_server.md), and nothing checks for others. |
 | Backups | `verify --snapshot` failed twice during moves at `6ef244d5`. |
 | SQL | Seen once each, and not analyzed: a grouped `MAX` drops `ZEROFILL`; a multi-table `DELETE` lacks error 1093; a writing `IN (subquery)` or a recursive `UNION` gets error 1037 instead of continuing on disk; `ALTER EVENT` with `STARTS` after the old `ENDS` gets error 1589; an executed `SET STATEMENT last_insert_id` persists. |
 | | MariaDB gave error 1048 for an explicit NULL in a `NOT NULL` `ENUM` whose trigger read a generated column of it, and tenantdb did not. After an import, views work whose definer matches no login at the source. |
