@@ -295,6 +295,7 @@ Result<void> FragmentStore::sync_files() {
 Result<void> FragmentStore::write_file(StagingId staging, const std::vector<Block>& blocks) {
   const bool creates_file = blocks.front().offset == 0;
   if (creates_file) {
+    TDB_TRY(file_system_.create_directory(get_parent_path(directory_)));
     TDB_TRY(file_system_.create_directory(directory_));
   }
   TDB_ASSIGN(const auto file,

@@ -104,6 +104,13 @@ Result<void> Record::visit_mutations(
   return {};
 }
 
+Result<void> check_records(std::string_view records) {
+  while (!records.empty()) {
+    TDB_TRY(parse_record(records));
+  }
+  return {};
+}
+
 Result<Record> parse_record(std::string_view& input) {
   const auto header = ByteReader(input).read_fixed<RecordHeader>();
   if (header.size < kRecordHeaderBytes || header.size > std::min(input.size(), kMaxRecordBytes)) {

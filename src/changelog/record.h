@@ -126,6 +126,8 @@ using RecordVisitor = absl::FunctionRef<Result<void>(const Record&)>;
 
 // Removes the first record from untrusted `input`, checking its size, version and hash.
 Result<Record> parse_record(std::string_view& input);
+// Checks each of `records` in the same way.
+Result<void> check_records(std::string_view records);
 // An unknown version is kFailedPrecondition. It is not damage, so nothing may repair or remove it.
 Result<void> check_record_version(const RecordHeader& header);
 // As parse_record(), for bytes that have been checked before.

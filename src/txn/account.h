@@ -157,6 +157,7 @@ class FileSnapshot {
 
 enum class SnapshotScope : std::uint8_t {
   kWithHistory,
+  kForCatchUp,  // The same, but it ends at the last flush if the disk has no room for another.
   kTablesOnly,  // And the fragments of uncommitted transactions.
 };
 

@@ -16,6 +16,11 @@ constexpr std::string_view kSegmentSuffix = ".wal";
 // Small enough that a group queued behind one such write is not delayed noticeably.
 constexpr std::uint64_t kZeroWriteBytes = std::uint64_t{256} << 10;
 constexpr Duration kRetryInterval = 200ms;
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
+std::string get_temporary_path(const WalOptions& options, std::uint64_t index) {
+  return fmt::format("{}/{:012}{}", options.directory, index, kTemporarySuffix);
+}
 
 }  // namespace
 
@@ -24,7 +29,7 @@ std::string get_segment_path(const WalOptions& options, std::uint64_t index) {
 }
 
 bool is_wal_file_name(std::string_view name) {
-  return name.ends_with(kSegmentSuffix) || name.ends_with(".tmp") || name == kEndMarkName;
+  return name.ends_with(kSegmentSuffix) || name.ends_with(kTemporarySuffix) || name == kEndMarkName;
 }
 
 Result<std::vector<std::uint64_t>> list_segments(FileSystem& file_system,
@@ -58,6 +63,12 @@ Result<std::unique_ptr<SegmentPool>> SegmentPool::open(Runtime& runtime, FileSys
       TDB_TRY(file_system.remove_path(get_segment_path(options, index)));
     }
   }
+  TDB_ASSIGN(const auto names, file_system.list_directory(options.directory));
+  for (const std::string& name : names) {
+    if (name.ends_with(kTemporarySuffix)) {
+      TDB_TRY(file_system.remove_path(options.directory + "/" + name));
+    }
+  }
   // The previous process may have ended between a rename and its sync.
   TDB_TRY(file_system.sync_directory(options.directory));
   return std::make_unique<SegmentPool>(runtime, file_system, std::move(options), first_index,
@@ -69,6 +80,7 @@ SegmentPool::SegmentPool(Runtime& runtime, FileSystem& file_system, WalOptions o
     : runtime_(runtime),
       file_system_(file_system),
       options_(std::move(options)),
+      allocated_end_index_(end_index),
       first_index_(first_index),
       end_index_(end_index),
       released_index_(first_index),
@@ -118,10 +130,12 @@ bool SegmentPool::request_segment(std::uint64_t index) {
     return true;
   }
   // On a disk that is only slow, the writer does the waiting.
-  const Result<DiskSpace> space =
-      runtime_.run_blocking([this] { return file_system_.get_disk_space(options_.directory); });
-  if (space.ok() && !lacks_space() &&
-      index + 1 < end_index_ + space->available_bytes / options_.segment_bytes) {
+  if (!lacks_space() && runtime_.run_blocking([&] {
+        const Result<DiskSpace> space = file_system_.get_disk_space(options_.directory);
+        return space.ok() &&
+               index + 1 < end_index_ + space->available_bytes / options_.segment_bytes &&
+               allocate_segments(index).ok();
+      })) {
     return true;
   }
   const std::lock_guard guard(mutex_);
@@ -170,10 +184,11 @@ void SegmentPool::run_maintenance() {
 
     Result<void> result;
     if (!has_released) {
-      result = create_segment(new_index, "segment.tmp");
+      result = allocate_segments(new_index);
+      result = result.ok() ? create_segment(new_index) : result;
     } else if (adds_segment) {
       TDB_PROBE("wal.segment_recycled");
-      result = file_system_.rename_path(first_path, get_segment_path(options_, new_index));
+      result = recycle_segment(first_path, new_index);
     } else {
       result = file_system_.remove_path(first_path);
     }
@@ -213,11 +228,35 @@ Result<void> SegmentPool::restore_segment(std::uint64_t index) {
     return {};
   }
   log_warning("replacing a spare WAL segment that is missing or truncated: path={}", path);
-  return create_segment(index, "replacement.tmp");
+  return create_segment(index);
 }
 
-Result<void> SegmentPool::create_segment(std::uint64_t index, const char* temporary_name) {
-  const std::string temporary_path = options_.directory + "/" + temporary_name;
+Result<void> SegmentPool::allocate_segments(std::uint64_t index) {
+  const std::lock_guard guard(allocation_mutex_);
+  for (; allocated_end_index_ <= index; ++allocated_end_index_) {
+    const std::string path = get_temporary_path(options_, allocated_end_index_);
+    TDB_ASSIGN(const auto file, open_segment_file(file_system_, path, OpenMode::kTruncate));
+    if (Result<void> allocated = file->allocate(options_.segment_bytes); !allocated.ok()) {
+      TDB_TRY(file_system_.remove_path(path));
+      return allocated;
+    }
+  }
+  return {};
+}
+
+Result<void> SegmentPool::recycle_segment(const std::string& path, std::uint64_t index) {
+  const std::lock_guard guard(allocation_mutex_);
+  TDB_TRY(file_system_.rename_path(path, get_segment_path(options_, index)));
+  if (index < allocated_end_index_) {
+    // The next start removes a file that remains.
+    std::ignore = file_system_.remove_path(get_temporary_path(options_, index));
+  }
+  allocated_end_index_ = std::max(allocated_end_index_, index + 1);
+  return {};
+}
+
+Result<void> SegmentPool::create_segment(std::uint64_t index) {
+  const std::string temporary_path = get_temporary_path(options_, index);
   if (Result<void> written = write_zeros(temporary_path); !written.ok()) {
     TDB_TRY(remove_tree(file_system_, temporary_path));
     return written;
@@ -226,7 +265,7 @@ Result<void> SegmentPool::create_segment(std::uint64_t index, const char* tempor
 }
 
 Result<void> SegmentPool::write_zeros(const std::string& path) {
-  TDB_ASSIGN(auto file, open_segment_file(file_system_, path, OpenMode::kTruncate));
+  TDB_ASSIGN(auto file, open_segment_file(file_system_, path, OpenMode::kOpenOrCreate));
   TDB_TRY(file->allocate(options_.segment_bytes));
   BlockBuffer buffer(kZeroWriteBytes);
   std::ranges::fill(buffer.get_span(), '\0');

@@ -38,8 +38,8 @@ class SegmentPool {
 
   // Opens the segment for writing. Waits until it exists, also while the disk is full. Blocks.
   Result<std::unique_ptr<File>> acquire_segment(std::uint64_t index, bool is_unused);
-  // Whether the segment exists, or the disk has room for it and a spare. If not, the pool makes an
-  // attempt to prepare it. Suspends unless it exists.
+  // Whether the segment exists, or its space is allocated and the disk has room for a spare. If
+  // not, the pool makes an attempt to prepare it. Suspends unless it exists.
   bool request_segment(std::uint64_t index);
   // Recycles or removes the segments below `index`, in the background.
   void release_before(std::uint64_t index);
@@ -53,7 +53,11 @@ class SegmentPool {
   // Whether the spare segment should be one that the next checkpoint releases.
   bool should_wait_for_release() const TDB_REQUIRES(mutex_);
   void run_maintenance();
-  Result<void> create_segment(std::uint64_t index, const char* temporary_name);
+  // Allocates the temporary files of the segments through `index`. Blocks.
+  Result<void> allocate_segments(std::uint64_t index);
+  // Turns the file `path` into the segment `index`, in place of its temporary file.
+  Result<void> recycle_segment(const std::string& path, std::uint64_t index);
+  Result<void> create_segment(std::uint64_t index);
   // Replaces an unused segment that has been removed or truncated since it was prepared.
   Result<void> restore_segment(std::uint64_t index);
   Result<void> write_zeros(const std::string& path);
@@ -62,6 +66,10 @@ class SegmentPool {
   FileSystem& file_system_;
   const WalOptions options_;
   std::atomic<bool> lacks_space_ = false;
+
+  Mutex allocation_mutex_;
+  // The segments in [end_index_, allocated_end_index_) have a temporary file of their full size.
+  std::uint64_t allocated_end_index_ TDB_GUARDED_BY(allocation_mutex_);
 
   Mutex mutex_;
   ConditionVariable changed_;

@@ -10,10 +10,11 @@ from typing import Callable, Optional
 
 import pytest
 
-from harness import Account, Cluster, wait_until
+from harness import NO_ARCHIVE, Account, Cluster, wait_until
 from harness.archive import wait_until_archived
 from harness.cluster import Server
 from harness.raw_client import RawClient
+from harness.small_file_systems import fill_file_system
 from harness.sql import query_rows
 from test_disk_budget import mount_small_file_system
 from test_server_process import call_admin_api
@@ -384,6 +385,51 @@ def test_snapshot_and_move_work_on_a_completely_full_disk(
         cluster.servers[0].restart()
         shutil.rmtree(directory / "filler")
         wait_until(has_reserves)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+@pytest.mark.parametrize("has_flushed", [False, True])
+def test_move_from_a_completely_full_disk_needs_no_flush(
+    make_cluster: MakeCluster, has_flushed: bool
+) -> None:
+    # Each reserve has 1 MiB.
+    cluster = make_cluster(server_count=2, copies=1, start=False, settings=NO_ARCHIVE | {
+        "storage.min_free_space": "32MiB", "storage.checkpoint_interval": "1h"})
+    directory = cluster.servers[0].data_directory
+    with mount_small_file_system(directory, 400 << 20):
+        cluster.start()
+        account = create_orders(cluster, server="s0")
+        insert_orders(account, range(10))
+        if has_flushed:
+            cluster.servers[0].restart()
+        insert_orders(account, range(10, 40), "REPEAT('x', 100000)")
+        wait_until((directory / "snapshot-reserve").exists)
+        # At once, since a checkpoint would flush the account while the disk is filling.
+        wait_until(lambda: fill_file_system(directory, free_bytes=0) is None, ignored=(OSError,))
+        account.move_to("s1")
+        assert count_orders(account) == 40
+        cluster.run("verify", account.name)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+def test_copy_without_a_directory_serves_on_a_completely_full_disk(
+    make_cluster: MakeCluster
+) -> None:
+    cluster = make_cluster(server_count=2, start=False, settings=NO_ARCHIVE)
+    directory = cluster.servers[1].data_directory
+    with mount_small_file_system(directory, inode_count=4096):
+        cluster.start()
+        account = create_orders(cluster, server="s0")
+        insert_orders(account, range(3))
+        wait_until(lambda: account.get_status()["standby"])
+        cluster.servers[0].kill()
+        wait_until(lambda: account.get_owner() == "s1", timeout=30)
+        assert not list((directory / "accounts").iterdir())
+        exhaust_resource(directory / "filler", "inodes")
+        assert count_orders(account) == 3
+        shutil.rmtree(directory / "filler")
+        cluster.servers[1].restart()
+        assert count_orders(account) == 3
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")

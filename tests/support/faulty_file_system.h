@@ -32,6 +32,8 @@ class FaultyFileSystem final : public FileSystem {
     const std::lock_guard guard(mutex_);
     disk_space_ = space;
   }
+  // As if another writer took the free space after each get_disk_space().
+  void set_allocations_failing(bool are_failing) { are_allocations_failing_ = are_failing; }
   void set_descriptor_reserve(double fraction) { descriptor_reserve_ = fraction; }
   std::uint64_t get_sync_count() const { return sync_count_; }
 
@@ -99,7 +101,12 @@ class FaultyFileSystem final : public FileSystem {
       return file_->write_back(offset, byte_count);
     }
     Result<void> truncate(std::uint64_t size) override { return file_->truncate(size); }
-    Result<void> allocate(std::uint64_t size) override { return file_->allocate(size); }
+    Result<void> allocate(std::uint64_t size) override {
+      if (owner_.are_allocations_failing_) {
+        return make_error(ErrorCode::kNoSpace, "injected allocation failure: path={}", path_);
+      }
+      return file_->allocate(size);
+    }
     Result<std::uint64_t> get_size() override { return file_->get_size(); }
     Result<void> try_lock() override { return file_->try_lock(); }
 
@@ -127,6 +134,7 @@ class FaultyFileSystem final : public FileSystem {
 
   FileSystem& base_ = get_posix_file_system();
   std::atomic<std::uint64_t> sync_count_ = 0;
+  std::atomic<bool> are_allocations_failing_ = false;
   std::atomic<double> descriptor_reserve_ = 1;
   std::mutex mutex_;
   std::string failing_path_part_;

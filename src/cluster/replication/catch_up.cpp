@@ -40,7 +40,7 @@ Result<std::unique_ptr<txn::FileSnapshot>> create_snapshot(Runtime& runtime, txn
   Result<std::unique_ptr<txn::FileSnapshot>> snapshot = std::unique_ptr<txn::FileSnapshot>();
   TaskGroup(runtime).spawn(
       "snapshot",
-      [&] { snapshot = account.create_snapshot(txn::SnapshotScope::kWithHistory, omitted); },
+      [&] { snapshot = account.create_snapshot(txn::SnapshotScope::kForCatchUp, omitted); },
       Placement::kBulkLoop);
   return snapshot;
 }

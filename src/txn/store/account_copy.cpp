@@ -22,13 +22,6 @@ constexpr std::size_t kMaxCachedKeyBytes = std::size_t{1} << 20;
 // Above an owner's share, so that a standby does not hold up its link.
 constexpr std::size_t kReplicaWalShareBytes = std::size_t{512} << 10;
 
-Result<void> check_records(std::string_view records) {
-  while (!records.empty()) {
-    TDB_TRY(changelog::parse_record(records));
-  }
-  return {};
-}
-
 }  // namespace
 
 std::shared_ptr<AccountCopy> AccountCopy::create(StoreContext& context, const CopyImage& image,
@@ -364,7 +357,7 @@ Result<void> AccountCopy::admit_and_append(std::string_view records, bool is_fro
   if (records.empty()) {
     return {};
   }
-  TDB_TRY(check_records(records));
+  TDB_TRY(changelog::check_records(records));
   // A replica may use part of the disk's margin, so that it outlasts this server's own writers.
   TDB_TRY(context_.disk_budget.check_write(records.size(), true));
   TDB_TRY(context_.wait_for_wal_capacity(records.size(), is_from_link));

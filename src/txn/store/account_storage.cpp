@@ -40,6 +40,17 @@ Result<void> verify_log(const std::shared_ptr<const changelog::LogSet>& logs,
   return {};
 }
 
+AccountContents describe_contents(const AccountState& state, const changelog::LogSet& logs) {
+  AccountContents contents = state.get_contents();
+  contents.removed_time = logs.get_removed_time();
+  for (DatabaseStatus& database : contents.databases) {
+    const changelog::LogExtent extent = logs.get_extent(database.id);
+    database.oldest_position = extent.oldest_position;
+    database.log_bytes = extent.byte_count;
+  }
+  return contents;
+}
+
 // Returns the previous size, which is 0 for a missing file.
 Result<std::uint64_t> extend_file(FileSystem& file_system, const std::string& path,
                                   std::uint64_t min_size) {
@@ -62,7 +73,11 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
                                                              std::string directory, Head flushed) {
   TDB_ASSIGN(const auto history_sources,
              context.runtime.run_blocking([&]() -> Result<std::optional<HistorySources>> {
-               TDB_TRY(context.file_system.create_directory(directory));
+               // Reads need no directory, and the first write creates it.
+               if (const Result<void> created = context.file_system.create_directory(directory);
+                   !created.has_error(ErrorCode::kNoSpace)) {
+                 TDB_TRY(created);
+               }
                return read_history_sources(context.file_system, directory);
              }));
   const Head snapshot_head = history_sources ? history_sources->snapshot_head : Head{};
@@ -267,14 +282,7 @@ AccountContents AccountStorage::get_contents() const {
 }
 
 AccountContents AccountStorage::get_contents_locked() const {
-  AccountContents contents = state_.get_contents();
-  contents.removed_time = logs_->get_removed_time();
-  for (DatabaseStatus& database : contents.databases) {
-    const changelog::LogExtent extent = logs_->get_extent(database.id);
-    database.oldest_position = extent.oldest_position;
-    database.log_bytes = extent.byte_count;
-  }
-  return contents;
+  return describe_contents(state_, *logs_);
 }
 
 StorageSummary AccountStorage::get_summary() const {
@@ -401,8 +409,10 @@ Result<void> AccountStorage::write_flush(const CapturedFlush& flush) {
 
 Result<void> AccountStorage::write_logs(changelog::LogFlush log_flush) {
   if (!is_directory_durable_) {
-    TDB_TRY(context_.runtime.run_blocking(
-        [&] { return context_.file_system.sync_directory(get_parent_path(directory_)); }));
+    TDB_TRY(context_.runtime.run_blocking([&]() -> Result<void> {
+      TDB_TRY(context_.file_system.create_directory(directory_));
+      return context_.file_system.sync_directory(get_parent_path(directory_));
+    }));
     is_directory_durable_ = true;
   }
   return logs_->write_flush(std::move(log_flush));
@@ -420,10 +430,28 @@ void AccountStorage::remove_unlisted_files() {
   }
 }
 
+bool AccountStorage::has_space_for_flush() const {
+  const Result<DiskSpace> space = context_.runtime.run_blocking(
+      [&] { return context_.file_system.get_disk_space(context_.options.directory); });
+  return !space.ok() || space->available_bytes >= get_unflushed_bytes();
+}
+
+Result<std::unique_ptr<changelog::LogSet>> AccountStorage::open_flushed_logs(
+    AccountContents* contents) {
+  const std::string metadata = engine_->get_metadata();
+  std::string_view manifest;
+  TDB_ASSIGN(const AccountState state, AccountState::decode_metadata(metadata, manifest));
+  TDB_ASSIGN(auto logs, logs_->open_manifest(manifest));
+  if (contents != nullptr) {
+    *contents = describe_contents(state, *logs);
+  }
+  return logs;
+}
+
 Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string& output_directory,
                                                                SnapshotScope scope,
                                                                SequenceRange omitted) {
-  if (scope == SnapshotScope::kWithHistory) {
+  if (scope != SnapshotScope::kTablesOnly) {
     for (const changelog::HistoryFile& file : logs_->get_missing_files().list_files()) {
       TDB_TRY(logs_->get_missing_files().wait_for_file(file.name));
     }
@@ -431,7 +459,14 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string
   FileSystem& file_system = context_.file_system;
   std::unique_lock flush_lock(flush_mutex_);
   LinkedFiles linked;
-  TDB_TRY(flush_locked(&linked.contents));
+  std::unique_ptr<changelog::LogSet> flushed_logs;
+  // A flush that fails would also use up the space for the links.
+  if (scope == SnapshotScope::kForCatchUp && !has_space_for_flush()) {
+    TDB_PROBE("store.snapshot_without_flush");
+    TDB_ASSIGN(flushed_logs, open_flushed_logs(&linked.contents));
+  } else {
+    TDB_TRY(flush_locked(&linked.contents));
+  }
   std::set<std::string> omitted_names;
   std::unique_ptr<changelog::LogSet> snapshot_logs;
   if (scope == SnapshotScope::kTablesOnly) {
@@ -442,10 +477,7 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string
       }
     }
   } else if (!omitted.is_empty()) {
-    const std::string metadata = engine_->get_metadata();
-    std::string_view manifest;
-    TDB_TRY(AccountState::decode_metadata(metadata, manifest));
-    TDB_ASSIGN(snapshot_logs, logs_->open_manifest(manifest));
+    TDB_ASSIGN(snapshot_logs, open_flushed_logs());
     for (const changelog::SegmentFile& file : snapshot_logs->remove_archived_files(omitted)) {
       omitted_names.insert(file.name);
     }
@@ -454,7 +486,7 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string
   TDB_TRY(context_.runtime.run_blocking([&]() -> Result<void> {
     TDB_TRY(file_system.create_directory(output_directory));
     TDB_TRY(file_system.create_directory(fmt::format("{}/{}", output_directory, kLogDirectory)));
-    for (const changelog::SegmentFile& file : logs_->list_files()) {
+    for (const changelog::SegmentFile& file : (flushed_logs ? flushed_logs : logs_)->list_files()) {
       if (omitted_names.contains(file.name)) {
         continue;
       }
@@ -467,6 +499,10 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string
   TDB_ASSIGN(
       const engine::SnapshotFiles engine_files,
       engine_->create_snapshot_files(fmt::format("{}/{}", output_directory, kEngineDirectory)));
+  if (flushed_logs != nullptr && engine_files.sequence != linked.contents.head.sequence) {
+    return make_error(ErrorCode::kNoSpace, "a failed flush must be repeated first: directory={}",
+                      directory_);
+  }
   for (const engine::SnapshotFile& file : engine_files.files) {
     linked.files.push_back({fmt::format("{}/{}", kEngineDirectory, file.name), file.size});
   }

@@ -142,6 +142,10 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   std::shared_ptr<Ingestion> get_ingestion() const;
 
   Result<void> flush_locked(AccountContents* contents = nullptr) TDB_REQUIRES(flush_mutex_);
+  bool has_space_for_flush() const;
+  // As of the last flush, like `contents`.
+  Result<std::unique_ptr<changelog::LogSet>> open_flushed_logs(AccountContents* contents = nullptr)
+      TDB_REQUIRES(flush_mutex_);
   Result<void> complete_ingestion_locked() TDB_REQUIRES(flush_mutex_);
   Result<void> rebuild_missing_files(Ingestion& ingestion) TDB_REQUIRES(flush_mutex_);
   Result<void> write_flush(const CapturedFlush& flush) TDB_REQUIRES(flush_mutex_);

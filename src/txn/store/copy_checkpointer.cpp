@@ -98,6 +98,9 @@ Result<CopyImage> CopyCheckpointer::run(bool tolerates_full_disk) {
   std::erase_if(queued, [flushed](const Chunk& chunk) {
     return chunk.end <= RecordIndex::get_first_after(flushed);
   });
+  if (image.is_awaiting_snapshot || !log_.check_health().ok()) {
+    move_parts_to_backlog(capture, queued);
+  }
   const auto is_on_disk = [](const Chunk& chunk) { return chunk.bytes == nullptr; };
   // Records that are about to be applied stay in memory. A witness's would be written again and
   // again.
@@ -179,6 +182,23 @@ Result<std::vector<Chunk>> CopyCheckpointer::copy_from_change_logs(Sequence afte
         return append_backlog({&chunk, 1}, backlog);
       }));
   return backlog;
+}
+
+// A part would keep its whole shared file, with the data of deleted copies. One that cannot be
+// copied stays there.
+void CopyCheckpointer::move_parts_to_backlog(const AccountLog::Capture& capture,
+                                             std::span<Chunk> chunks) {
+  for (Chunk& chunk : chunks) {
+    if (!chunk.is_shared()) {
+      continue;
+    }
+    const Result<Chunk> copied = context_.runtime.run_blocking(
+        [&] { return copy_to_backlog_file(context_.file_system, context_.scratch, chunk); });
+    if (copied.ok()) {
+      chunk = *copied;
+      log_.replace_chunks(capture, chunk);
+    }
+  }
 }
 
 Result<void> CopyCheckpointer::append_backlog(std::span<const Chunk> chunks,

@@ -39,6 +39,7 @@ class CopyCheckpointer {
   bool is_backlog_image_current() const;
   bool is_tail_expired(const AccountLog::Capture& capture);
   Result<std::vector<Chunk>> copy_from_change_logs(Sequence after, Sequence through);
+  void move_parts_to_backlog(const AccountLog::Capture& capture, std::span<Chunk> chunks);
   Result<void> append_backlog(std::span<const Chunk> chunks, std::vector<Chunk>& backlog);
 
   StoreContext& context_;

@@ -334,7 +334,9 @@ Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, Sn
       [&] { return history.context.snapshot_reserve.release_if_disk_is_full(); }));
   TDB_ASSIGN(const auto storage, history.storage_manager.open_temporarily());
   TDB_TRY(history.storage_manager.restore_segment_sizes(*storage));
-  auto pin = pin_history(history, history.log.get_applied_head().sequence);
+  auto pin = pin_history(history, scope == SnapshotScope::kForCatchUp
+                                      ? storage->get_flushed_sequence()
+                                      : history.log.get_applied_head().sequence);
   ScratchSpace& scratch = history.context.scratch;
   const std::string directory = scratch.generate_path();
   Result<AccountStorage::LinkedFiles> linked =

@@ -93,6 +93,25 @@ Result<std::vector<Chunk>> write_backlog_file(FileSystem& file_system, ScratchSp
   return backlog;
 }
 
+Result<Chunk> copy_to_backlog_file(FileSystem& file_system, ScratchSpace& scratch,
+                                   const Chunk& chunk) {
+  std::string bytes(chunk.size, '\0');
+  TDB_ASSIGN(const auto input, file_system.open_file(*chunk.path, {}));
+  TDB_TRY(input->read_at(chunk.file_offset, bytes));
+  // A backlog file has no hash of its own, so misplaced but intact records would pass as valid.
+  if (chunk.is_shared() && compute_hash64(bytes) != chunk.part_hash &&
+      changelog::check_records(bytes).ok()) {
+    return make_error(ErrorCode::kCorruption, "a part has foreign records: path={}", *chunk.path);
+  }
+  const ScratchSpace::Path path = scratch.allocate_path();
+  TDB_ASSIGN(const auto output, file_system.open_file(*path, {.mode = OpenMode::kTruncate,
+                                                              .priority = IoPriority::kFlush}));
+  TDB_TRY(output->write_at(0, bytes));
+  TDB_TRY(output->sync());
+  TDB_TRY(file_system.sync_directory(scratch.get_directory()));
+  return Chunk{.first = chunk.first, .end = chunk.end, .size = chunk.size, .path = path};
+}
+
 Result<std::shared_ptr<const std::string>> read_backlog_chunk(FileSystem& file_system,
                                                               const Chunk& chunk) {
   std::string bytes(chunk.size, '\0');

@@ -48,6 +48,9 @@ bool is_deferrable(const Chunk& chunk);
 // Copies chunks that are in memory to a new backlog file, durably, and returns its chunks. Blocks.
 Result<std::vector<Chunk>> write_backlog_file(FileSystem& file_system, ScratchSpace& scratch,
                                               std::span<const Chunk> chunks);
+// The same for a chunk that is on disk. Damaged records stay damaged. Blocks.
+Result<Chunk> copy_to_backlog_file(FileSystem& file_system, ScratchSpace& scratch,
+                                   const Chunk& chunk);
 // Reads and checks a chunk that is on disk. Blocks.
 Result<std::shared_ptr<const std::string>> read_backlog_chunk(FileSystem& file_system,
                                                               const Chunk& chunk);

@@ -229,6 +229,25 @@ TEST_F(SharedCheckpointTest, ADamagedPartQuarantinesOnlyItsCopy) {
   EXPECT_TRUE(server.get_copy(make_key(2)).get_snapshot().has_error(ErrorCode::kCorruption));
 }
 
+TEST_F(SharedCheckpointTest, ADamagedPartDoesNotKeepTheDataOfADeletedNeighbour) {
+  TestServer server(runtime_);
+  commit_row(server.create_owner(kOtherKey), "key", "damaged value").value();
+  commit_rows(server.create_owner(), "deleted", 10);
+  const auto run_checkpoint = [&] {
+    server.get_store().run_checkpoint(/*flush_deadline=*/runtime_.now()).value();
+  };
+  run_checkpoint();
+  server.crash();
+  damage_text(server, "damaged value");
+  server.restart().value();
+  server.get_store().delete_copy(kKey).value();
+  run_checkpoint();
+  ASSERT_TRUE(server.get_copy(kOtherKey).get_quarantine_reason());
+  wait_until([&] { return server.find_files(".parts").empty(); });
+  server.restart().value();
+  EXPECT_TRUE(server.get_copy(kOtherKey).get_snapshot().has_error(ErrorCode::kCorruption));
+}
+
 TEST_F(SharedCheckpointTest, AnOpenCopyOutlivesItsDamagedPart) {
   TestServer server(runtime_, enable_checkpoints);
   Account& account = server.create_owner();

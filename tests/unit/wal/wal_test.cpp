@@ -197,6 +197,22 @@ TEST_F(WalTest, WaitsWhileAFullDiskRefusesAnOverwrite) {
   EXPECT_THAT(entries_, ElementsAre("a", "b"));
 }
 
+TEST_F(WalTest, ReservesOnlySpaceThatItHasAllocated) {
+  wait_for_segment(1);
+  file_system_.set_allocations_failing(true);
+  EXPECT_FALSE(wal_->try_reserve_space(3 * kSegmentBytes));
+
+  file_system_.set_allocations_failing(false);
+  while (!wal_->try_reserve_space(3 * kSegmentBytes)) {
+    runtime_.sleep_for(1ms);
+  }
+  const std::string entry(3 * kSegmentBytes, 'x');
+  write_entry(entry);
+  wal_->release_space(entry.size());
+  reopen_wal().value();
+  EXPECT_THAT(entries_, ElementsAre(entry));
+}
+
 TEST_F(WalTest, RefusesAMissingSegment) {
   write_entry(std::string(3 * kSegmentBytes, 'x'));
   wal_.reset();
