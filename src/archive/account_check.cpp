@@ -54,16 +54,19 @@ Result<std::string> mark_damaged_objects(Repository& repository, AccountId accou
     if (!is_latest && compute_hash64(key) % share_count != check_number % share_count) {
       return {};
     }
-    const Result<void> result = read();
+    Result<void> result = read();
+    if (result.has_error(ErrorCode::kCorruption)) {
+      result = read();  // A marker is permanent, and the transfer may have caused the damage.
+    }
     if (!is_object_lost(result)) {
       return result;
     }
     TDB_TRY(repository.check_marker());  // An unmounted archive has no object at all.
     damage += (damage.empty() ? "the last check found damage in " : ", ") + description;
     // A listing shows a missing object. A marker would outlast a brief loss of the mount.
-    return result.has_error(ErrorCode::kNotFound)
-               ? Result<void>()
-               : repository.put_marker(make_damage_key(account, key));
+    return result.has_error(ErrorCode::kNotFound) ? Result<void>()
+           : parse_name(key, "logins", 3)         ? repository.delete_object(key)
+                                          : repository.put_marker(make_damage_key(account, key));
   };
   const Sequence base =
       chain.snapshots.empty() ? Sequence{0} : chain.snapshots.back().head.sequence;
@@ -77,6 +80,16 @@ Result<std::string> mark_damaged_objects(Repository& repository, AccountId accou
     TDB_TRY(check_object(link.extent.key, link.through > base,
                          describe_range({link.extent.after.sequence, link.through}),
                          [&] { return read_segment(repository, link.extent); }));
+  }
+  // The log has the same records, so a damaged copy of them is deleted.
+  for (const LoginChanges& changes : listing.login_changes) {
+    TDB_TRY(check_object(changes.key, /*is_latest=*/false,
+                         "the login changes of " +
+                             describe_range({Sequence{to_number(changes.first) - 1}, changes.last}),
+                         [&]() -> Result<void> {
+                           TDB_TRY(repository.read_object(changes.key));
+                           return {};
+                         }));
   }
   return damage;
 }

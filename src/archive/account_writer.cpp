@@ -1,6 +1,7 @@
 #include "archive/account_writer.h"
 
 #include "archive/expiry.h"
+#include "archive/name_records.h"
 #include "archive/pack_search.h"
 #include "archive/placement.h"
 #include "archive/segments.h"
@@ -17,6 +18,25 @@ constexpr Duration kDirectoryTimeout = 2s;
 }  // namespace
 
 Result<AccountWriter::Outcome> AccountWriter::update_archive() const {
+  Result<Outcome> outcome = upload_and_expire();
+  if (outcome.has_error(ErrorCode::kNoSpace)) {
+    TDB_TRY(expire_without_upload());
+  }
+  return outcome;
+}
+
+Result<void> AccountWriter::expire_without_upload() const {
+  TDB_ASSIGN(AccountListing listing, list_live_account());
+  const Tip tip = find_tip(listing);
+  TDB_ASSIGN(const Origin origin, choose_origin(tip));
+  if (origin.timeline == tip.timeline) {
+    TDB_ASSIGN(Chain chain, find_chain(repository, listing, tip.head, tip.timeline));
+    TDB_TRY(expire_history(origin, std::move(listing), std::move(chain)));
+  }
+  return {};
+}
+
+Result<AccountWriter::Outcome> AccountWriter::upload_and_expire() const {
   TDB_ASSIGN(AccountListing listing, list_live_account());
   const Tip tip = find_tip(listing);
   TDB_ASSIGN(const Origin origin, choose_origin(tip));
@@ -32,6 +52,7 @@ Result<AccountWriter::Outcome> AccountWriter::update_archive() const {
     TDB_TRY(archived_name);
   }
   const bool is_renamed = !archived_name.ok() || *archived_name != account_name;
+  TDB_TRY(update_name_record(repository, origin, listing, end.sequence, account_name, is_renamed));
   if (!chain.gaps.empty()) {
     // These commits may precede a change of the name, which only the snapshot records.
     AccountWriter writer = *this;
@@ -78,9 +99,8 @@ Result<AccountWriter::Outcome> AccountWriter::erase_history(const Outcome& previ
 
 Result<AccountListing> AccountWriter::list_live_account() const {
   TDB_ASSIGN(AccountListing listing, repository.list_checked_account(get_id()));
-  if (listing.supersession_time) {  // The account has a copy after all.
-    TDB_TRY(repository.delete_object(
-        make_supersession_key(get_id(), *listing.supersession_time, listing.successor)));
+  if (!listing.supersessions.empty()) {  // The account has a copy after all.
+    TDB_TRY(repository.delete_object(listing.supersessions.front().get_key(get_id())));
     return list_live_account();
   }
   if (!listing.is_purged) {
@@ -192,7 +212,7 @@ Result<std::optional<Head>> AccountWriter::copy_local_commits(const Origin& orig
     }
     TDB_TRY(batch);
     TDB_TRY(check_cancelled());  // A quarantined copy's stream includes commits in doubt.
-    TDB_TRY(write_segment(repository, *batch));
+    TDB_TRY(upload_segment(*batch));
     end = batch->extent.through;
     range.after = end->sequence;
   }
@@ -224,11 +244,16 @@ Result<std::optional<Head>> AccountWriter::copy_packed_commits(const Origin& ori
       continue;
     }
     TDB_PROBE("archive.segment_from_packs");
-    TDB_TRY(write_segment(repository, batch));
+    TDB_TRY(upload_segment(batch));
     end = batch.extent.through;
     after = end->sequence;
   }
   return end;
+}
+
+Result<void> AccountWriter::upload_segment(const CommitBatch& batch) const {
+  TDB_TRY(write_login_changes(repository, batch, is_login_record));
+  return write_segment(repository, batch);
 }
 
 Result<std::string> AccountWriter::read_archived_name(const Chain& chain) const {

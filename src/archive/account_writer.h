@@ -3,6 +3,7 @@
 #include <set>
 
 #include "archive/chain.h"
+#include "archive/login_changes.h"
 #include "archive/options.h"
 #include "archive/snapshots.h"
 #include "cluster/directory/directory.h"
@@ -35,6 +36,7 @@ struct AccountWriter {
   cluster::Directory& directory;
   cluster::Router& router;
   const CreationTimeFinder& find_creation_time;  // May be empty.
+  const LoginRecordFilter& is_login_record;      // May be empty.
   const ArchiveOptions& options;
   txn::Account& account;
   std::string account_name;
@@ -46,6 +48,8 @@ struct AccountWriter {
 
  private:
   AccountId get_id() const { return account.get_key().account; }
+  Result<Outcome> upload_and_expire() const;
+  Result<void> expire_without_upload() const;
   // Fails if the account has been purged.
   Result<AccountListing> list_live_account() const;
   Result<Origin> choose_origin(const Tip& tip) const;
@@ -59,6 +63,7 @@ struct AccountWriter {
   Result<std::optional<Head>> copy_local_commits(const Origin& origin, SequenceRange range) const;
   Result<std::optional<Head>> copy_packed_commits(const Origin& origin, AccountListing listing,
                                                   SequenceRange range) const;
+  Result<void> upload_segment(const CommitBatch& batch) const;
   Result<std::string> read_archived_name(const Chain& chain) const;
   bool is_snapshot_due(const Chain& chain) const;
   // Unless `segment_end` is null, first writes the segments from there through the snapshot, and

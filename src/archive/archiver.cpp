@@ -43,7 +43,7 @@ Archiver::Archiver(Dependencies dependencies, ArchiveOptions options, std::strin
       if (!result.ok() && problem_.empty()) {
         log_warning("cannot write to the archive: error={}", result.error().message);
       }
-      has_found_marker_ = result.ok();
+      has_found_marker_ = result.ok() || result.has_error(ErrorCode::kNoSpace);
       problem_ = result.ok() ? "" : result.error().message;
     }
   };
@@ -173,7 +173,12 @@ Result<void> Archiver::run_cycle() {
   }
   TDB_TRY(check_and_repair_marker(parts_.repository, server_));
   TDB_TRY(adopt_positions());
-  TDB_TRY(publish_state());
+  if (Result<void> result = publish_state(); !result.ok()) {
+    if (result.has_error(ErrorCode::kNoSpace)) {
+      start_updates();  // They delete what has expired.
+    }
+    return result;
+  }
   // A server that fills every pack must still notice new accounts.
   const TimePoint end_time = runtime_.now() + options_.upload_interval;
   for (bool has_more = true; has_more && runtime_.now() < end_time && !stopped_.is_set();) {
@@ -205,6 +210,7 @@ Result<bool> Archiver::upload_pack() {
     TimePoint archived_time;
     std::uint64_t commit_count = 0;
     std::optional<EncodedBatch> batch;
+    Result<void> login_result;
   };
   const TimePoint start_time = runtime_.now();
   const auto ownerships = list_active_ownerships();
@@ -267,20 +273,26 @@ Result<bool> Archiver::upload_pack() {
         source.ownership->update_time = start_time;  // The update bridges unreadable commits.
       }
     } else if (!batch->records.empty() && find_owned_copy(*source.ownership)) {
-      byte_count += batch->records.size();
-      source.batch = encode_batch(parts_.repository, *batch);
+      source.login_result = write_login_changes(parts_.repository, *batch, parts_.is_login_record);
+      if (source.login_result.ok()) {
+        byte_count += batch->records.size();
+        source.batch = encode_batch(parts_.repository, *batch);
+      }
     }
   };
   run_in_parallel(runtime_, sources.size(), kReadConcurrency, encode_source, Placement::kBulkLoop);
   std::vector<EncodedBatch> batches;
   std::vector<Ownership*> packed;
+  Result<void> login_result;  // A failure delays only its own account.
   for (Source& source : sources) {
+    login_result = login_result.ok() ? source.login_result : login_result;
     if (source.batch) {
       batches.push_back(std::move(*source.batch));
       packed.push_back(source.ownership);
     }
   }
   if (batches.empty()) {
+    TDB_TRY(login_result);
     return false;
   }
   Result<std::string> key = write_pack(parts_.repository, server_, batches);
@@ -311,6 +323,7 @@ Result<bool> Archiver::upload_pack() {
       has_more = true;
     }
   }
+  TDB_TRY(login_result);
   return has_more.load();
 }
 

@@ -35,6 +35,7 @@ class Archiver final : private GarbageCollector::Host {
     cluster::Node& node;
     cluster::Directory& directory;
     CreationTimeFinder find_creation_time;  // May be empty.
+    LoginRecordFilter is_login_record;      // May be empty.
   };
 
   Archiver(Dependencies dependencies, ArchiveOptions options, std::string server,
@@ -58,6 +59,8 @@ class Archiver final : private GarbageCollector::Host {
   // Replaces an owned account's archived history by a snapshot, and starts to erase it from the
   // packs.
   Result<void> erase_history(AccountId account, const CancellationCheck& check_cancelled);
+  // Starts to erase all objects of an account that has no owner.
+  Result<void> purge_account(AccountId account) { return collector_.purge_account(account); }
 
  private:
   // One period in which this server owns an account under one name.

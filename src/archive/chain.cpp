@@ -43,7 +43,9 @@ class ChainBuilder {
                              [](const Extent* extent) { return extent->through.sequence; });
     if (timeline) {
       enter_timeline(*timeline);
+      chain_.end_timeline = *timeline;
     }
+    chain_.login_changes = listing.login_changes;
   }
 
   Result<Chain> build_chain() {

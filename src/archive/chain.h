@@ -19,6 +19,8 @@ struct Chain {
   std::vector<Link> links;
   std::vector<SequenceRange> gaps;  // Above the floor.
   std::vector<Snapshot> snapshots;
+  std::vector<LoginChanges> login_changes;  // Also those of abandoned timelines.
+  Timeline end_timeline{};                  // 0 if it is unknown.
 
   // The links have all commits after this one.
   Sequence get_contiguous_start() const { return gaps.empty() ? floor : gaps.back().through; }

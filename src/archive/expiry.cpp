@@ -87,6 +87,12 @@ Result<void> delete_expired_objects(Repository& repository, AccountId account,
                  is_expired(extent.origin.timeline, extent.through.sequence <= chain.floor));
     }
   }
+  for (const LoginChanges& changes : listing.login_changes) {
+    add_object(changes.key, is_expired(changes.timeline, changes.last <= chain.floor));
+  }
+  for (const NameRecord& record : listing.name_records) {
+    add_object(record.key, is_expired(record.timeline, record.sequence < chain.floor));
+  }
   for (const auto& [key, size] : listing.objects) {
     bool is_deleted = parse_name(key, "damaged", 1) && !needed_damage_keys.contains(key);
     if (const auto part = parse_name(key, "part", 4)) {

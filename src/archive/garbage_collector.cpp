@@ -152,6 +152,15 @@ void GarbageCollector::forget_pack(const std::string& key) {
   own_packs_.erase(key);
 }
 
+Result<void> GarbageCollector::purge_account(AccountId account) {
+  const Erasure erasure = Erasure::make_purge(account);
+  TDB_TRY(repository_.check_marker());
+  TDB_TRY(repository_.put_marker(make_tombstone_key(account)));
+  TDB_TRY(repository_.put_marker(erasure.get_key()));
+  add_erasure(erasure);
+  return delete_purged_objects(repository_, account, [this] { return host_.check_running(); });
+}
+
 // The purge's own transaction writes the directory's key, so no crash can lose a tombstone.
 Result<void> GarbageCollector::copy_tombstones() {
   const auto purges =
@@ -160,13 +169,7 @@ Result<void> GarbageCollector::copy_tombstones() {
     return {};  // The directory's outage is reported elsewhere.
   }
   for (const QueuedPurge& purge : *purges) {
-    const Erasure erasure = Erasure::make_purge(purge.account);
-    TDB_TRY(repository_.check_marker());
-    TDB_TRY(repository_.put_marker(make_tombstone_key(erasure.account)));
-    TDB_TRY(repository_.put_marker(erasure.get_key()));
-    add_erasure(erasure);
-    TDB_TRY(delete_purged_objects(repository_, erasure.account,
-                                  [this] { return host_.check_running(); }));
+    TDB_TRY(purge_account(purge.account));
     TDB_PROBE("archive.account_purged");
     std::ignore = complete_purge(directory_, options_.configured_url, purge,
                                  runtime_.now() + kDirectoryTimeout);

@@ -50,6 +50,8 @@ class GarbageCollector {
   void add_packed_accounts(const std::vector<EncodedBatch>& batches, bool is_written);
   PackedAccounts get_packed_accounts() const;
   void add_erasure(const Erasure& erasure);
+  // Writes the tombstone, deletes the other objects, and starts the erasure from the packs.
+  Result<void> purge_account(AccountId account);
   // An account has left this server, so the directory may have a new tombstone.
   void request_tombstones() { are_tombstones_due_ = true; }
 

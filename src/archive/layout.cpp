@@ -71,6 +71,16 @@ std::string Confirmation::get_key(AccountId account) const {
          format_name("found", {to_number(sequence), server_hash, is_owner ? 1U : 0U});
 }
 
+std::string Supersession::get_key(AccountId account) const {
+  return get_account_prefix(account) +
+         format_name("superseded", {encode_time(time), to_number(successor)});
+}
+
+const Supersession* AccountListing::find_supersession(AccountId successor) const {
+  const auto entry = std::ranges::find(supersessions, successor, &Supersession::successor);
+  return entry == supersessions.end() ? nullptr : &*entry;
+}
+
 Sequence AccountListing::get_floor(Timeline timeline) const {
   Sequence floor{};
   for (auto [entry, end] = floors.equal_range(timeline); entry != end; ++entry) {
@@ -101,12 +111,21 @@ AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects)
     } else if (const auto creation = parse_name(key, "created", 1)) {
       listing.creation_time = decode_time(creation->front());
     } else if (const auto supersession = parse_name(key, "superseded", 2)) {
-      listing.supersession_time = decode_time(supersession->front());
-      listing.successor = AccountId{supersession->back()};
+      listing.supersessions.push_back(
+          {decode_time(supersession->front()), AccountId{supersession->back()}});
+    } else if (const auto logins = parse_name(key, "logins", 3)) {
+      listing.login_changes.push_back(
+          {Timeline{(*logins)[0]}, Sequence{(*logins)[1]}, Sequence{(*logins)[2]}, key});
+    } else if (const auto name = parse_name(key, "name", 3)) {
+      listing.name_records.push_back(
+          {Timeline{(*name)[0]}, Sequence{(*name)[1]}, decode_time((*name)[2]), key});
     } else if (key == make_tombstone_key(account)) {
       listing.is_purged = true;
     }
   }
+  std::ranges::stable_sort(listing.supersessions, {}, &Supersession::time);
+  std::ranges::stable_sort(listing.login_changes, {}, &LoginChanges::first);
+  std::ranges::stable_sort(listing.name_records, {}, &NameRecord::time);
   listing.objects = std::move(objects);
   return listing;
 }
@@ -191,9 +210,16 @@ std::string make_creation_key(AccountId account, WallTime time) {
   return get_account_prefix(account) + format_name("created", {encode_time(time)});
 }
 
-std::string make_supersession_key(AccountId account, WallTime time, AccountId successor) {
+std::string make_login_changes_key(AccountId account, const LoginChanges& changes) {
   return get_account_prefix(account) +
-         format_name("superseded", {encode_time(time), to_number(successor)});
+         format_name("logins", {to_number(changes.timeline), to_number(changes.first),
+                                to_number(changes.last)});
+}
+
+std::string make_name_record_key(AccountId account, const NameRecord& record) {
+  return get_account_prefix(account) +
+         format_name("name", {to_number(record.timeline), to_number(record.sequence),
+                              encode_time(record.time)});
 }
 
 std::string make_repair_key(AccountId account) {

@@ -73,6 +73,31 @@ struct Confirmation {
   std::string get_key(AccountId account) const;
 };
 
+// See login_changes.h.
+struct LoginChanges {
+  Timeline timeline{};
+  Sequence first{};
+  Sequence last{};
+  std::string key;
+};
+
+// See name_records.h.
+struct NameRecord {
+  Timeline timeline{};
+  Sequence sequence{};  // The account's head at `time`.
+  WallTime time;
+  std::string key;
+};
+
+// A restore has replaced an account that had no copy left to archive its drop.
+struct Supersession {
+  WallTime time;
+  // The account that the restore created. 0 if it was purged before it had committed anything.
+  AccountId successor{};
+
+  std::string get_key(AccountId account) const;
+};
+
 // What the keys under one account's prefix say.
 struct AccountListing {
   // Both omit objects that are incomplete or marked as damaged.
@@ -85,13 +110,16 @@ struct AccountListing {
   bool is_purged = false;
   // Known only for an account that a restore has created. Its commits can be older.
   WallTime creation_time = WallTime::min();
-  // When a restore replaced the account, which had no copy left to archive its drop.
-  std::optional<WallTime> supersession_time;
-  AccountId successor{};  // The account that this restore created.
+  // These three are ascending.
+  std::vector<Supersession> supersessions;
+  std::vector<LoginChanges> login_changes;
+  std::vector<NameRecord> name_records;
   std::vector<Confirmation> confirmations;
   std::vector<ObjectInfo> objects;  // Of all kinds.
 
   Sequence get_floor(Timeline timeline) const;
+  // nullptr if no marker names `successor`.
+  const Supersession* find_supersession(AccountId successor) const;
 };
 
 // Asks every server to remove an account's commits from its packs.
@@ -130,7 +158,8 @@ std::string make_segment_key(const Extent& extent, std::uint64_t nonce);
 std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor);
 std::string make_damage_key(AccountId account, std::string_view damaged_key);
 std::string make_creation_key(AccountId account, WallTime time);
-std::string make_supersession_key(AccountId account, WallTime time, AccountId successor);
+std::string make_login_changes_key(AccountId account, const LoginChanges& changes);
+std::string make_name_record_key(AccountId account, const NameRecord& record);
 // Asks the account's owner for segments of its packed commits. It is among the erasures, which
 // every server lists regularly.
 std::string make_repair_key(AccountId account);

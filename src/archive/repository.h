@@ -26,8 +26,8 @@ class Repository {
   Result<void> put_object(const std::string& key, std::string_view bytes);
   // Also reads the object back. One that differs is deleted.
   Result<void> put_and_verify(const std::string& key, std::string_view bytes);
-  // For an object whose key is all that it says.
-  Result<void> put_marker(const std::string& key) { return put_object(key, encode_block("", key)); }
+  // For an object whose key is all that it says. It is empty, so it also fits on a full volume.
+  Result<void> put_marker(const std::string& key) { return put_object(key, ""); }
   Result<void> delete_object(const std::string& key) { return store_->delete_object(key); }
 
   // Unchecked and as stored.

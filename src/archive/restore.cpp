@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
+#include "archive/login_changes.h"
+#include "archive/name_records.h"
 #include "archive/pack_search.h"
 #include "archive/packs.h"
 #include "archive/placement.h"
@@ -71,13 +73,14 @@ struct NameEvidence {
   WallTime known_time;                    // When the account had `name`.
   std::optional<Snapshot> lost_snapshot;  // The last one by the target time without a manifest.
   const Extent* last_extent = nullptr;    // The last one with a restored commit.
+  bool is_recorded = false;  // `name` is from the last name record, which precedes its snapshot.
 };
 
 // The snapshot of a later change of the name may be damaged or missing.
 Result<std::string> find_name(Repository& repository, const AccountListing& listing,
                               const std::vector<PackEntry>& packed, const RestoreEvidence& evidence,
                               WallTime time, NameEvidence known) {
-  auto& [name, known_time, lost_snapshot, last] = known;
+  auto& [name, known_time, lost_snapshot, last, is_recorded] = known;
   for (const Snapshot& snapshot : listing.damaged_snapshots) {
     if (snapshot.upload_time <= known_time || snapshot.upload_time > time) {
       continue;
@@ -95,6 +98,9 @@ Result<std::string> find_name(Repository& repository, const AccountListing& list
       evidence.position_time > known_time && evidence.position_time <= time) {
     name = evidence.position->name;
     known_time = evidence.position_time;
+  }
+  if (is_recorded) {
+    return name;
   }
   if (!lost_snapshot || lost_snapshot->upload_time <= known_time) {
     // If the manifest of an undrop is missing, the listing has no such snapshot.
@@ -118,6 +124,26 @@ Result<std::string> find_name(Repository& repository, const AccountListing& list
   return name;
 }
 
+// Empty unless an intact object from after `time` has a name.
+Result<std::string> read_later_name(Repository& repository, const AccountListing& listing,
+                                    const Chain& chain, WallTime time) {
+  if (!listing.name_records.empty() && listing.name_records.back().time > time) {
+    TDB_ASSIGN(const auto recorded, read_recorded_name(repository, listing, WallTime::max()));
+    if (recorded) {
+      return recorded->name;
+    }
+  }
+  if (chain.snapshots.empty() || chain.snapshots.back().upload_time <= time) {
+    return std::string();
+  }
+  const Result<SnapshotManifest> manifest = read_manifest(repository, chain.snapshots.back());
+  if (is_object_lost(manifest)) {
+    return std::string();
+  }
+  TDB_TRY(manifest);
+  return manifest->account_name;
+}
+
 // For the error of an account that cannot be restored. Empty if no object tells its name.
 std::string describe_name(Repository& repository, const AccountListing& listing,
                           const std::vector<PackEntry>& packed, const RestoreEvidence& evidence) {
@@ -127,6 +153,10 @@ std::string describe_name(Repository& repository, const AccountListing& listing,
   if (name.empty() && !listing.extents.empty()) {
     const Result<std::string> segment_name = read_account_name(repository, listing.extents.back());
     name = segment_name.ok() ? *segment_name : "";
+  }
+  if (name.empty() && !listing.snapshots.empty()) {
+    const auto manifest = read_manifest(repository, listing.snapshots.back());
+    name = manifest.ok() ? manifest->account_name : "";
   }
   return name.empty() ? "" : fmt::format("account={} ", name);
 }
@@ -180,36 +210,65 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
   } else {
     TDB_ASSIGN(name, read_extent_name(repository, packed, *last));
   }
-  TDB_ASSIGN(name, find_name(repository, listing, packed, evidence, time,
-                             {name, account.base ? account.base->upload_time : last->last_time,
-                              lost_snapshot, last}));
-  if (listing.supersession_time && *listing.supersession_time <= time && !is_dropped_name(name)) {
+  NameEvidence known{name, account.base ? account.base->upload_time : last->last_time,
+                     lost_snapshot, last};
+  TDB_ASSIGN(const auto recorded, read_recorded_name(repository, listing, time));
+  if (recorded && (recorded->time > known.known_time || known.known_time > time)) {
+    known.name = recorded->name;
+    known.known_time = recorded->time;
+    known.is_recorded = true;
+  }
+  TDB_ASSIGN(name, find_name(repository, listing, packed, evidence, time, known));
+  plan.name_holders[name].push_back(id);
+  if (!listing.supersessions.empty() && listing.supersessions.front().time <= time &&
+      !is_dropped_name(name)) {
     return {};
+  }
+  if (!is_dropped_name(name)) {
+    TDB_ASSIGN(const std::string later_name,
+               read_later_name(repository, listing, account.chain, time));
+    account.later_dropped_name = is_dropped_name(later_name) ? later_name : "";
   }
   const WallTime known_time = last != nullptr                     ? last->first_time
                               : account.base->upload_time <= time ? account.base->upload_time
                                                                   : account.base->time;
-  account.name_time = std::max(listing.creation_time, known_time);
+  account.name_time = std::max(
+      {listing.creation_time, known_time, known.is_recorded ? recorded->time : known_time});
   account.placement_key = find_placement_key(listing);
   // The drop of a name's earlier holder may be within the archive's lag.
   if (account.name_time >= plan.accounts[name].name_time) {
     plan.accounts[name] = std::move(account);
-  }
-  if (!listing.supersession_time) {
-    plan.name_holders[name].push_back(id);
   }
   return {};
 }
 
 using ObjectsByAccount = std::map<AccountId, std::vector<ObjectInfo>>;
 
+// `successors` receives the direct and indirect ones, with the times of their restores.
+SuccessorState find_successors(ObjectsByAccount& objects, AccountId id,
+                               std::map<AccountId, WallTime>& successors) {
+  const AccountListing listing = parse_listing(id, objects[id]);
+  if (listing.supersessions.empty()) {
+    return listing.is_purged ? SuccessorState::kPurged : SuccessorState::kRetained;
+  }
+  SuccessorState state = SuccessorState::kPurgedUnused;
+  for (const auto& [time, successor] : listing.supersessions) {
+    if (successor != AccountId{} && successors.emplace(successor, time).second) {
+      state = std::max(state, find_successors(objects, successor, successors));
+    }
+  }
+  return state;
+}
+
 Result<void> add_successor_chains(Repository& repository, ObjectsByAccount& objects,
                                   PackCatalog& catalog, ArchivedAccount& account) {
-  std::set<AccountId> visited{account.id};
-  AccountListing listing = parse_listing(account.id, objects[account.id]);
-  while (listing.supersession_time && visited.insert(listing.successor).second) {
-    const AccountId id = listing.successor;
-    listing = parse_listing(id, objects[id]);
+  std::map<AccountId, WallTime> restore_times;
+  account.successor_state = find_successors(objects, account.id, restore_times);
+  std::vector<std::pair<AccountId, WallTime>> successors(restore_times.begin(),
+                                                         restore_times.end());
+  std::ranges::sort(successors, {}, &std::pair<AccountId, WallTime>::second);
+  for (const auto& [id, time] : successors) {
+    AccountListing listing = parse_listing(id, objects[id]);
     for (const PackEntry& entry : catalog.accounts[id]) {
       listing.extents.push_back(entry.extent);
     }
@@ -351,12 +410,12 @@ Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& 
 }
 
 Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, const Chain& chain,
-                                                       Sequence after, DatabaseId database,
+                                                       Sequence after,
                                                        changelog::RecordVisitor visitor) {
   const auto visit_link = [&](const Chain::Link& link) -> Result<void> {
     if (!link.extent.is_packed()) {
       TDB_ASSIGN(const FirstPositions positions, read_first_positions(repository, link.extent));
-      if (!positions.contains(database)) {
+      if (!positions.contains(kSystemDatabase)) {
         return {};
       }
     }
@@ -365,17 +424,23 @@ Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, c
     for (bool is_last = false; !is_last;) {
       TDB_ASSIGN(const std::optional<changelog::Record> record, reader->read_next());
       const changelog::RecordHeader& header = record.value().header;
-      TDB_TRY(header.database == database ? visitor(*record) : Result<void>());
+      TDB_TRY(header.database == kSystemDatabase ? visitor(*record) : Result<void>());
       is_last = header.sequence == link.through && header.is_last_part();
     }
     return {};
   };
   std::vector<SequenceRange> lost_ranges = chain.gaps;
   lost_ranges.push_back({Sequence{0}, chain.floor});
+  Sequence visited = after;
   for (const Chain::Link& link : chain.links) {
-    const Result<void> result = link.through > after ? visit_link(link) : Result<void>();
-    if (!is_object_lost(result)) {
+    if (link.through <= after) {
+      continue;
+    }
+    TDB_TRY(visit_login_changes(repository, chain, {visited, link.extent.after.sequence}, visitor));
+    visited = std::max(visited, link.extent.after.sequence);
+    if (const Result<void> result = visit_link(link); !is_object_lost(result)) {
       TDB_TRY(result);
+      visited = link.through;
       continue;
     }
     if (link.extent.is_packed() &&
@@ -386,6 +451,8 @@ Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, c
     }
     lost_ranges.push_back({link.extent.after.sequence, link.through});
   }
+  // No object may attest the commits of a lost pack.
+  TDB_TRY(visit_login_changes(repository, chain, {visited, Sequence{UINT64_MAX}}, visitor));
   std::erase_if(lost_ranges, [&](SequenceRange range) { return range.through <= after; });
   std::ranges::sort(lost_ranges, {}, &SequenceRange::through);
   return lost_ranges;

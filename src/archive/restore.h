@@ -9,6 +9,13 @@
 // Rebuilds accounts from an archive alone, which it only reads.
 namespace tenantdb::archive {
 
+// What has become of the accounts that replaced a lost one. The last one that applies counts.
+enum class SuccessorState : std::uint8_t {
+  kPurgedUnused,  // Purged before it had committed anything, as after a restore to a wrong time.
+  kPurged,
+  kRetained,  // Also if the account has no successor.
+};
+
 struct ArchivedAccount {
   AccountId id{};  // Only in a RestorePlan.
   Chain chain;
@@ -18,6 +25,8 @@ struct ArchivedAccount {
 
   // Of the accounts that have replaced it after a loss, oldest first. Only in a RestorePlan.
   std::vector<Chain> successor_chains;
+  SuccessorState successor_state = SuccessorState::kRetained;
+  std::string later_dropped_name;  // Set if its latest state is dropped, but not the restored one.
 
   // It may have later commits; see RestoreEvidence.
   std::string damaged_pack_key;
@@ -32,7 +41,7 @@ struct ArchivedAccount {
 
 struct RestorePlan {
   std::map<std::string, ArchivedAccount> accounts;  // By name.
-  // All accounts that had each name at the target time, except for the superseded ones.
+  // All accounts that had each name at the target time, or until they were superseded.
   std::map<std::string, std::vector<AccountId>> name_holders;
   std::vector<Error> errors;  // Those that no account name is known for.
 };
@@ -47,11 +56,11 @@ Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId acco
 // Returns the commit before the first one after `time`. Reads and checks the log up to it.
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time);
-// Visits the records of `database` after the commit `after`. Returns the ranges of expired, missing
-// or damaged commits that may have more of them, in ascending order. kAborted if a pack
-// of `chain` has been deleted since it was listed.
+// Visits the records of the system database after the commit `after`, and of lost commits those
+// that login_changes.h has copied. Returns the ranges of expired, missing or damaged commits, in
+// ascending order. kAborted if a pack of `chain` has been deleted since it was listed.
 Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, const Chain& chain,
-                                                       Sequence after, DatabaseId database,
+                                                       Sequence after,
                                                        changelog::RecordVisitor visitor);
 // Requires: `copy` is a new replica that starts at the snapshot's head.
 Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,

@@ -1,9 +1,11 @@
 #include "archive/s3_client.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/strip.h>
 #include <curl/curl.h>
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <array>
@@ -25,6 +27,14 @@ std::string compute_sha256_text(std::string_view bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
   return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+// Empty if OpenSSL's configuration has no MD5.
+std::string compute_md5_base64(std::string_view bytes) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned int size = 0;
+  EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, EVP_md5(), nullptr);
+  return absl::Base64Escape({reinterpret_cast<const char*>(digest.data()), size});
 }
 
 // libcurl before 8.3 signs the query as given, so it must be sorted and escaped already.
@@ -101,6 +111,7 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
   add_header("Range", request.range);
   if (request.method == "PUT") {
     add_header("Content-Type", "application/octet-stream");
+    add_header("Content-MD5", compute_md5_base64(request.body));  // Object Lock requires it.
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, curl_off_t{std::ssize(request.body)});
   }

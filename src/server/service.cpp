@@ -171,7 +171,7 @@ Result<void> Service::start() {
       options.retention_age = configuration_.store.log_retention_age;
       archiver_ = std::make_unique<archive::Archiver>(
           archive::Archiver::Dependencies{*archive_, *store_, *node_, access_->get_directory(),
-                                          sql::find_restore_time},
+                                          sql::find_restore_time, sql::is_login_record},
           std::move(options), configuration_.name, configuration_.store.directory);
       parts_->archiver = archiver_.get();
     }

@@ -37,8 +37,9 @@ class S3Server:
     def __init__(self, directory: Path) -> None:
         program = install_seaweedfs()
         self._ports = PortRange()
+        self.port = self._ports.base
         self.environment = {
-            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self._ports.base}",
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.port}",
             "AWS_ACCESS_KEY_ID": "tenantdb", "AWS_SECRET_ACCESS_KEY": "test/secret+key"}
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "s3.json").write_text(json.dumps({"identities": [{
@@ -66,11 +67,18 @@ class S3Server:
         self.process.wait()
         self._ports.release()
 
-    def _try_put(self, path: str, body: str = "") -> bool:
-        return subprocess.run([
-            "curl", "--silent", "--fail", "--request", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3",
+    def send_request(self, method: str, path: str, body: bytes = b"") -> bytes | None:
+        """Returns the response's body, or None after an error. `path` begins with the bucket."""
+        result = subprocess.run([
+            "curl", "--silent", "--fail", "--request", method,
+            "--aws-sigv4", "aws:amz:us-east-1:s3",
             "--user", "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**self.environment),
             "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--max-time", "60",
-            "--header", "Content-Type: application/octet-stream", "--data-binary", body,
+            *(["--header", "Content-Type: application/octet-stream", "--data-binary", "@-"]
+              if method == "PUT" else []),
             f"{self.environment['AWS_ENDPOINT_URL']}/{path}",
-        ], capture_output=True).returncode == 0
+        ], input=body, capture_output=True)
+        return result.stdout if result.returncode == 0 else None
+
+    def _try_put(self, path: str, body: str = "") -> bool:
+        return self.send_request("PUT", path, body.encode()) is not None

@@ -30,6 +30,20 @@ def restore_lost_account(cluster, account):
     assert restore_all(cluster, get_url(cluster)) == {account.name: "restored"}
 
 
+def remove_successor_log(cluster):
+    """Stops the cluster, and leaves only a snapshot of the successor of the lost account acme."""
+    for command in ("drop", "undrop"):
+        cluster.run("account", command, "acme")
+        wait_until_archived(cluster)
+    cluster.stop()
+    (marker,) = cluster.directory.glob("archive/accounts/*/created-*")
+    for path in [*marker.parent.glob("commits-*"), *marker.parent.glob("logins-*")]:
+        path.unlink()
+    for path in cluster.directory.glob("archive/packs/*/*"):
+        if int(path.name.split("-")[1], 16) > int(marker.name.split("-")[1], 16):
+            path.unlink()
+
+
 def test_successor_replaces_a_lost_account_for_good(make_cluster):
     cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
     account = create_packed_shop(cluster, "s1")
@@ -147,16 +161,16 @@ def test_earlier_time_has_the_latest_passwords_and_locks(make_cluster, pack_age)
             read_ids(target, login)
 
 
-@pytest.mark.parametrize("is_history_erased", [False, True])
-def test_time_before_a_loss_has_the_successors_password(make_cluster, is_history_erased):
+@pytest.mark.parametrize("is_log_missing", [False, True])
+def test_time_before_a_loss_has_the_successors_password(make_cluster, is_log_missing):
     cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
     account = create_packed_shop(cluster, "s1")
     time_before_loss = format_current_time()
     restore_lost_account(cluster, account)
     cluster.run("account", "password", "acme", "--password", "replacement")
-    if is_history_erased:
-        cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
     wait_until_archived(cluster)
+    if is_log_missing:
+        remove_successor_log(cluster)
 
     target = make_cluster(server_count=1)
     restore_all(target, get_url(cluster), "--to-time", time_before_loss)

@@ -1,4 +1,4 @@
-"""Restores must return no outdated state and no false error. Open cases name their records."""
+"""Restores must return no outdated state and no false error."""
 
 import fcntl
 import shutil
@@ -13,15 +13,11 @@ from pymysql.constants import ER
 from harness import Account, query_rows, wait_until
 from harness.archive import (create_packed_shop, create_shop, damage_object, insert_row, read_ids,
                              wait_until_archived)
-from test_archived_accounts import restore_lost_account
+from test_archived_accounts import remove_successor_log, restore_lost_account
 from test_restored_events import wait_for_due_events
 
 SETTINGS = {"archive.upload_interval": "100ms"}
 GRANT_STATEMENT = "GRANT SELECT ON shop.* TO app IDENTIFIED BY 'test-password'"
-
-
-def mark_open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def list_objects(cluster, pattern):
@@ -47,11 +43,12 @@ def run_restore(target, archive_directory, *arguments):
                       check=False)
 
 
-@pytest.mark.parametrize("fault, has_later_commit", [
-    (None, True), ("damaged", True), ("missing", True), ("damaged", False),
-    pytest.param("missing", False,
-                 marks=mark_open_bug("missing_undrop_manifest_restores_idle_account_as_dropped"))])
-def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_later_commit):
+@pytest.mark.parametrize("fault, has_later_commit, has_name_records", [
+    (None, True, False), ("damaged", True, False), ("missing", True, False),
+    ("damaged", False, False), ("damaged", False, True), ("missing", False, True)])
+def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_later_commit,
+                                                       has_name_records):
+    """An archive of release 0.4.0 has no name records."""
     cluster = make_cluster(server_count=1, settings=SETTINGS)
     account = create_packed_shop(cluster)
     upload_snapshot(cluster, "drop")
@@ -73,24 +70,33 @@ def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_
             damage_object(path)
         elif fault == "missing":
             path.unlink()
+    for path in [] if has_name_records else list_objects(cluster, "accounts/*/name-*"):
+        path.unlink()
 
     target = make_cluster(server_count=1)
     result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
     assert "restored_as_dropped" not in result.stdout
-    if has_later_commit:
-        assert read_ids(target, "acme") == [1, 2]
+    if has_later_commit or has_name_records:
+        assert read_ids(target, "acme") == ([1, 2] if has_later_commit else [1])
     else:
         assert result.returncode != 0
         assert "account=acme" in result.stderr and "may record its undrop" in result.stderr
 
 
-LOST_PASSWORD_BUG = mark_open_bug("lost_log_tail_revives_replaced_password")
+def test_missing_manifest_does_not_undo_a_drop(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    manifest_paths = upload_snapshot(cluster, "drop")
+    cluster.stop()
+    for path in manifest_paths | list_objects(cluster, "states/*/*"):
+        path.unlink()
+    result = run_restore(make_cluster(server_count=1), cluster.directory / "archive")
+    assert "restored_as_dropped" in result.stdout
 
 
 @pytest.mark.parametrize("is_damaged, has_later_snapshot, login", [
     (False, True, "acme"), (False, True, "dropped"), (True, True, "acme"),
-    pytest.param(True, True, "dropped", marks=LOST_PASSWORD_BUG),
-    pytest.param(True, False, "acme", marks=LOST_PASSWORD_BUG)])
+    (True, True, "dropped"), (True, False, "acme")])
 def test_replaced_password_is_not_restored(make_cluster, is_damaged, has_later_snapshot, login):
     cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": "100ms"})
     account = create_packed_shop(cluster)
@@ -118,9 +124,32 @@ def test_replaced_password_is_not_restored(make_cluster, is_damaged, has_later_s
     except pymysql.OperationalError:
         ids = None
     assert ids is None, f"the replaced password is valid: {login=} {result.returncode=}"
-    if has_later_snapshot:
-        assert result.returncode == 0, result.stderr
-        assert read_ids(target, "unchanged") == [1]
+    assert result.returncode == 0, result.stderr
+    assert read_ids(target, "unchanged") == [1]
+    assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
+
+
+@pytest.mark.parametrize("is_copy_damaged", [False, True])
+def test_password_change_outlives_its_missing_pack(make_cluster, is_copy_damaged):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    target_time = datetime.now(timezone.utc).isoformat()
+    insert_row(account, 2)
+    wait_until_archived(cluster)
+    earlier_paths = list_objects(cluster, "packs/*/*")
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    wait_until_archived(cluster)
+    cluster.stop()
+    for path in list_objects(cluster, "packs/*/*") - earlier_paths:
+        path.unlink()
+    for path in list_objects(cluster, "accounts/*/logins-*") if is_copy_damaged else []:
+        damage_object(path)
+
+    target = make_cluster(server_count=1)
+    result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
+    if is_copy_damaged:
+        assert "account=acme: a later change of its logins is lost" in result.stderr
+    else:
         assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
 
 
@@ -156,10 +185,7 @@ def test_login_that_the_successor_lacks_keeps_its_password(make_cluster):
     wait_until_archived(cluster)
     restore_lost_account(cluster, account)
     insert_row(account, 2)
-    # The successor's chain then starts at a snapshot.
-    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
-    wait_until_archived(cluster)
-    cluster.stop()
+    remove_successor_log(cluster)
 
     target = make_cluster(server_count=1)
     run_restore(target, cluster.directory / "archive", "--to-time", target_time).check_returncode()
@@ -177,6 +203,53 @@ def test_restore_is_repeatable_after_a_purge_of_its_result(make_cluster):
     wait_until_archived(cluster)
     run_restore(cluster, cluster.directory / "archive", "--to-time", target_time).check_returncode()
     assert account.execute("SELECT id FROM shop.t") == [(1,)]
+
+    # The second successor keeps the lost account restorable, and supplies its password.
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    wait_until_archived(cluster)
+    target = make_cluster(server_count=1)
+    run_restore(target, cluster.directory / "archive", "--to-time", target_time).check_returncode()
+    assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_purge_of_a_successor_is_reported_and_deletes_no_earlier_backup(make_cluster, is_used):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    target_time = datetime.now(timezone.utc).isoformat()
+    restore_lost_account(cluster, account)
+    if is_used:
+        insert_row(account, 2)
+    assert "The dropped account acme~" in cluster.run("account", "drop", "acme", "--purge").stdout
+    wait_until_archived(cluster)
+
+    # Only the archive's own cluster may repeat a restore whose result was never used.
+    target = cluster if is_used else make_cluster(server_count=1)
+    result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
+    assert "account=acme: the account that replaced it" in result.stderr
+    for path in list_objects(cluster, "accounts/*/superseded-*"):
+        path.unlink()
+    run_restore(target, cluster.directory / "archive", "--to-time", target_time).check_returncode()
+    assert Account(target, "acme", account.password).execute("SELECT id FROM shop.t") == [(1,)]
+
+
+def test_erasure_deletes_the_objects_from_before_a_loss(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    target_time = datetime.now(timezone.utc).isoformat()
+    (lost_directory,) = list_objects(cluster, "accounts/*")
+    restore_lost_account(cluster, account)
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    wait_until_archived(cluster)
+    assert [path.name for path in lost_directory.iterdir()] == ["purged"]
+    assert not list_objects(cluster, "packs/*/*")
+
+    # A time before the successor's first commit is not omitted silently.
+    target = make_cluster(server_count=1)
+    result = run_restore(target, cluster.directory / "archive", "--to-time", target_time)
+    assert "account=acme" in result.stderr and "history begins later" in result.stderr
+    run_restore(target, cluster.directory / "archive").check_returncode()
+    assert read_ids(target, "acme") == [1]
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])
@@ -199,6 +272,49 @@ def test_snapshot_restore_does_not_repeat_an_event(make_cluster, tmp_path, is_dr
     wait_until(lambda: not copy.execute(
         "SELECT id FROM information_schema.processlist WHERE info LIKE 'BEGIN%'"), "no event runs")
     assert read_ids(cluster, "copy") == [1]
+
+
+def test_commit_during_a_restore_of_the_latest_state_skips_no_event(make_cluster, tmp_path):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    cluster.run("snapshot", "create", "acme", "--output", tmp_path / "snapshot")
+    with account.connect() as connection:
+        # The lock keeps the original's run from committing, so it is due in the copy.
+        query_rows(connection, "DO GET_LOCK('gate', 0)")
+        query_rows(connection, "CREATE EVENT shop.e ON SCHEDULE AT NOW() + INTERVAL 1 SECOND"
+                   " DO BEGIN DO GET_LOCK('gate', 600); INSERT INTO t (id) VALUES (3); END")
+        wait_for_due_events(account)
+        cluster.run("log", "discard", "acme", "--accept-history-loss")
+        wait_until_archived(cluster)
+        with open(max(list_objects(cluster, "packs/*/*"))) as file:
+            # The restore searches the packs between its two reads of the original's last commit.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            restore = cluster.spawn("restore", "copy", "--snapshot", tmp_path / "snapshot")
+            wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+            insert_row(account, 2)
+        assert restore.wait() == 0, restore.stderr.read()
+        wait_until(lambda: read_ids(cluster, "copy") == [1, 2, 3], "the event has run in the copy")
+
+
+def test_snapshot_restore_has_the_password_of_the_dropped_original(make_cluster, tmp_path):
+    cluster = make_cluster(server_count=1)
+    account = create_packed_shop(cluster)
+    account.execute(GRANT_STATEMENT)
+    cluster.run("snapshot", "create", "acme", "--output", tmp_path / "snapshot")
+    insert_row(account, 2)
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    cluster.run("account", "drop", "acme")
+    cluster.run("restore", "acme", "--snapshot", tmp_path / "snapshot")
+    assert Account(cluster, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
+    assert read_ids(cluster, "app") == [1]
+
+
+def test_restored_account_has_the_originals_number_of_copies(cluster):
+    account = cluster.create_account()
+    cluster.run("account", "placement", account.name, "--copies", 3)
+    cluster.run("restore", f"{account.name}_copy", "--from-account", account.name)
+    assert cluster.run_json("account", "placement", f"{account.name}_copy")["copy_count"] == 3
 
 
 @pytest.mark.parametrize("replaced_packs", ["none", "all", "after_target"])
@@ -243,8 +359,7 @@ def test_restore_reads_the_segment_that_replaces_a_pack(make_cluster, tmp_path, 
     assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
 
 
-@pytest.mark.parametrize("is_lost", [False, pytest.param(
-    True, marks=mark_open_bug("purge_of_successor_leaves_lost_account_restorable"))])
+@pytest.mark.parametrize("is_lost", [False, True])
 @pytest.mark.parametrize("erasure_command", [
     pytest.param(("account", "drop", "acme", "--purge"), id="purge"),
     pytest.param(("log", "discard", "acme", "--archive", "--accept-history-loss"), id="discard")])

@@ -5,6 +5,7 @@
 #include "cli/commands/commands.h"
 #include "cli/context.h"
 #include "cli/output.h"
+#include "cluster/directory/placement.h"
 #include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cli {
@@ -134,18 +135,27 @@ std::string describe_pending_erasure(AccountId account_id) {
 }
 
 Result<void> restore_all_accounts(Context& context, const std::string& url,
-                                  const std::optional<std::string>& time) {
+                                  const json::value& time) {
   TDB_ASSIGN(const ClusterClient* client, context.open_cluster());
   TDB_ASSIGN(const auto servers, client->list_servers());
   if (servers.empty()) {
     return Error{ErrorCode::kFailedPrecondition, "the cluster has no server"};
   }
+  // The other servers get no shard, and only complete the accounts that they own.
+  std::vector<cluster::ServerRecord> creators = servers;
+  cluster::remove_unconfirmed_disks(creators, client->get_runtime().get_wall_time());
+  std::erase_if(creators, [](const cluster::ServerRecord& server) { return server.draining; });
+  if (creators.empty()) {
+    creators = servers;  // Each of them reports why it refuses.
+  }
+  const auto get_name = [](const cluster::ServerRecord& server) { return server.identity.name; };
   std::vector<Result<json::object>> responses(servers.size(), json::object());
   run_in_parallel(client->get_runtime(), servers.size(), servers.size(), [&](std::size_t index) {
-    json::object parameters{{"url", url}, {"shard_index", index}, {"shard_count", servers.size()}};
-    if (time) {
-      parameters["to_time"] = *time;
-    }
+    const auto creator = std::ranges::find(creators, get_name(servers[index]), get_name);
+    json::object parameters{{"url", url},
+                            {"shard_index", creator - creators.begin()},
+                            {"shard_count", creators.size()}};
+    parameters["to_time"] = time;
     responses[index] =
         client->call_server(servers[index].identity.name, {"archive/restore", parameters});
   });

@@ -97,14 +97,17 @@ Result<void> run_snapshot(Context& context, const SnapshotOptions& options) {
   return {};
 }
 
-// Returns the account that continues the snapshot, or nullopt if there is none. It supplies the
-// change logs and the current passwords.
-Result<std::optional<cluster::AccountRecord>> find_source(const ClusterClient& cluster,
-                                                          const RestoreOptions& options,
-                                                          const SnapshotFile& snapshot) {
+struct RestoreSource {
+  std::optional<cluster::AccountRecord> record;  // It supplies the current passwords.
+  bool supplies_change_logs = true;
+};
+
+// Returns the account that continues the snapshot, if there is one.
+Result<RestoreSource> find_source(const ClusterClient& cluster, const RestoreOptions& options,
+                                  const SnapshotFile& snapshot) {
   if (!snapshot.file) {
     TDB_ASSIGN(cluster::AccountRecord record, cluster.get_account(options.source_name));
-    return record;
+    return RestoreSource{record};
   }
   const server::SnapshotManifest& manifest = snapshot.manifest;
   const Result<cluster::AccountRecord> record = cluster.get_account(manifest.account_name);
@@ -115,18 +118,26 @@ Result<std::optional<cluster::AccountRecord>> find_source(const ClusterClient& c
       is_source = false;  // A snapshot alone must be restorable while its account is down.
     }
     if (is_source && *is_source) {
-      return *record;
+      return RestoreSource{*record};
     }
     if (!is_source && !options.no_replay) {
       return make_error(is_source.error().code, "{}; --no-replay restores the snapshot alone",
                         is_source.error().message);
     }
   }
+  // An account in its grace period has the later passwords.
+  const auto dropped =
+      cluster.get_account(cluster::make_dropped_name(manifest.account_name, manifest.account_id));
+  if (dropped && cluster.call_owner(dropped->name, {"account/show"})) {
+    print_diagnostic(
+        fmt::format("Account {} is dropped, so no change log is replayed.", manifest.account_name));
+    return RestoreSource{*dropped, /*supplies_change_logs=*/false};
+  }
   print_diagnostic(fmt::format(
       "Account {} {}, so no change log is replayed, and passwords are those of the snapshot.",
       manifest.account_name,
       record ? "does not serve the snapshot's history" : "is not in this cluster"));
-  return std::nullopt;
+  return RestoreSource();
 }
 
 // Runs where the source's change logs are. An attempt that follows a successful one is refused.
@@ -148,7 +159,7 @@ Result<json::object> activate_logins(const ClusterClient& cluster, const std::st
   const AdminRequest activation{"account/restore/activate_logins", {{"request_id", request_id}}};
   TDB_ASSIGN(OwnerResponse response, cluster.call_owner(account_name, activation));
   for (const json::value& login : response.body.at("logins").as_array()) {
-    if (source && login.at("state") == "name_in_use") {
+    if (source && !source->drop && login.at("state") == "name_in_use") {
       TDB_TRY(cluster.call_owner(source->name,
                                  {"account/restore/release_login",
                                   {{"login", login.at("name")}, {"original", account_name}}}));
@@ -275,12 +286,12 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
   if (options.table_name && !options.database_name) {
     return make_error(ErrorCode::kInvalidArgument, "--table requires --database");
   }
+  TDB_ASSIGN(const json::value time, encode_target_time(context, options));
   if (options.restores_all) {
-    return restore_all_accounts(context, options.archive_url, options.time);
+    return restore_all_accounts(context, options.archive_url, time);
   }
   TDB_TRY(cluster::validate_name("account", options.name));
   TDB_TRY(validate_password_option(options.password));
-  TDB_ASSIGN(const json::value time, encode_target_time(context, options));
   SnapshotFile snapshot;
   if (!options.snapshot_path.empty()) {
     TDB_ASSIGN(snapshot, open_snapshot_file(options.snapshot_path));
@@ -299,15 +310,16 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
   if (cluster->get_account(options.name)) {
     return make_error(ErrorCode::kAlreadyExists, "account exists: name={}", options.name);
   }
-  TDB_ASSIGN(const auto source, find_source(*cluster, options, snapshot));
+  TDB_ASSIGN(const RestoreSource found, find_source(*cluster, options, snapshot));
+  const std::optional<cluster::AccountRecord>& source = found.record;
   const std::uint64_t request_id = context.get_runtime().generate_random();
   const json::object parameters = {
       {"account", options.name},
       {"request_id", request_id},
-      {"source", snapshot.file ? snapshot.manifest.account_name : options.source_name},
+      {"source", source ? source->name : snapshot.manifest.account_name},
       {"has_snapshot", snapshot.file != nullptr},
       {"has_source", source.has_value()},
-      {"replays", !options.no_replay},
+      {"replays", !options.no_replay && found.supplies_change_logs},
       {"to_sequence", encode_optional(options.sequence)},
       {"to_time", time},
       {"password", encode_optional(options.password)}};

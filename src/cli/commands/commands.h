@@ -27,7 +27,7 @@ void add_archive_commands(Command root);
 // A sentence to append to the result of a command that erases archived data.
 std::string describe_pending_erasure(AccountId account_id);
 Result<void> restore_all_accounts(Context& context, const std::string& url,
-                                  const std::optional<std::string>& time);
+                                  const json::value& time);
 void add_backup_commands(Command root);
 void add_verify_command(Command root);
 

@@ -59,6 +59,13 @@ Result<void> run_drop(Context& context, const DropOptions& options) {
       result["archive_erasure"] = "pending";
       message += describe_pending_erasure(record.id);
     }
+    // One of them may be the same customer's account from before a loss.
+    if (const auto dropped =
+            cluster->get_registry().list_dropped_accounts(options.name, cluster->make_deadline())) {
+      for (const cluster::AccountRecord& other : *dropped) {
+        message += fmt::format(" The dropped account {} remains.", other.name);
+      }
+    }
     print_result(context, result, message);
     return {};
   }

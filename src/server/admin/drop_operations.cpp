@@ -1,8 +1,10 @@
 // Dropping, undropping and purging an account; see journal/account-drop.md.
 
 #include "archive/archiver.h"
+#include "base/log.h"
 #include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
+#include "server/history/lost_accounts.h"
 #include "server/local_logins.h"
 #include "sql/inspect/undropped_logins.h"
 
@@ -53,10 +55,18 @@ OperationResult undrop_account(const ServerParts& server, Request& request) {
 OperationResult purge_account(const ServerParts& server, Request& request) {
   const std::string name = get_text(request.get_parameters(), "account");
   const Result<LocalCopy> copy = get_owned_copy(server, name);
+  const auto unused_restore = copy ? find_unused_restore(server, *copy) : std::nullopt;
   TDB_TRY(server.node.purge_account(name, server.runtime.now() + kOperationTimeout));
   if (copy) {
     // Each session keeps the copy's files on the disk.
     server.sessions->kill_all_connections(copy->status.record.id);
+  }
+  if (unused_restore) {
+    if (const Result<void> result = release_lost_accounts(server, *copy, *unused_restore);
+        !result) {
+      log_warning("a restore will refuse the history from before the loss of account={}: error={}",
+                  name, result.error().message);
+    }
   }
   return json::object();
 }

@@ -5,13 +5,14 @@
 #include "archive/placement.h"
 #include "archive/restore.h"
 #include "base/hash.h"
+#include "cluster/directory/record_codec.h"
 #include "cluster/directory/registry.h"
 #include "server/history/archived_credentials.h"
 #include "server/history/commit_feed.h"
+#include "server/history/lost_accounts.h"
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
 #include "server/units.h"
-#include "sql/inspect/restore_origin.h"
 #include "sql/inspect/restored_events.h"
 #include "sql/inspect/restored_logins.h"
 
@@ -20,7 +21,6 @@ namespace {
 
 constexpr std::size_t kRestoreConcurrency = 8;
 constexpr int kMaxPlanCount = 5;
-constexpr Duration kUploadTimeout = 60s;
 
 Result<void> create_archived_account(const ServerParts& server, const Request& request,
                                      archive::Repository& repository, const std::string& name,
@@ -54,34 +54,29 @@ Result<void> create_archived_account(const ServerParts& server, const Request& r
   return {};
 }
 
-// In the cluster's own archive, a lost account would keep its name, and return once its successor
-// is dropped. The marker follows the successor's upload, so that one of them is always restorable.
-// Once that upload has ended, the plan selects the successor, so every holder of `name` is checked.
-Result<void> supersede_lost_accounts(const ServerParts& server, archive::Repository& repository,
-                                     const archive::RestorePlan& plan, const std::string& name) {
-  const auto holders = plan.name_holders.find(name);
-  if (server.archiver == nullptr || holders == plan.name_holders.end() ||
-      !repository.check_marker(server.archive->get_cluster_id()).ok()) {
+// A purge cannot tell a customer's erasure from the end of a restore that is to be repeated, so it
+// keeps the lost account. Only a successor that has committed nothing counts as such a restore.
+Result<void> check_successors(const ServerParts& server, archive::Repository& repository,
+                              const std::string& name, const archive::ArchivedAccount& source) {
+  if (source.successor_state == archive::SuccessorState::kRetained ||
+      (source.successor_state == archive::SuccessorState::kPurgedUnused &&
+       is_own_archive(server, repository))) {
     return {};
   }
-  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
-  const AccountId id = copy.status.record.id;
-  const Sequence sequence = copy.account->get_progress().applied;
-  for (const AccountId holder : holders->second) {
-    TDB_ASSIGN(const bool is_ancestor,
-               holder == id ? false : sql::is_restored_from(*copy.account, holder, Sequence{0}));
-    if (!is_ancestor) {
-      continue;
-    }
-    if (server.archiver->wait_until_archived(id, sequence, server.runtime.now() + kUploadTimeout) <
-        sequence) {
-      return Error{ErrorCode::kUnavailable,
-                   "it is restored but not yet archived; repeat the command"};
-    }
-    TDB_TRY(server.archive->put_marker(
-        archive::make_supersession_key(holder, server.runtime.get_wall_time(), id)));
-  }
-  return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the account that replaced it after its loss has been purged; `account drop {} "
+                    "--purge` in the archive's cluster erases this earlier history too; to restore "
+                    "it with its earlier passwords instead, delete the objects {}superseded-*",
+                    cluster::make_dropped_name(archive::remove_drop_suffix(name), source.id),
+                    archive::get_account_prefix(source.id));
+}
+
+json::object make_report_row(const std::string& name, const std::string& server,
+                             changelog::Head target, std::string_view state) {
+  return {{"name", name},
+          {"server", server},
+          {"sequence", to_number(target.sequence)},
+          {"state", state}};
 }
 
 // Returns the account's row of the report, which is empty if another server handles the account.
@@ -90,8 +85,11 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
                                          const archive::RestorePlan& plan, WallTime time,
                                          bool is_assigned) {
   const archive::ArchivedAccount& planned = plan.accounts.at(name);
-  const auto existing = cluster::Registry(*server.directory)
-                            .get_account(name, server.runtime.now() + kOperationTimeout);
+  const auto get_record = [&](const std::string& account_name) {
+    return cluster::Registry(*server.directory)
+        .get_account(account_name, server.runtime.now() + kOperationTimeout);
+  };
+  const auto existing = get_record(name);
   if (!existing.has_error(ErrorCode::kNotFound)) {
     TDB_TRY(existing);
   }
@@ -99,6 +97,16 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
     return json::object();
   }
   TDB_TRY(request.check_connected());
+  // The --to-time that one account needs must not undo the later drop of another.
+  if (!planned.later_dropped_name.empty()) {
+    const auto dropped = get_record(planned.later_dropped_name);
+    if (!dropped.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(dropped);
+      return make_report_row(dropped->name, dropped->owner.server, planned.chain.end,
+                             "already_restored");
+    }
+  }
+  TDB_TRY(check_successors(server, repository, name, planned));
   TDB_ASSIGN(changelog::Head target, archive::find_restore_target(repository, planned, time));
   if (existing.ok()) {
     TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
@@ -118,14 +126,14 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
     }
     TDB_TRY(result);
   }
-  TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
+  // A login that another account holds must not keep the lost account restorable.
+  const Result<void> claim = claim_logins(server, name, server.runtime.now() + kOperationTimeout);
   TDB_TRY(supersede_lost_accounts(server, repository, plan, name));
-  return json::object{{"name", name},
-                      {"server", server.name},
-                      {"sequence", to_number(target.sequence)},
-                      {"state", existing.ok()                               ? "already_restored"
-                                : name != archive::remove_drop_suffix(name) ? "restored_as_dropped"
-                                                                            : "restored"}};
+  TDB_TRY(claim);
+  return make_report_row(name, server.name, target,
+                         existing.ok()                               ? "already_restored"
+                         : name != archive::remove_drop_suffix(name) ? "restored_as_dropped"
+                                                                     : "restored");
 }
 
 bool is_read_failure(const OperationResult& result) {
@@ -180,10 +188,12 @@ OperationResult erase_archived_history(const ServerParts& server, Request& reque
   }
   const std::string name = get_text(request.get_parameters(), "account");
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
-  TDB_TRY(server.archiver->erase_history(copy.status.record.id, [&]() -> Result<void> {
+  const auto check_cancelled = [&]() -> Result<void> {
     TDB_TRY(get_owned_copy(server, name));
     return request.check_connected();
-  }));
+  };
+  TDB_TRY(server.archiver->erase_history(copy.status.record.id, check_cancelled));
+  TDB_TRY(erase_lost_accounts(server, *copy.account, check_cancelled));
   return json::object{{"erased_sequence", to_number(copy.account->get_progress().applied)}};
 }
 
@@ -192,6 +202,11 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
   WallTime time = WallTime::max();
   if (const auto text = find_text(parameters, "to_time")) {
     TDB_ASSIGN(time, parse_time(*text));
+    if (time > server.runtime.get_wall_time()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot restore to time={}: it is in the future; check the UTC offset",
+                        format_time(time));
+    }
   }
   const std::uint64_t shard_index = get_number(parameters, "shard_index");
   const std::uint64_t shard_count =

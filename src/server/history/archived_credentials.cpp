@@ -15,7 +15,7 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
   sql::CredentialChanges changes;
   const auto add_records = [&](const archive::Chain& chain, Sequence after) {
     return archive::visit_later_records(
-        repository, chain, after, kSystemDatabase,
+        repository, chain, after,
         [&](const changelog::Record& record) { return changes.add_record(record); });
   };
   const auto add_snapshot = [&](const archive::Snapshot& snapshot) -> Result<void> {

@@ -1,3 +1,4 @@
+#include "archive/commit_batch.h"
 #include "archive/restore.h"
 #include "server/history/commit_feed.h"
 #include "server/history/damaged_copy.h"
@@ -87,6 +88,7 @@ class Restore {
         !has_original || (replays_history() ? target_ < source_end : target_ != source_end);
     TDB_TRY(open_feed());
     cluster::AccountSeed seed{.fill = [this](txn::Account& account) { return fill_copy(account); }};
+    seed.copy_count = source_.account ? source_.status.record.copy_count : 0;
     if (manifest_) {
       seed.snapshot_head = manifest_->head;
     } else if (archived_snapshot_) {
@@ -282,8 +284,8 @@ class Restore {
     const sql::RestoredCommit commit{manifest_ && target_ == manifest_->head.sequence
                                          ? manifest_->account_id
                                          : source_.status.record.id,
-                                     get_text(parameters_, "source"), target_, contents.time,
-                                     get_number(parameters_, "request_id")};
+                                     archive::remove_drop_suffix(get_text(parameters_, "source")),
+                                     target_, contents.time, get_number(parameters_, "request_id")};
     TDB_TRY(sql::begin_restored_account(*transactions, get_text(parameters_, "account"), commit,
                                         find_text(parameters_, "password"), latest,
                                         server_.runtime.get_wall_time()));

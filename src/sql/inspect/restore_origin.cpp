@@ -36,17 +36,20 @@ void put_restore_origin(txn::Transaction& transaction, const stored::RestoreOrig
                                  origin.SerializeAsString()));
 }
 
-Result<bool> is_restored_from(txn::Account& account, AccountId ancestor, Sequence sequence) {
+Result<stored::RestoreOrigin> read_restore_origin(txn::Account& account) {
   TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
   std::string key;
   txn::append_engine_key(key, kSystemSpace, kOriginKey);
   std::string buffer;
   TDB_ASSIGN(const engine::Snapshot::Lookup lookup, snapshot.get(key, buffer));
-  return catch_errors([&] {
-    return std::ranges::any_of(decode_origin(lookup.value).ancestors(), [&](const auto& entry) {
-      return entry.account_id() == to_number(ancestor) &&
-             entry.last_shared_sequence() >= to_number(sequence);
-    });
+  return catch_errors([&] { return decode_origin(lookup.value); });
+}
+
+Result<bool> is_restored_from(txn::Account& account, AccountId ancestor, Sequence sequence) {
+  TDB_ASSIGN(const stored::RestoreOrigin origin, read_restore_origin(account));
+  return std::ranges::any_of(origin.ancestors(), [&](const auto& entry) {
+    return entry.account_id() == to_number(ancestor) &&
+           entry.last_shared_sequence() >= to_number(sequence);
   });
 }
 

@@ -17,10 +17,14 @@ constexpr std::string_view kRestoreAnnotation = "RESTORE ACCOUNT";
 // No password is known whose hash is all zeros.
 constexpr PasswordHash kUnusablePassword(std::in_place);
 
+bool is_login_write(const Mutation& mutation) {
+  return mutation.kind == Mutation::Kind::kWrite && mutation.space == txn::kCatalogSpace &&
+         mutation.key.starts_with(kLoginKeyPrefix);
+}
+
 Result<void> decode_logged_logins(const changelog::Record& record, std::vector<Login>& logins) {
   return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
-    if (mutation.kind != Mutation::Kind::kWrite || mutation.space != txn::kCatalogSpace ||
-        !mutation.key.starts_with(kLoginKeyPrefix)) {
+    if (!is_login_write(mutation)) {
       return {};
     }
     return catch_errors([&] {
@@ -261,6 +265,15 @@ Result<bool> deactivate_transferable_login(txn::TransactionManager& transactions
   }
   TDB_TRY(result);
   return true;
+}
+
+Result<bool> is_login_record(const changelog::Record& record) {
+  bool has_login_write = false;
+  TDB_TRY(record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
+    has_login_write |= is_login_write(mutation);
+    return {};
+  }));
+  return has_login_write;
 }
 
 Result<bool> is_restore_record(const changelog::Record& record) {

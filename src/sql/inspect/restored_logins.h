@@ -81,6 +81,8 @@ Result<void> activate_restored_login(txn::TransactionManager& transactions,
 Result<bool> deactivate_transferable_login(txn::TransactionManager& transactions,
                                            const std::string& login_name,
                                            std::string_view original_name);
+// Whether `record`, which is of the system database, creates, changes or drops a login.
+Result<bool> is_login_record(const changelog::Record& record);
 // Whether begin_restored_account() or begin_successor_account() has committed `record`.
 Result<bool> is_restore_record(const changelog::Record& record);
 // The time of the last such commit that the copy can read, which created the account.

@@ -1,0 +1,127 @@
+#include "server/history/lost_accounts.h"
+
+#include "archive/archiver.h"
+#include "archive/commit_batch.h"
+#include "cluster/directory/record_codec.h"
+#include "cluster/directory/registry.h"
+#include "sql/inspect/restore_origin.h"
+
+namespace tenantdb::server {
+namespace {
+
+constexpr Duration kUploadTimeout = 60s;
+
+}  // namespace
+
+bool is_own_archive(const ServerParts& server, archive::Repository& repository) {
+  return server.archiver != nullptr &&
+         repository.check_marker(server.archive->get_cluster_id()).ok();
+}
+
+// In the cluster's own archive, a lost account would keep its name, and return once its successor
+// is dropped. The marker follows the successor's upload, so that one of them is always restorable.
+// Once that upload has ended, the plan selects the successor, so every holder of `name` is checked.
+Result<void> supersede_lost_accounts(const ServerParts& server, archive::Repository& repository,
+                                     const archive::RestorePlan& plan, const std::string& name) {
+  const auto holders = plan.name_holders.find(name);
+  if (holders == plan.name_holders.end() || !is_own_archive(server, repository)) {
+    return {};
+  }
+  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
+  const AccountId id = copy.status.record.id;
+  const Sequence sequence = copy.account->get_progress().applied;
+  for (const AccountId holder : holders->second) {
+    TDB_ASSIGN(const bool is_ancestor,
+               holder == id ? false : sql::is_restored_from(*copy.account, holder, Sequence{0}));
+    if (!is_ancestor) {
+      continue;
+    }
+    if (server.archiver->wait_until_archived(id, sequence, server.runtime.now() + kUploadTimeout) <
+        sequence) {
+      return Error{ErrorCode::kUnavailable,
+                   "it is restored but not yet archived; repeat the command"};
+    }
+    TDB_ASSIGN(const auto listing, server.archive->list_checked_account(holder));
+    if (!listing.is_purged && listing.find_supersession(id) == nullptr) {
+      TDB_TRY(server.archive->put_marker(
+          archive::Supersession{server.runtime.get_wall_time(), id}.get_key(holder)));
+    }
+  }
+  return {};
+}
+
+Result<void> erase_lost_accounts(const ServerParts& server, txn::Account& successor,
+                                 const archive::CancellationCheck& check_cancelled) {
+  archive::Repository& repository = *server.archive;
+  TDB_ASSIGN(const sql::stored::RestoreOrigin origin, sql::read_restore_origin(successor));
+  const AccountId id = successor.get_key().account;
+  std::vector<AccountId> lineage{id};  // Newest first.
+  WallTime creation_time = WallTime::max();
+  for (auto entry = origin.ancestors().rbegin(); entry != origin.ancestors().rend(); ++entry) {
+    const AccountId ancestor{entry->account_id()};
+    TDB_ASSIGN(const auto listing, repository.list_checked_account(ancestor));
+    if (std::ranges::any_of(lineage, [&](AccountId later) {
+          return listing.find_supersession(later) != nullptr;
+        })) {
+      lineage.push_back(ancestor);
+      creation_time = listing.creation_time;
+    }
+  }
+  if (lineage.size() == 1) {
+    return {};
+  }
+  // A restore to an erased time then refuses the successor, instead of omitting it.
+  TDB_ASSIGN(const auto listing, repository.list_checked_account(id));
+  if (creation_time < listing.creation_time) {
+    if (creation_time != WallTime::min()) {
+      TDB_TRY(repository.put_marker(archive::make_creation_key(id, creation_time)));
+    }
+    TDB_TRY(repository.delete_object(archive::make_creation_key(id, listing.creation_time)));
+  }
+  // Oldest first, so that a repetition still finds the others.
+  for (; lineage.size() > 1; lineage.pop_back()) {
+    TDB_TRY(check_cancelled());
+    TDB_TRY(server.archiver->purge_account(lineage.back()));
+  }
+  return {};
+}
+
+std::optional<UnusedRestore> find_unused_restore(const ServerParts& server, const LocalCopy& copy) {
+  if (server.archiver == nullptr) {
+    return std::nullopt;
+  }
+  const auto origin = sql::read_restore_origin(*copy.account);
+  if (!origin.ok() || origin->ancestors().empty()) {
+    return std::nullopt;
+  }
+  const auto& parent = *origin->ancestors().rbegin();
+  UnusedRestore restore{.sequence = Sequence{parent.last_shared_sequence() + 1}};
+  const std::string parent_name = cluster::make_dropped_name(
+      archive::remove_drop_suffix(copy.status.record.name), AccountId{parent.account_id()});
+  if (copy.account->get_progress().sequenced.sequence != restore.sequence ||
+      !cluster::Registry(*server.directory)
+           .get_account(parent_name, server.runtime.now() + kOperationTimeout)) {
+    return std::nullopt;
+  }
+  for (const auto& ancestor : origin->ancestors()) {
+    restore.ancestors.push_back(AccountId{ancestor.account_id()});
+  }
+  return restore;
+}
+
+Result<void> release_lost_accounts(const ServerParts& server, const LocalCopy& copy,
+                                   const UnusedRestore& restore) {
+  if (copy.account->get_progress().sequenced.sequence != restore.sequence) {
+    return {};
+  }
+  for (const AccountId ancestor : restore.ancestors) {
+    TDB_ASSIGN(const auto listing, server.archive->list_checked_account(ancestor));
+    if (const archive::Supersession* marker = listing.find_supersession(copy.status.record.id)) {
+      TDB_TRY(server.archive->put_marker(archive::Supersession{marker->time}.get_key(ancestor)));
+      TDB_TRY(server.archive->delete_object(marker->get_key(ancestor)));
+    }
+  }
+  return {};
+}
+
+}  // namespace tenantdb::server

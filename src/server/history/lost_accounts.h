@@ -1,0 +1,31 @@
+#pragma once
+
+#include "archive/restore.h"
+#include "server/history/operations.h"
+
+// Links an account that has lost all its copies to the successors that `restore --all` creates from
+// the cluster's own archive. The lost account's objects hold their earlier history.
+namespace tenantdb::server {
+
+bool is_own_archive(const ServerParts& server, archive::Repository& repository);
+// Marks the accounts of `plan` that the owned account `name` has been restored from.
+Result<void> supersede_lost_accounts(const ServerParts& server, archive::Repository& repository,
+                                     const archive::RestorePlan& plan, const std::string& name);
+// Purges the lost accounts that `successor` has replaced from the archive.
+Result<void> erase_lost_accounts(const ServerParts& server, txn::Account& successor,
+                                 const archive::CancellationCheck& check_cancelled);
+
+// The restore that has created an account, which has committed nothing since.
+struct UnusedRestore {
+  std::vector<AccountId> ancestors;
+  Sequence sequence{};  // Of the restore's own commit.
+};
+
+// nullopt unless the parent of `copy` is a dropped account of the same name.
+std::optional<UnusedRestore> find_unused_restore(const ServerParts& server, const LocalCopy& copy);
+// After a purge of `copy`, lets the cluster restore its lost ancestors again, unless it has
+// committed since `restore`.
+Result<void> release_lost_accounts(const ServerParts& server, const LocalCopy& copy,
+                                   const UnusedRestore& restore);
+
+}  // namespace tenantdb::server

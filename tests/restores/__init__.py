@@ -1,0 +1,1 @@
+"""Seeded histories of a cluster with an archive, and checks of the restores from it."""

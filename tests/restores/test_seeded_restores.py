@@ -1,0 +1,83 @@
+"""Each restore of a random history equals the recorded state, or is an explained refusal.
+
+TENANTDB_RESTORE_SEEDS=FIRST-LAST selects other seeds, with longer histories.
+"""
+
+import os
+import random
+from contextlib import closing
+
+import pytest
+
+from harness.s3_proxy import FailingProxy
+from harness.s3_server import S3Server
+from restores.history import History
+from restores.model import Model, ModelAccount, RestoreResult
+from restores.stores import DirectoryStore, S3Store
+
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("TENANTDB_RESTORE_SEEDS", "1-1").split("-"))
+OPERATION_COUNT = 40 if "TENANTDB_RESTORE_SEEDS" in os.environ else 20
+
+
+@pytest.fixture
+def make_store(request, tmp_path, monkeypatch, seed):
+    if request.param == "directory":
+        yield lambda name: DirectoryStore(tmp_path / name)
+        return
+    with closing(S3Server(tmp_path / "s3")) as server, \
+            closing(FailingProxy(server.port, failure_rate=0.03, seed=seed)) as proxy:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{proxy.server_port}")
+        yield lambda name: S3Store(server, name)
+        assert proxy.fault_counts
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+@pytest.mark.parametrize("make_store", ["directory", "s3"], indirect=True)
+def test_restores_equal_the_recorded_states(make_cluster, make_store, tmp_path, seed):
+    generator = random.Random(seed)
+    store, settings = make_store("first"), {}
+    if isinstance(store, S3Store):
+        (tmp_path / "key").write_text(generator.randbytes(32).hex())
+        settings["archive.encryption_key_file"] = str(tmp_path / "key")
+
+    first = History(make_cluster, store, settings, generator)
+    for _ in range(2):
+        first.run_operations(OPERATION_COUNT)
+        first.wait_until_archived()
+        first.check_restore(first.choose_checkpoint())
+    first.stop_cluster()
+
+    second = History(make_cluster, make_store("second"), settings, generator)
+    second.restore_from(first, generator.choice(first.model.checkpoints[-10:]))
+    second.run_operations(OPERATION_COUNT)
+    second.stop_cluster()
+    for history in (first, second):
+        history.check_restore(history.choose_checkpoint())
+        history.damage_stored_object()
+        history.check_restore(None)
+        history.check_restore(history.choose_checkpoint())
+    print(dict(first.counts + second.counts))
+
+
+ROWS = {1: "value"}
+
+
+@pytest.mark.parametrize("result, changes, violation", [
+    (RestoreResult({"acme": ROWS}, {"acme": ["new"]}), {}, None),
+    (RestoreResult({"acme": {}}, {"acme": ["new"]}), {}, "wrong rows"),
+    (RestoreResult({"acme": ROWS}, {"acme": ["old"]}), {}, "wrong passwords"),
+    (RestoreResult({"acme": ROWS}, {"acme": ["new"]}), {"is_purged": True}, "unexpected account"),
+    (RestoreResult({"acme": ROWS}, {"acme": ["new"]}), {"erasure_time": 2, "rows": {}}, "erased"),
+    (RestoreResult(), {"has_damaged_object": True}, "omitted"),
+    (RestoreResult(problems=["account=acme: lost"], exit_code=1), {}, "unexplained refusal"),
+    (RestoreResult(problems=["account=acme: lost"]), {"has_damaged_object": True}, "exit_code"),
+    (RestoreResult(problems=["account=acme: lost"], exit_code=1), {"has_damaged_object": True},
+     None)])
+def test_checker_finds_each_violation(result, changes, violation):
+    model = Model([ModelAccount("acme", "1", ["old", "new"], ROWS)])
+    model.record_checkpoint(1)
+    vars(model.accounts[0]).update(changes)
+    violations = model.find_violations(model.checkpoints[0], result, is_expired=False)
+    assert [text.startswith(violation) for text in violations] == ([True] if violation else [])
