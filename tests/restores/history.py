@@ -3,20 +3,25 @@
 import json
 import random
 import re
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from datetime import datetime, timezone
 
 import pymysql
 from pymysql.constants import ER
 
 from harness import Account, CommandError, wait_until
+from harness.archive import read_problems
 from restores.model import Checkpoint, Model, ModelAccount, RestoreResult
 
-RETENTION_SECONDS = 12
+RETENTION_SECONDS = 8
 CHECK_INTERVAL_SECONDS = 1
 NAMES = ["alpha", "beta", "gamma", "delta", "epsilon"]
-OPERATION_WEIGHTS = {
+# Each 27 consecutive operations are a permutation of these.
+OPERATION_COUNTS = {
     "commit_rows": 10, "change_password": 2, "create_account": 2, "move_account": 3,
     "fail_over": 1, "discard_log": 1, "erase_history": 1, "drop_account": 2, "undrop_account": 3,
     "purge_account": 1, "damage_live_object": 1}
@@ -63,8 +68,11 @@ class History:
     def run_operations(self, count: int) -> None:
         while len(self._list_accounts()) < 2:
             self.create_account()
-        for _ in range(count):
-            (name,) = self._random.choices([*OPERATION_WEIGHTS], [*OPERATION_WEIGHTS.values()])
+        cycle = list(Counter(OPERATION_COUNTS).elements())
+        names = []
+        while len(names) < count:
+            names += self._random.sample(cycle, len(cycle))
+        for name in names[:count]:
             if not self._list_accounts():
                 name = "create_account"
             self.counts[name] += 1
@@ -100,25 +108,30 @@ class History:
         self.cluster.run("account", "password", account.name, "--password", account.passwords[-1])
 
     def move_account(self) -> None:
-        self._run_repeatable("move", self._choose_account().name,
-                             "--to", self._random.choice(self.cluster.servers).name)
+        with self._choose_busy_account() as account:
+            self._run_repeatable("move", account.name,
+                                 "--to", self._random.choice(self.cluster.servers).name)
 
     def fail_over(self) -> None:
         self._run_repeatable("status", "--check")
-        account = Account(self.cluster, self._choose_account().name, "")
-        server = self.cluster.get_server(account.get_owner())
-        server.kill()
-        wait_until(lambda: account.get_owner() != server.name, "the standby takes over")
+        with self._choose_busy_account() as account:
+            client = Account(self.cluster, account.name, "")
+            server = self.cluster.get_server(client.get_owner())
+            server.kill()
+            wait_until(lambda: client.get_owner() != server.name, "the standby takes over")
         server.start()
         self._run_repeatable("status", "--check")
 
     def discard_log(self) -> None:
-        self._run_repeatable("log", "discard", self._choose_account().name, "--accept-history-loss")
+        with self._choose_busy_account() as account:
+            self._run_repeatable("log", "discard", account.name, "--accept-history-loss")
 
     def erase_history(self) -> None:
-        account = self._choose_account()
-        self._run_repeatable("log", "discard", account.name, "--archive", "--accept-history-loss")
-        account.erasure_time = time.time()
+        self.model.record_checkpoint(start_time := time.time())
+        with self._choose_busy_account() as account:
+            self._run_repeatable("log", "discard", account.name, "--archive",
+                                 "--accept-history-loss")
+        account.erasure_start_time, account.erasure_end_time = start_time, time.time()
 
     def drop_account(self) -> None:
         account = self._choose_account()
@@ -142,8 +155,8 @@ class History:
         """Returns once `archive status --check` has reported the damage."""
         self.wait_until_archived()
         keys = self.store.list_keys()
-        if not (key := self._choose_key([key for key in keys if get_kind(key) in CHECKED_KINDS
-                                         and not is_redundant(key, keys)])):
+        if not (key := self._choose_item([key for key in keys if get_kind(key) in CHECKED_KINDS
+                                          and not is_redundant(key, keys)])):
             return
         poll_times = [time.monotonic()]
         self._corrupt_object(key)
@@ -157,11 +170,12 @@ class History:
             return ("damage_reported" if result.returncode != 0 and "damage" in result.stdout
                     else "damage_unobserved" if is_slow or not is_present else None)
 
-        self.counts[wait_until(poll_status, f"the check reports {key}", RETENTION_SECONDS)] += 1
+        self.counts[wait_until(poll_status, f"the check reports {key}", 30)] += 1
 
     def stop_cluster(self) -> None:
         """Waits for states that attest all commits, since a loss of later ones looks like lag."""
         self.wait_until_archived()
+        wait_until(lambda: "damage" not in read_problems(self.cluster), "the damage is repaired")
         for _ in range(2):  # The first new state may have been encoded earlier.
             keys = {key for key in self.store.list_keys() if get_kind(key) == "state"}
             wait_until(lambda: keys.isdisjoint(self.store.list_keys()), "the states are replaced")
@@ -171,7 +185,7 @@ class History:
     def damage_stored_object(self) -> None:
         kinds = (*CHECKED_KINDS, "name")
         keys = [key for key in self.store.list_keys() if get_kind(key) in kinds]
-        if key := self._choose_key(keys):
+        if key := self._choose_item(keys):
             self._random.choice([self._corrupt_object, self._delete_object])(key)
 
     def wait_until_archived(self) -> None:
@@ -184,18 +198,19 @@ class History:
         """Prefers the retained ones."""
         retained = [checkpoint for checkpoint in self.model.checkpoints
                     if not self._is_expired(checkpoint)]
-        return self._random.choice(
-            retained if retained and self._random.random() < 0.8 else self.model.checkpoints)
+        is_retained = self._random.random() < 0.8
+        return self._choose_item(retained if retained and is_retained else self.model.checkpoints)
 
-    def check_restore(self, checkpoint: Checkpoint | None) -> None:
-        """Restores into a new cluster. Without `checkpoint`, it restores the latest state."""
+    def check_restore(self, checkpoint: Checkpoint | None) -> list[str]:
+        """Restores into a new cluster, by default the latest state. Returns the refusals."""
         target = self._make_cluster(server_count=1, settings=self._settings | {"archive.url": ""})
-        self._restore_into(target, checkpoint, undrops=True)
+        result = self._restore_into(target, checkpoint, undrops=True)
         target.stop(force=True)
+        return result.problems
 
     def restore_from(self, source: "History", checkpoint: Checkpoint) -> None:
         """Continues the accounts that `source` had at `checkpoint`."""
-        names = source._restore_into(self.cluster, checkpoint, undrops=False)
+        names = source._restore_into(self.cluster, checkpoint, undrops=False).rows
         for account, (name, rows) in checkpoint.states.items():
             if name in names and not account.is_purged:
                 self.model.accounts.append(
@@ -204,7 +219,7 @@ class History:
         self.model.record_checkpoint(time.time())
 
     def _restore_into(self, target, checkpoint, undrops):
-        """Returns the restored names. Only `undrops` checks the contents of dropped accounts."""
+        """Only `undrops` checks the contents of dropped accounts."""
         options = [] if checkpoint is None else [
             "--to-time", datetime.fromtimestamp(checkpoint.time, timezone.utc).isoformat()]
         command = target.run("restore", "--all", "--archive", self.store.url, "--json", *options,
@@ -237,7 +252,7 @@ class History:
                     Account(target, login, password).execute("SELECT id, v FROM shop.t"))
         self.counts.update(restored=len(result.rows), refused=len(result.problems))
         assert self.model.find_violations(checkpoint, result, is_expired) == []
-        return result.rows.keys()
+        return result
 
     def _is_expired(self, checkpoint):
         return checkpoint.time < min(time.time(), self._stop_time) - RETENTION_SECONDS
@@ -251,14 +266,34 @@ class History:
         print(f"name={account.name} id={account.id}", end=" ")
         return account
 
+    @contextmanager
+    def _choose_busy_account(self):
+        """Half of the accounts commit until the context ends."""
+        account, is_done = self._choose_account(), threading.Event()
+
+        def commit_until_done():
+            while not is_done.is_set():
+                value = str(time.time())
+                self._execute(account, f"REPLACE INTO shop.t VALUES (-1, '{value}')")
+                account.rows[-1] = value
+                self.model.record_checkpoint(time.time())
+
+        with ThreadPoolExecutor() as pool:
+            writer = pool.submit(commit_until_done if self._random.random() < 0.5 else is_done.wait)
+            try:
+                yield account
+            finally:
+                is_done.set()
+            writer.result()
+
     def _choose_free_name(self):
         names = sorted(set(NAMES) - {account.name for account in self._list_accounts()})
         return self._random.choice(names) if names else None
 
-    def _choose_key(self, keys):
-        """Draws once, so that the number of objects does not change the later operations."""
+    def _choose_item(self, items):
+        """Draws once, so that the number of items does not change the later operations."""
         fraction = self._random.random()
-        return keys[int(fraction * len(keys))] if keys else None
+        return items[int(fraction * len(items))] if items else None
 
     def _generate_password(self):
         return self._random.randbytes(8).hex()

@@ -10,7 +10,9 @@ class ModelAccount:
     passwords: list[str]  # Only the last one is valid.
     rows: dict[int, str] = field(default_factory=dict)
     is_purged: bool = False
-    erasure_time: float = 0  # Of the last `log discard --archive`.
+    # Of the last `log discard --archive`. Its snapshot has a state from between the two.
+    erasure_start_time: float = 0
+    erasure_end_time: float = 0
     has_damaged_object: bool = False
 
     @property
@@ -71,9 +73,9 @@ class Model:
             elif result.valid_passwords[name] != account.passwords[-1:]:
                 violations.append(f"wrong passwords: {name=} valid={result.valid_passwords[name]} "
                                   f"expected={account.passwords[-1]}")
-            elif rows != account.rows and checkpoint.time < account.erasure_time and not any(
+            elif checkpoint.time < account.erasure_start_time and not any(
                     later.states[account][1] == rows for later in self.checkpoints
-                    if later.time > account.erasure_time):
+                    if later.time >= account.erasure_start_time):
                 violations.append(f"erased rows are restored: {name=} id={account.id}")
         return violations
 
@@ -84,5 +86,5 @@ class Model:
         if not problem.startswith("account=") and not account.has_damaged_object:
             return False
         return not account.is_purged and (
-            is_expired or checkpoint.time < account.erasure_time or account.has_damaged_object
-            or self.has_damaged_pack)
+            is_expired or checkpoint.time < account.erasure_end_time
+            or account.has_damaged_object or self.has_damaged_pack)

@@ -16,7 +16,7 @@ from restores.model import Model, ModelAccount, RestoreResult
 from restores.stores import DirectoryStore, S3Store
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("TENANTDB_RESTORE_SEEDS", "1-1").split("-"))
-OPERATION_COUNT = 40 if "TENANTDB_RESTORE_SEEDS" in os.environ else 20
+OPERATION_COUNT, DAMAGE_COUNT = (54, 4) if "TENANTDB_RESTORE_SEEDS" in os.environ else (27, 1)
 
 
 @pytest.fixture
@@ -43,21 +43,20 @@ def test_restores_equal_the_recorded_states(make_cluster, make_store, tmp_path, 
         settings["archive.encryption_key_file"] = str(tmp_path / "key")
 
     first = History(make_cluster, store, settings, generator)
-    for _ in range(2):
-        first.run_operations(OPERATION_COUNT)
-        first.wait_until_archived()
-        first.check_restore(first.choose_checkpoint())
+    first.run_operations(OPERATION_COUNT)
+    first.wait_until_archived()
+    first.check_restore(first.choose_checkpoint())
     first.stop_cluster()
 
     second = History(make_cluster, make_store("second"), settings, generator)
-    second.restore_from(first, generator.choice(first.model.checkpoints[-10:]))
-    second.run_operations(OPERATION_COUNT)
+    second.restore_from(first, first.choose_checkpoint())
+    second.run_operations(OPERATION_COUNT // 2)
     second.stop_cluster()
     for history in (first, second):
-        history.check_restore(history.choose_checkpoint())
-        history.damage_stored_object()
-        history.check_restore(None)
-        history.check_restore(history.choose_checkpoint())
+        assert not history.check_restore(None), "the cluster has replaced its damaged objects"
+        for _ in range(DAMAGE_COUNT):
+            history.damage_stored_object()
+            history.check_restore(generator.choice([None, history.choose_checkpoint()]))
     print(dict(first.counts + second.counts))
 
 
@@ -69,7 +68,7 @@ ROWS = {1: "value"}
     (RestoreResult({"acme": {}}, {"acme": ["new"]}), {}, "wrong rows"),
     (RestoreResult({"acme": ROWS}, {"acme": ["old"]}), {}, "wrong passwords"),
     (RestoreResult({"acme": ROWS}, {"acme": ["new"]}), {"is_purged": True}, "unexpected account"),
-    (RestoreResult({"acme": ROWS}, {"acme": ["new"]}), {"erasure_time": 2, "rows": {}}, "erased"),
+    (RestoreResult({"acme": ROWS}, {"acme": ["new"]}), {"erasure_start_time": 2}, "erased"),
     (RestoreResult(), {"has_damaged_object": True}, "omitted"),
     (RestoreResult(problems=["account=acme: lost"], exit_code=1), {}, "unexplained refusal"),
     (RestoreResult(problems=["account=acme: lost"]), {"has_damaged_object": True}, "exit_code"),
