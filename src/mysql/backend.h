@@ -29,6 +29,7 @@ struct SessionHeader {
   std::uint64_t backend_number = 0;
   // That of the login before COM_CHANGE_USER, which must not revive a killed connection.
   std::optional<std::uint64_t> previous_revocation_count;
+  bool is_event = false;  // It is the run of an event, and has no client.
 };
 
 // The parts that sql::Session exports.

@@ -12,14 +12,6 @@ CASES = {
         "SET div_precision_increment = 12",
         "CREATE TABLE t (a INT, b INT, quotient DECIMAL(20, 12) AS (a / b) STORED)",
         "INSERT INTO t (a, b) VALUES (1, 3)"],
-    "upsert_from_select_misses_omitted_column": [
-        "CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)",
-        "INSERT INTO t (id) SELECT 1 ON DUPLICATE KEY UPDATE amount = 2"],
-    "trigger_changes_omitted_timestamp": [
-        "SET timestamp = 1700000000",
-        "CREATE TABLE t (id INT, change_time TIMESTAMP NOT NULL ON UPDATE CURRENT_TIMESTAMP)",
-        "CREATE TRIGGER keep_id BEFORE INSERT ON t FOR EACH ROW SET NEW.id = NEW.id",
-        "INSERT INTO t (id) VALUES (1)"],
     "default_reads_null_for_constant_expression": [
         "CREATE TABLE t (base INT DEFAULT (2 * 3), total INT DEFAULT (base + 1))",
         "INSERT INTO t (total) VALUES (DEFAULT)"],

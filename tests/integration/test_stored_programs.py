@@ -67,6 +67,48 @@ def test_program_has_its_definers_or_its_invokers_privileges(account, connection
     assert query_rows(reader, "SHOW PROCEDURE STATUS") == []
 
 
+@pytest.mark.parametrize("privilege, can_see_tables", [
+    ("EXECUTE", False), ("EVENT", False), ("CREATE ROUTINE", False), ("INSERT", True)])
+def test_only_a_table_privilege_shows_tables(account, connection, privilege, can_see_tables):
+    _, restricted = create_login(account, "restricted", privilege)
+    for statement in ("SHOW CREATE TABLE t", "SHOW COLUMNS FROM t", "SHOW INDEX FROM t"):
+        assert get_error_number(restricted, statement) == (None if can_see_tables else 1142)
+    for statement in (
+        "SHOW TABLES", "SELECT 1 FROM information_schema.tables WHERE table_schema = 'shop'",
+        "SELECT 1 FROM information_schema.columns WHERE table_schema = 'shop' AND table_name = 't'",
+    ):
+        assert bool(query_rows(restricted, statement)) == can_see_tables
+
+
+@pytest.mark.parametrize("statement", ["CALL p()", "SELECT f()", "BEGIN NOT ATOMIC {} END"])
+def test_type_of_needs_a_readable_base_table(account, connection, statement):
+    declaration = "DECLARE v TYPE OF t.n;"
+    statement = statement.format(declaration)
+    name, author = create_login(account, "author", "CREATE ROUTINE, EXECUTE")
+    execute_all(author, f"CREATE PROCEDURE p() BEGIN {declaration} END",
+                f"CREATE FUNCTION f() RETURNS INT BEGIN {declaration} RETURN 1; END")
+    assert get_error_number(author, statement) == 1142
+    query_rows(connection, f"GRANT SELECT ON shop.* TO {name}")
+    assert get_error_number(connection, statement) is None
+    query_rows(connection, "CREATE TEMPORARY TABLE t (n TEXT)")
+    assert get_error_number(connection, statement) == 1235
+
+
+def test_stored_function_hides_a_builtin_except_in_existing_definitions(connection):
+    query = "SELECT any_value(n) FROM t"
+    execute_all(connection, "INSERT INTO t VALUES (1)", f"CREATE VIEW v AS {query}",
+                "CREATE FUNCTION f() RETURNS INT RETURN any_value(1)",
+                "CREATE TABLE g (n INT, copy INT AS (any_value(n)))", "INSERT INTO g (n) VALUE (1)")
+    queries = [query, "SELECT f()", "SELECT * FROM v", "SELECT copy FROM g"]
+    for change, expected in [
+        ("DO 0", [1, 1, 1, 1]),
+        ("CREATE FUNCTION any_value(n INT) RETURNS INT RETURN -n", [-1, -1, 1, 1]),
+        ("DROP FUNCTION any_value", [1, 1, 1, 1]),
+    ]:
+        query_rows(connection, change)
+        assert [query_value(connection, query) for query in queries] == expected
+
+
 def test_login_cannot_gain_privileges_through_a_definer(account, connection):
     name, author = create_login(account, "author", "CREATE ROUTINE, TRIGGER")
     execute_all(

@@ -79,6 +79,23 @@ def test_transactions_survive_a_failover_between_versions(
     assert query_rows(reader, "SELECT amount FROM stock") == amounts
 
 
+@pytest.mark.parametrize("upgraded_index", [0, 1], ids=["old_standby", "old_owner"])
+def test_call_survives_a_failover_between_versions(make_cluster, monkeypatch, upgraded_index):
+    with monkeypatch.context() as patch:
+        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
+        cluster = make_cluster(server_count=2, gateway_count=1)
+        cluster.create_account("earlier")  # Initializes the directory.
+    cluster.servers[upgraded_index].restart()
+    account = create_shop(cluster)
+    connection = open_session(
+        account, "CREATE PROCEDURE add_order() INSERT INTO orders VALUES ()",
+        "CREATE PROCEDURE add_orders() BEGIN INSERT INTO orders VALUES (); CALL add_order(); END",
+        "BEGIN", "CALL add_orders()")
+    kill_owner(account)
+    assert get_error_number(connection, "COMMIT") is None
+    assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(2,)]
+
+
 def test_old_owner_writes_the_tables_of_an_upgraded_server(make_cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)

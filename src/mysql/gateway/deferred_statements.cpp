@@ -72,7 +72,8 @@ bool StatementDeferrer::try_defer_set(std::string_view text, std::uint64_t route
   append_fixed(key, route_version);
   append_fixed(key, header_.capabilities);
   append_fixed(key, header_.identity.collation_id);
-  for (const std::string_view part : {text, get_shared_settings(), {state_.progress}}) {
+  for (const std::string_view part :
+       {text, get_shared_settings(), {state_.progress}, {header_.identity.login_name}}) {
     append_length_prefixed(key, part);
   }
   const auto entry = cache_.find_entry(header_.account_id, key);

@@ -26,7 +26,8 @@ EventSession::EventSession(Context& context, AccountId account_id, std::string a
       runner_(context.runtime, *transactions_, event_),
       header_{.account_id = account_id,
               .account_name = std::move(account_name),
-              .backend_number = ++context.last_backend_number},
+              .backend_number = ++context.last_backend_number,
+              .is_event = true},
       handle_(
           context.runtime, header_, [] {}, nullptr) {}
 

@@ -22,6 +22,7 @@ class SessionHandle final : public RegisteredSession {
       : runtime_(runtime),
         identity_(header.identity),
         backend_number_(header.backend_number),
+        is_event_(header.is_event),
         close_connection_(std::move(close_connection)),
         local_client_(local_client) {}
 
@@ -47,6 +48,7 @@ class SessionHandle final : public RegisteredSession {
   void close_connection() override;
   bool is_connection_closed() const override { return is_connection_closed_; }
   bool is_forwarded() const override { return local_client_ == nullptr; }
+  bool is_event() const override { return is_event_; }
   bool is_waiting_without_client() const override;
   void retain_transactions() override { retains_transactions_ = true; }
 
@@ -54,6 +56,7 @@ class SessionHandle final : public RegisteredSession {
   Runtime& runtime_;
   const sql::SessionIdentity& identity_;
   const std::uint64_t backend_number_;
+  const bool is_event_;
   const std::function<void()> close_connection_;
   const net::Stream* const local_client_;
   SessionActivity activity_{runtime_.now()};

@@ -46,8 +46,13 @@ Result<void> SessionRegistry::add_session(AccountId account, std::uint64_t sessi
       session.get_backend_number() < exclusion->second.min_backend_number) {
     return make_abandoned_error();
   }
-  if (options.max_count &&
-      (sessions == shard.accounts.end() ? 0 : sessions->second.size()) >= *options.max_count) {
+  const auto count_events = [&] {
+    return std::ranges::count_if(sessions->second,
+                                 [](const auto& entry) { return entry.second->is_event(); });
+  };
+  const std::size_t session_count = sessions == shard.accounts.end() ? 0 : sessions->second.size();
+  if (options.max_count && session_count >= *options.max_count &&
+      (session_count == 0 || session_count - count_events() >= *options.max_count)) {
     return Error{ErrorCode::kResourceExhausted, "the account has too many sessions"};
   }
   shard.accounts[account][session_id] = &session;

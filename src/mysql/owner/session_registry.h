@@ -39,6 +39,7 @@ class RegisteredSession {
   virtual void close_connection() = 0;
   virtual bool is_connection_closed() const = 0;
   virtual bool is_forwarded() const = 0;
+  virtual bool is_event() const = 0;
   // Whether a statement of at least a second waits or sleeps although its local client is gone.
   virtual bool is_waiting_without_client() const = 0;
   // Leaves the transactions to the session's next backend on this server.
@@ -60,7 +61,7 @@ struct ListedSession {
 class SessionRegistry {
  public:
   struct AddOptions {
-    std::optional<std::size_t> max_count;  // Of the account's sessions.
+    std::optional<std::size_t> max_count;  // Of the account's sessions, without its events' runs.
     // Refuses the session's earlier backends even after this one has ended. One of them may still
     // be in transit, with a request that this one is about to run.
     bool excludes_delayed_backends = false;

@@ -80,6 +80,7 @@ struct BindState {
   ResolvedNames* get_resolved_names() const {
     return text.is_stored ? nullptr : input.resolved_names;
   }
+  bool may_assign_user_variables() const { return input.text.find(":=") != std::string_view::npos; }
   // Reduces the parameter rules to what a cache lookup needs.
   void finish_plan();
 

@@ -31,6 +31,8 @@ class StatementBinder {
       }
       if (!body.into_variables.empty() || body.is_assigned)
         SelectBinder::use_exact_outputs(*body.block);
+      add_ordered_targets(select->is_assigned ? select->program_targets : select->into_variables,
+                          body);
       plan_.body = std::move(body);
     } else {
       state_.default_lock = ReadLock::kWriteInput;
@@ -42,6 +44,15 @@ class StatementBinder {
         plan_.body = binders_.writes.bind_delete(statement.as<ast::DeleteStatement>());
       }
       resolve_input_locks(plan_);
+    }
+  }
+
+  static void add_ordered_targets(ast::List<ast::VariableTarget> targets, SelectPlan& select) {
+    const ExpressionList& outputs = select.block->outputs;
+    const auto is_slot = [](const ExpressionPtr& output) { return get_slot(*output).has_value(); };
+    if (targets.size() != outputs.size() || std::ranges::all_of(outputs, is_slot)) return;
+    for (const ast::VariableTarget& target : targets) {
+      select.ordered_targets.push_back({target.index, std::string(target.user_variable)});
     }
   }
 

@@ -239,7 +239,7 @@ ExpressionPtr ConstantBinder::bind_user_variable(const ast::UserVariable& variab
                                               Volatility::kPerCall);
   }
   const TypedValue current = context_.host.get_user_variable(variable.name);
-  const bool may_change = input_.text.find(":=") != std::string_view::npos;
+  const bool may_change = state_.may_assign_user_variables();
   ExpressionType result = make_variable_type(current.type);
   const auto assigned = assigned_collations_.find(ascii::to_lower(variable.name));
   if (result.is_string() && assigned != assigned_collations_.end()) {

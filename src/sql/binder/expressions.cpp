@@ -3,6 +3,7 @@
 
 #include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
+#include "sql/executor/open_tables.h"
 #include "sql/executor/program_host.h"
 
 namespace tenantdb::sql {
@@ -42,7 +43,7 @@ bool requires_execution(const ast::Expression& node) {
   if (const auto* variable = node.try_as<ast::UserVariable>())
     return variable->assigned_value != nullptr;
   if (const auto* call = node.try_as<ast::Call>())
-    return is_stored_call(*call) || !is_deterministic(*call) || call->window != nullptr ||
+    return may_be_stored_call(*call) || !is_deterministic(*call) || call->window != nullptr ||
            is_aggregate_name(call->name);
   return node.kind != Kind::kLiteral && node.kind != Kind::kParameter && node.kind != Kind::kCast &&
          node.kind != Kind::kCollate && node.kind != Kind::kRow;
@@ -139,7 +140,10 @@ ExpressionPtr ExpressionBinder::bind(const ast::Expression& expression, Scope& s
       return binders_.constants.bind_system_variable(expression.as<ast::SystemVariable>());
     case ast::ExpressionKind::kProgramVariable: {
       const std::uint32_t index = expression.as<ast::ProgramVariable>().index;
-      return std::make_shared<ProgramVariableNode>(index, context_.program_variables.types[index]);
+      const ProgramVariables& variables = context_.program_variables;
+      plan_.program_variables.push_back(index);
+      return std::make_shared<ProgramVariableNode>(index, variables.types[index], variables.values,
+                                                   plan_);
     }
     case ast::ExpressionKind::kCall:
       return bind_call(expression.as<ast::Call>(), scope);
@@ -213,7 +217,8 @@ ExpressionList ExpressionBinder::bind_row(const ast::Expression& expression, Sco
 }
 
 ExpressionPtr ExpressionBinder::bind_call(const ast::Call& call, Scope& scope) {
-  if (is_stored_call(call)) return bind_stored_call(call, scope);
+  if (may_be_stored_call(call) && (is_stored_call(call) || is_builtin_hidden(call)))
+    return bind_stored_call(call, scope);
   if (call.window != nullptr) return binders_.aggregates.bind_window_call(call, scope);
   if (is_aggregate_name(call.name)) return binders_.aggregates.bind_aggregate(call, scope);
   if (ExpressionPtr special = bind_special_call(call, scope)) return special;
@@ -251,6 +256,19 @@ bool ExpressionBinder::needs_decimal_negation(const ast::Expression& syntax,
   return overflows_negation(bind(syntax, scope), context_);
 }
 
+// Stored text keeps its meaning: a view quotes the names of stored functions, and a table's
+// expression has none.
+bool ExpressionBinder::is_builtin_hidden(const ast::Call& call) {
+  if (state_.text.is_stored && !(state_.text.view_scope.is_in_view && call.database)) return false;
+  QualifiedName name{binders_.tables.get_plan_database(""), std::string(call.name)};
+  if (!has_stored_function(name, context_, input_.tables)) {
+    plan_.absent_functions.push_back(std::move(name));
+    return false;
+  }
+  if (ResolvedNames* names = state_.get_resolved_names()) names->hiding_calls.insert(&call);
+  return true;
+}
+
 ExpressionPtr ExpressionBinder::bind_stored_call(const ast::Call& call, Scope& scope) {
   if (state_.text.is_stored && !state_.text.view_scope.is_in_view) {
     throw_error(ErrorNumber::kExpressionNotAllowed,
@@ -273,7 +291,8 @@ ExpressionPtr ExpressionBinder::bind_stored_call(const ast::Call& call, Scope& s
   ExpressionList arguments = bind_list(call.arguments, scope);
   plan_.functions.push_back(std::move(function));
   return std::make_shared<StoredFunctionNode>(
-      plan_.functions.size() - 1, plan_.functions.back().signature, std::move(arguments));
+      plan_.functions.size() - 1, plan_.functions.back().signature, std::move(arguments),
+      state_.may_assign_user_variables());
 }
 
 // Returns null for a call that needs nothing more than its bound arguments.

@@ -21,6 +21,7 @@ class ExpressionBinder : public ClauseBinder {
   ExpressionPtr bind_call(const ast::Call& call, Scope& scope);
   void use_indexed_expression(const ast::Expression& syntax, ExpressionPtr& bound, Scope& scope);
   bool needs_decimal_negation(const ast::Expression& syntax, const ExpressionPtr& operand);
+  bool is_builtin_hidden(const ast::Call& call);
   ExpressionPtr bind_stored_call(const ast::Call& call, Scope& scope);
   ExpressionPtr bind_special_call(const ast::Call& call, Scope& scope);
   ExpressionPtr bind_case(const ast::Call& call, Scope& scope);

@@ -46,8 +46,7 @@ ResultColumn describe_column(const TableReference& table, std::uint32_t column_i
                            .original_name = column.name,
                            .is_in_default_database = table.database.empty(),
                            .is_auto_increment = column.is_auto_increment,
-                           .has_no_default = column.default_kind == DefaultKind::kNone &&
-                                             !column.type.is_nullable && !column.is_auto_increment};
+                           .has_no_default = column.lacks_default() && !column.is_auto_increment};
   description.type.traits.has_json_check = column.has_json_check();
   for (const IndexDefinition& index : definition.indexes) {
     if (index.kind == IndexKind::kPrimary) {

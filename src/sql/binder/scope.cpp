@@ -119,6 +119,13 @@ bool is_stored_call(const ast::Call& call) {
          !is_aggregate_name(call.name) && std::ranges::count(kSyntaxNames, call.name) == 0;
 }
 
+bool may_be_stored_call(const ast::Call& call) {
+  constexpr auto kMySqlNames =
+      std::to_array<std::string_view>({"any_value", "bin_to_uuid", "regexp_like", "uuid_to_bin"});
+  return is_stored_call(call) ||
+         (call.window == nullptr && std::ranges::count(kMySqlNames, call.name) != 0);
+}
+
 bool is_same_syntax(const ast::Expression& left, const ast::Expression& right) {
   check_stack();
   if (left.kind != right.kind) return false;

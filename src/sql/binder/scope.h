@@ -127,6 +127,8 @@ bool contains_node(const ast::Expression& expression, bool (*predicate)(const as
 bool is_aggregate_call(const ast::Expression& expression);
 // Whether the name is not that of a built-in function, which would hide a stored one.
 bool is_stored_call(const ast::Call& call);
+// Also true for a built-in function that MariaDB lacks, which a stored function of its name hides.
+bool may_be_stored_call(const ast::Call& call);
 bool is_window_call(const ast::Expression& expression);
 
 // Whether MariaDB merges a view or derived table with this query, which makes a view updatable.

@@ -101,12 +101,13 @@ ExpressionPtr WriteBinder::bind_default(const ast::Default& syntax, Scope& scope
     return factory_.make_call("now",
                               {factory_.make_literal(Value::from_integer(column.type.scale))});
   }
-  if (column.is_auto_increment) {
-    return factory_.make_literal(get_implicit_default(column.type), ExpressionType(column.type));
-  }
-  if (column.default_kind == DefaultKind::kNone && !column.type.is_nullable) {
+  if (column.lacks_default() && !column.is_auto_increment) {
     throw_error(ErrorNumber::kNoDefaultForColumn, "Field '{}' doesn't have a default value",
                 column.name);
+  }
+  if (column.is_auto_increment ||
+      (column.default_kind == DefaultKind::kNone && !column.type.is_nullable)) {
+    return factory_.make_literal(get_implicit_default(column.type), ExpressionType(column.type));
   }
   return factory_.make_literal(column.default_value.get(), ExpressionType(column.type));
 }

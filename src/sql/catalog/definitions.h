@@ -52,6 +52,10 @@ struct ColumnDefinition {
   bool has_json_check() const {
     return type.is_string() && check_expression.starts_with("json_valid(");
   }
+  // As in MariaDB, ON UPDATE CURRENT_TIMESTAMP makes the zero date a NOT NULL column's default.
+  bool lacks_default() const {
+    return default_kind == DefaultKind::kNone && !type.is_nullable && !updates_to_current_timestamp;
+  }
   bool is_generated() const { return !generated_expression.empty(); }
   // Whether the column exists only to hold a part of an index on an expression. The name marks it,
   // so that it stays one in a dump, which MariaDB can load.

@@ -13,6 +13,7 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::int64_t kSecondsPerHour = 3600;
 constexpr std::int64_t kSecondsPerDay = 86'400;
 
 // The key of the event's name follows each of these.
@@ -21,14 +22,20 @@ constexpr char kRunPrefix = 'r';
 constexpr char kSettingsPrefix = 's';
 constexpr char kCheckpointPrefix = 'c';
 
-// Intervals of days and months keep the local time of day, whatever the zone's offset does.
+std::int64_t to_local_time(const TimeZone& zone, std::int64_t utc_seconds) {
+  return zone.to_local(from_unix_microseconds(utc_seconds * kMicrosecondsPerSecond));
+}
+
+std::int64_t get_utc_offset(const TimeZone& zone, std::int64_t utc_seconds) {
+  return to_unix_microseconds(to_local_time(zone, utc_seconds)) / kMicrosecondsPerSecond -
+         utc_seconds;
+}
+
+// Intervals are added in local time. A skipped time runs at the transition, and a repeated one
+// once.
 std::int64_t get_occurrence(const EventSchedule& schedule, const TimeZone& zone,
                             std::int64_t index) {
-  if (schedule.interval_seconds % kSecondsPerDay != 0) {
-    return schedule.start_time + index * schedule.interval_seconds;
-  }
-  CivilTime local = unpack_datetime(
-      zone.to_local(from_unix_microseconds(schedule.start_time * kMicrosecondsPerSecond)));
+  CivilTime local = unpack_datetime(to_local_time(zone, schedule.start_time));
   const std::int64_t month = local.year * 12 + local.month - 1 + index * schedule.interval_months;
   local.year = static_cast<int>(month / 12);
   local.month = static_cast<int>(month % 12) + 1;
@@ -37,6 +44,37 @@ std::int64_t get_occurrence(const EventSchedule& schedule, const TimeZone& zone,
                                     index * schedule.interval_seconds * kMicrosecondsPerSecond;
   return to_unix_microseconds(zone.to_utc(from_unix_microseconds(microseconds))) /
          kMicrosecondsPerSecond;
+}
+
+// For intervals of up to an hour, which must not pause: they run in both passes of a repeated hour.
+std::int64_t find_frequent_occurrence(const EventSchedule& schedule, const TimeZone& zone,
+                                      std::int64_t minimum) {
+  const std::int64_t interval = schedule.interval_seconds;
+  const std::int64_t local_start = schedule.start_time + get_utc_offset(zone, schedule.start_time);
+  const auto align_time = [&](std::int64_t offset) {
+    return minimum + ((local_start - offset - minimum) % interval + interval) % interval;
+  };
+  const std::int64_t initial_offset = get_utc_offset(zone, minimum);
+  const std::int64_t offset = get_utc_offset(zone, align_time(initial_offset));
+  const std::int64_t time = align_time(offset);
+  return get_utc_offset(zone, time) == offset ? time : time + interval;
+}
+
+std::int64_t find_occurrence(const EventSchedule& schedule, std::int64_t minimum) {
+  const TimeZone zone = TimeZone::parse(schedule.time_zone).value_or(TimeZone());
+  const std::int64_t longest_interval =
+      schedule.interval_seconds + schedule.interval_months * 31 * kSecondsPerDay;
+  if (longest_interval <= kSecondsPerHour) {
+    return find_frequent_occurrence(schedule, zone, minimum);
+  }
+  // A change of the offset may have delayed the occurrence before `minimum`.
+  std::int64_t index =
+      std::max<std::int64_t>((minimum - schedule.start_time) / longest_interval - 1, 0);
+  std::int64_t time = schedule.start_time;
+  while (time < minimum) {
+    time = get_occurrence(schedule, zone, index++);
+  }
+  return time;
 }
 
 stored::ScheduleEntry parse_entry(const std::string& bytes) {
@@ -63,15 +101,9 @@ EventRun decode_run(const std::string& bytes) {
 
 std::optional<std::int64_t> find_scheduled_time(const EventSchedule& schedule,
                                                 std::int64_t minimum) {
-  std::int64_t time = schedule.start_time;
-  if (schedule.is_recurring() && time < minimum) {
-    const TimeZone zone = TimeZone::parse(schedule.time_zone).value_or(TimeZone());
-    const std::int64_t longest_interval =
-        schedule.interval_seconds + schedule.interval_months * 31 * kSecondsPerDay;
-    for (std::int64_t index = (minimum - time) / longest_interval; time < minimum; ++index) {
-      time = get_occurrence(schedule, zone, index);
-    }
-  }
+  const std::int64_t time = schedule.is_recurring() && schedule.start_time < minimum
+                                ? find_occurrence(schedule, minimum)
+                                : schedule.start_time;
   return time >= minimum && time <= schedule.end_time.value_or(kMaxTimestampSeconds)
              ? std::optional(time)
              : std::nullopt;

@@ -18,11 +18,12 @@ using OrderUse = QueryBlock::OrderUse;
 class BlockRunner {
  public:
   BlockRunner(const QueryBlock& block, Execution& execution, RowConsumer consume,
-              std::uint64_t limit)
+              std::uint64_t limit, bool evaluates_outputs = true)
       : block_(block),
         execution_(execution),
         consume_(consume),
-        outputs_(execution.arena->create_array<Value>(block.outputs.size())),
+        outputs_(
+            execution.arena->create_array<Value>(evaluates_outputs ? block.outputs.size() : 0)),
         offset_(block.offset ? evaluate_row_count(*block.offset, execution) : 0) {
     end_ = limit == 0 ? 0 : offset_ + std::min(limit, kNoRowLimit - offset_);
   }
@@ -131,11 +132,11 @@ bool has_ordered_groups(const QueryBlock& block, const JoinOrder& order) {
 }
 
 BlockResult run_block(const QueryBlock& block, Execution& execution, RowConsumer consume,
-                      std::uint64_t default_limit) {
+                      std::uint64_t default_limit, bool evaluates_outputs) {
   const RowScope scope(execution);
   const std::uint64_t limit =
       block.limit ? evaluate_row_count(*block.limit, execution) : default_limit;
-  return BlockRunner(block, execution, consume, limit).run();
+  return BlockRunner(block, execution, consume, limit, evaluates_outputs).run();
 }
 
 void run_block_without_limit(const QueryBlock& block, Execution& execution, RowConsumer consume) {

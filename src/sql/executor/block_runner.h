@@ -14,9 +14,10 @@ struct BlockResult {
   std::uint64_t found_rows = 0;
 };
 
-// `default_limit` applies if the block has no LIMIT.
+// `default_limit` applies if the block has no LIMIT. Without `evaluates_outputs`, `consume` gets
+// empty rows, and evaluates them itself.
 BlockResult run_block(const QueryBlock& block, Execution& execution, RowConsumer consume,
-                      std::uint64_t default_limit = kNoRowLimit);
+                      std::uint64_t default_limit = kNoRowLimit, bool evaluates_outputs = true);
 // Leaves the block's LIMIT to `consume`.
 void run_block_without_limit(const QueryBlock& block, Execution& execution, RowConsumer consume);
 

@@ -5,11 +5,11 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
-#include "sql/executor/block_runner.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/name_bindings.h"
 #include "sql/executor/open_tables.h"
 #include "sql/executor/plan_cache.h"
+#include "sql/executor/select_runner.h"
 #include "sql/executor/table_maintenance.h"
 #include "sql/executor/unevaluated_blocks.h"
 #include "sql/executor/write_runner.h"
@@ -100,7 +100,7 @@ struct Executor::Preparation {
         bind_statement(*get_syntax(syntax_arena), input, new_plan);
       });
       // Binding may have continued on another thread.
-      if (bound && bound->is_cacheable) {
+      if (bound && bound->is_cacheable && !bound->depends_on_variable_values) {
         PlanCache::get_for_thread().add_plan(statement, context, bound);
       }
       return bound;
@@ -137,26 +137,6 @@ std::vector<ResultColumn> copy_result_columns(const Plan& plan) {
   return {columns.begin(), columns.end()};
 }
 
-void select_into_variables(const SelectPlan& select, Execution& execution,
-                           ExecutionResult& result) {
-  result.found_rows =
-      run_block(*select.block, execution, [&](std::span<const Value> row) {
-        if (result.affected_rows++ != 0) {
-          throw_error(ErrorNumber::kTooManyRows, "Result consisted of more than one row");
-        }
-        for (std::size_t column = 0; column < row.size(); ++column) {
-          const ExpressionType& type = select.block->columns[column].type;
-          execution.get_host().set_user_variable(
-              select.into_variables[column], row[column],
-              type.id == TypeId::kNull ? get_assigned_type(*select.block->outputs[column]) : type);
-        }
-        return true;
-      }).found_rows;
-  if (result.affected_rows == 0) {
-    execution.warn(ErrorNumber::kNoRowsFetched, std::string(kNoRowsMessage));
-  }
-}
-
 bool calls_function_with_effects(const Plan& plan, const StatementContext& context) {
   return std::ranges::any_of(plan.functions, [&](const FunctionReference& function) {
     return function.signature.has_side_effects || context.locks_plain_reads;
@@ -177,8 +157,7 @@ void run_body(Execution& execution, RowConsumer consume, ExecutionResult& result
   } else if (const auto* modify = std::get_if<ModifyPlan>(&plan.body)) {
     run_modify(*modify, execution, consume, result);
   } else if (const auto& select = std::get<SelectPlan>(plan.body); select.into_variables.empty()) {
-    result.found_rows =
-        run_block(*select.block, execution, consume, execution.statement().select_limit).found_rows;
+    result.found_rows = run_select(select, execution, consume, execution.statement().select_limit);
   } else {
     select_into_variables(select, execution, result);
   }

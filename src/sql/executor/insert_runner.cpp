@@ -46,9 +46,7 @@ class InsertRunner {
 
   void run() {
     // MariaDB lets a trigger supply the missing values only of listed rows.
-    if (plan_.row_count == 0 ||
-        !editor_.has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert))
-      report_missing_defaults();
+    if (plan_.row_count == 0 || !editor_.has_before_write_triggers()) report_missing_defaults();
     if (plan_.file) return load_file(*plan_.file);
     if (plan_.query) {
       insert_query_rows();
@@ -97,14 +95,15 @@ class InsertRunner {
       expression.evaluate(execution_);
   }
 
-  // As in MariaDB, the columns that ON DUPLICATE KEY UPDATE assigns are exempt, and LOAD DATA only
-  // warns.
+  // As in MariaDB, listed rows may omit the columns that ON DUPLICATE KEY UPDATE assigns, and
+  // LOAD DATA only warns.
   void report_missing_defaults() {
     const ScopedValue strictness(execution_.are_warnings_errors,
                                  execution_.are_warnings_errors && !plan_.file);
     for (const std::uint32_t column : plan_.omitted_columns) {
       if (columns_[column].default_kind == DefaultKind::kNone &&
-          std::ranges::count(plan_.on_duplicate_key, column, &ColumnAssignment::column) == 0) {
+          (plan_.query ||
+           std::ranges::count(plan_.on_duplicate_key, column, &ColumnAssignment::column) == 0)) {
         editor_.assign_default(column);
       }
     }

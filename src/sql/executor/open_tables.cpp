@@ -6,6 +6,7 @@
 #include "sql/catalog/lock_space.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/program_host.h"
+#include "sql/expression/factory.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -87,6 +88,14 @@ bool is_query(const Plan& plan) {
 
 }  // namespace
 
+bool has_stored_function(const QualifiedName& name, const StatementContext& context,
+                         TableResolver& resolver) {
+  if (context.programs == nullptr || (name.database.empty() && context.database.empty()))
+    return false;
+  return context.programs->find_function_dependencies(
+             resolver.get_cache(), resolver.resolve_database(name.database), name.name) != nullptr;
+}
+
 bool resolve_tables(const Plan& plan, const StatementContext& context, TableResolver& resolver,
                     TableList& tables) {
   tables.clear();
@@ -100,7 +109,13 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
     if (table == nullptr || table->definition != reference.definition) return false;
     tables.push_back(table);
   }
+  for (const QualifiedName& name : plan.absent_functions) {
+    if (has_stored_function(name, context, resolver)) return false;
+  }
   return std::ranges::all_of(plan.functions, [&](const FunctionReference& function) {
+    if (is_builtin_function(function.name) &&
+        !has_stored_function({function.database, function.name}, context, resolver))
+      return false;  // It no longer hides the built-in one.
     return function.signature ==
            context.programs->get_signature(resolver.get_cache(),
                                            resolver.resolve_database(function.database),

@@ -8,6 +8,10 @@
 
 namespace tenantdb::sql {
 
+// `name.database` is as in TableReference.
+bool has_stored_function(const QualifiedName& name, const StatementContext& context,
+                         TableResolver& resolver);
+
 // One entry for each of Plan::tables.
 using TableList = absl::InlinedVector<const Table*, 8>;
 

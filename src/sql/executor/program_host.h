@@ -49,6 +49,7 @@ struct ProgramTable {
 // What a function or a trigger may do, also through other programs and views.
 struct ProgramDependencies {
   bool has_side_effects = false;  // See FunctionSignature.
+  bool has_user_variables = false;
   std::vector<ProgramTable> tables;
   std::vector<txn::Space> routine_lock_spaces;  // Of the routines, including a function itself.
   std::uint64_t body_hash = 0;  // The sum of the hashes of all the programs' bodies.

@@ -131,7 +131,7 @@ void RowEditor::update_timestamps(std::span<const ColumnAssignment> assignments)
 }
 
 void RowEditor::reset_row(bool marks_missing_values) {
-  defers_nulls_ = has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert);
+  defers_nulls_ = has_before_write_triggers();
   marks_missing_values_ = marks_missing_values && defers_nulls_;
   null_enum_columns_.clear();
   for (std::size_t index = 0; index < columns_.size(); ++index) {
@@ -143,15 +143,15 @@ void RowEditor::reset_row(bool marks_missing_values) {
 }
 
 void RowEditor::load_row(std::span<const Value> stored_values) {
-  defers_nulls_ = has_triggers(TriggerTiming::kBefore, TriggerEvent::kUpdate);
+  defers_nulls_ = has_before_write_triggers();
   marks_missing_values_ = false;
   null_enum_columns_.clear();
   std::ranges::copy(stored_values, row_.begin());
 }
 
 Value RowEditor::get_missing_value(const ColumnDefinition& column) const {
-  return marks_missing_values_ && column.default_kind == DefaultKind::kNone &&
-                 !column.is_auto_increment && !column.is_generated()
+  return marks_missing_values_ && column.lacks_default() && !column.is_auto_increment &&
+                 !column.is_generated()
              ? Value()
              : get_implicit_default(column.type);
 }
@@ -207,7 +207,7 @@ void RowEditor::assign_default(std::uint32_t index, bool may_defer_null) {
   } else if (column.default_kind == DefaultKind::kValue || column.type.is_nullable) {
     row_[index] = column.default_value.get();
   } else {
-    if (!column.is_auto_increment && column.type.id != TypeId::kEnum)
+    if (column.lacks_default() && !column.is_auto_increment && column.type.id != TypeId::kEnum)
       report_missing_default(column);
     row_[index] = get_missing_value(column);
   }
@@ -385,7 +385,7 @@ bool RowEditor::complete_updated_row(std::span<const Value> old_row) {
 
 bool RowEditor::store_new_row(std::span<const std::uint32_t> omitted_columns,
                               absl::FunctionRef<bool()> write) {
-  if (has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert)) [[unlikely]]
+  if (has_before_write_triggers()) [[unlikely]]
     run_before_triggers(TriggerEvent::kInsert, {}, omitted_columns);
   if (!complete_row() || !write()) return false;
   run_after_triggers(TriggerEvent::kInsert, {});
@@ -423,8 +423,8 @@ RowEditor::UpdateOutcome RowEditor::write_updated_row(
     const StoredRow& old_row, std::span<const ColumnAssignment> assignments) {
   const bool has_before_triggers = has_triggers(TriggerTiming::kBefore, TriggerEvent::kUpdate);
   TriggerRows trigger_rows;
-  if (has_before_triggers) [[unlikely]] {
-    update_timestamps(assignments);
+  if (has_before_write_triggers()) [[unlikely]] {
+    if (has_before_triggers) update_timestamps(assignments);
     trigger_rows = run_before_triggers(TriggerEvent::kUpdate, old_row.values);
   }
   const std::optional<std::uint32_t> counter_column = target_.auto_increment_column;

@@ -48,6 +48,11 @@ class RowEditor {
   bool has_triggers(TriggerTiming timing, TriggerEvent event) const {
     return triggers_ && triggers_->has_triggers(timing, event);
   }
+  // In MariaDB, a trigger of either event defers the NULL checks of both.
+  bool has_before_write_triggers() const {
+    return has_triggers(TriggerTiming::kBefore, TriggerEvent::kInsert) ||
+           has_triggers(TriggerTiming::kBefore, TriggerEvent::kUpdate);
+  }
 
   // Lets the statements of AFTER triggers cascade into the table. Requires: the statement holds no
   // other row, or cursor, that such a cascade would make stale.
@@ -64,8 +69,8 @@ class RowEditor {
   // of its generated columns, and from then on those of all VIRTUAL columns.
   void validate_conflicting_row(std::span<const Value> existing_row);
 
-  // One of these starts each row. Where a BEFORE trigger could still replace it, assignments then
-  // keep NULL in a NOT NULL column.
+  // One of these starts each row. With has_before_write_triggers(), assignments then keep NULL
+  // in a NOT NULL column.
 
   // Sets each column to its constant default, or else to its implicit default. With
   // `marks_missing_values`, BEFORE triggers read NULL instead of an implicit default.
@@ -128,7 +133,7 @@ class RowEditor {
   }
   void refresh_virtual_columns();
   void run_with_implicit_defaults(absl::FunctionRef<void()> function);
-  // Returns the columns that they have assigned. Requires: has_triggers().
+  // Returns the columns that they have assigned. Requires: has_before_write_triggers().
   TriggerRows run_before_triggers(TriggerEvent event, std::span<const Value> old_row,
                                   std::span<const std::uint32_t> omitted_columns = {});
   UpdateOutcome write_updated_row(const StoredRow& old_row,

@@ -90,10 +90,10 @@ class PartitionEvaluator {
 
   Value evaluate_neighbour(std::int64_t position) {
     const ExpressionList& arguments = function_.arguments;
-    const std::optional<std::int64_t> distance =
-        arguments.size() > 1 ? evaluate_count(*arguments[1]) : 1;
-    if (!distance) return {};
-    const std::int64_t target = position + (function_.kind == Kind::kLag ? -*distance : *distance);
+    // As in MariaDB, a NULL distance is 0.
+    const std::int64_t distance =
+        arguments.size() > 1 ? evaluate_count(*arguments[1]).value_or(0) : 1;
+    const std::int64_t target = position + (function_.kind == Kind::kLag ? -distance : distance);
     if (target >= 0 && target < row_count_) return evaluate_argument_at(target);
     return arguments.size() > 2 ? arguments[2]->evaluate(execution_) : Value();
   }

@@ -93,7 +93,7 @@ ExpressionPtr build_negation(const Call& call) {
   const ExpressionType& operand = call.get_type(0);
   NumericClass numeric_class = get_numeric_class(operand);
   if (operand.id == TypeId::kBigInt && operand.is_unsigned) {
-    const std::optional<Value> constant = call.arguments[0]->inspect_constant();
+    const std::optional<Value> constant = call.arguments[0]->inspect_current_value();
     if (constant && !constant->is_null() && -constant->as_wide_integer() < kMinSigned) {
       numeric_class = NumericClass::kDecimal;
     }

@@ -307,8 +307,9 @@ ExpressionPtr cache_if_constant(ExpressionPtr operand) {
   return std::make_shared<CachedExpression>(operand);
 }
 
-std::optional<std::int64_t> Call::inspect_integer(std::size_t index) const {
-  const std::optional<Value> value = arguments[index]->inspect_constant();
+std::optional<std::int64_t> Call::inspect_integer(std::size_t index, bool reads_variables) const {
+  const std::optional<Value> value = reads_variables ? arguments[index]->inspect_current_value()
+                                                     : arguments[index]->inspect_constant();
   if (!value || value->is_null() || get_type(index).is_temporal()) return std::nullopt;
   Arena arena;
   Diagnostics ignored_warnings;

@@ -124,8 +124,10 @@ struct Call {
 
   std::size_t size() const { return arguments.size(); }
   const ExpressionType& get_type(std::size_t index) const { return arguments[index]->type(); }
-  // The value of an argument that is a numeric literal or parameter.
-  std::optional<std::int64_t> inspect_integer(std::size_t index) const;
+  // The value of an argument that is a numeric literal or parameter, or with `reads_variables` a
+  // program's variable.
+  std::optional<std::int64_t> inspect_integer(std::size_t index,
+                                              bool reads_variables = false) const;
 
   // These consider `count` arguments from `first`.
   std::span<const ExpressionPtr> get_arguments(std::size_t first, std::size_t count) const;

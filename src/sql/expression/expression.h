@@ -76,6 +76,10 @@ class Expression {
   // parameter node returns its current value and records that the plan is valid for it only.
   virtual std::optional<Value> inspect_constant() const { return std::nullopt; }
 
+  // As inspect_constant(), but it also returns a program's variable, which then costs a binding at
+  // each execution. For result types that change a value's digits.
+  virtual std::optional<Value> inspect_current_value() const { return inspect_constant(); }
+
   // If not null, the node to read instead for a floating-point result, since it has more digits.
   virtual ExpressionPtr get_precise_form() const { return nullptr; }
 

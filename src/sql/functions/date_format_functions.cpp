@@ -315,7 +315,7 @@ class FormattedDateParser {
 };
 
 ExpressionType get_parsed_type(const Call& call) {
-  const std::optional<Value> constant = call.arguments[1]->inspect_constant();
+  const std::optional<Value> constant = call.arguments[1]->inspect_current_value();
   if (!constant || constant->kind() != ValueKind::kString) {
     return get_temporal_result(TypeId::kDatetime, kMaxFractionDigits);
   }

@@ -85,7 +85,8 @@ ExpressionPtr build_floor_or_ceiling(const Call& call) {
 
 ExpressionType get_round_type(const Call& call) {
   const ExpressionType& operand = call.get_type(0);
-  const std::optional<std::int64_t> digits = call.size() == 1 ? 0 : call.inspect_integer(1);
+  const std::optional<std::int64_t> digits =
+      call.size() == 1 ? 0 : call.inspect_integer(1, /*reads_variables=*/true);
   const int scale = digits ? static_cast<int>(std::clamp<std::int64_t>(*digits, 0, kFloatingScale))
                            : get_numeric_scale(operand);
   switch (get_numeric_class(operand)) {

@@ -96,7 +96,8 @@ Value find_in_set(const Arguments& arguments, const Collation& collation) {
 // For a SET column and a constant that spells a member, the result is its position in the
 // definition.
 ExpressionPtr build_find_in_set(const Call& call) {
-  if (call.get_type(1).id != TypeId::kSet || !call.arguments[0]->is_statement_constant()) {
+  if (call.get_type(1).id != TypeId::kSet || call.arguments[1]->kind() == ExpressionKind::kOther ||
+      !call.arguments[0]->is_statement_constant()) {
     return build_collated<find_in_set>(call);
   }
   call.get_comparison_collation();  // Throws for collations that conflict.

@@ -54,7 +54,7 @@ namespace {
 // Whether a string literal in the tree has the separator of a date or time between two digits.
 bool has_temporal_literal(const Expression& node) {
   check_stack();
-  const auto constant = node.type().is_string() ? node.inspect_constant() : std::nullopt;
+  const auto constant = node.type().is_string() ? node.inspect_current_value() : std::nullopt;
   const std::string_view text = constant && !constant->is_null() ? constant->as_string() : "";
   for (std::size_t index = 1; index + 1 < text.size(); ++index) {
     const bool is_separator = text[index] == '-' || text[index] == '/' || text[index] == ':';
@@ -70,7 +70,7 @@ bool may_have_fraction(const Expression& operand) {
   check_stack();
   const ExpressionType& type = operand.type();
   if (!type.is_string()) return type.scale != 0;
-  if (const std::optional<Value> constant = operand.inspect_constant()) {
+  if (const std::optional<Value> constant = operand.inspect_current_value()) {
     return constant->is_null() ||
            constant->as_string().find_first_of(".%") != std::string_view::npos;
   }
@@ -90,7 +90,8 @@ bool may_have_fraction(const Expression& operand) {
 
 int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_time) {
   const ExpressionType& type = call.get_type(index);
-  const auto constant = type.is_string() ? call.arguments[index]->inspect_constant() : std::nullopt;
+  const auto constant =
+      type.is_string() ? call.arguments[index]->inspect_current_value() : std::nullopt;
   if (constant && !constant->is_null()) {
     const auto parsed =
         prefers_time ? parse_time(constant->as_string()) : parse_datetime(constant->as_string());

@@ -96,8 +96,9 @@ struct Program {
   List<Instruction> instructions;
   List<Handler> handlers;  // Those of an inner block precede those of the blocks around it.
   List<const Call*> function_calls;
-  List<TableUse> tables;          // Those that its queries and data changes name.
-  bool has_side_effects = false;  // Apart from those of `function_calls`.
+  List<TableUse> tables;            // Those that its queries and data changes name.
+  bool has_side_effects = false;    // Apart from those of `function_calls`.
+  bool has_user_variables = false;  // In its expressions.
   // Functions and triggers, and the procedures that they call, may have none of these.
   bool has_result_sets = false;
   bool has_commits = false;

@@ -123,9 +123,10 @@ struct Values : NodeOf<Query, QueryKind::kValues> {
 
 struct SelectStatement : NodeOf<Statement, StatementKind::kSelect> {
   const Query* query = nullptr;
-  List<VariableTarget> into_variables;  // Outside a stored program, these are user variables.
-  bool is_assigned = false;             // A stored program assigns its rows to variables.
-  bool is_expression_list = false;      // It stands for the expressions of SET, IF or the like.
+  List<VariableTarget> into_variables;   // Outside a stored program, these are user variables.
+  List<VariableTarget> program_targets;  // Those of INTO, if a stored program assigns them.
+  bool is_assigned = false;              // A stored program assigns its rows to variables.
+  bool is_expression_list = false;       // It stands for the expressions of SET, IF or the like.
 };
 
 struct Assignment {

@@ -306,7 +306,8 @@ bool TreePrinter::try_write_keyword_call(const ast::Call& call) {
 }
 
 void TreePrinter::write_call(const ast::Call& call) {
-  if (call.database || (options_.is_stored_call && options_.is_stored_call(call))) {
+  if (call.database || (options_.is_stored_call && options_.is_stored_call(call)) ||
+      (options_.resolved_names && options_.resolved_names->hiding_calls.contains(&call))) {
     const std::string_view database = call.database.value_or("");
     write_qualifier({database.empty() ? options_.default_database : database, {}});
     text_ += quote_identifier(call.name);

@@ -102,6 +102,9 @@ const Expression* parse_user_variable(TokenStream& tokens) {
   const char* const start = tokens.get_position();
   auto& variable = tokens.create<ast::UserVariable>();
   variable.name = tokens.read_user_variable();
+  if (tokens.get_program() != nullptr) {
+    tokens.get_program()->get_program().has_user_variables = true;
+  }
   if (tokens.accept(":=")) {
     variable.assigned_value = parse_expression(tokens);
   }

@@ -280,7 +280,7 @@ void add_sql_statement(TokenStream& tokens, ProgramBuilder& program) {
     // The node is still private to the parser.
     auto& select = const_cast<ast::SelectStatement&>(inner->as<ast::SelectStatement>());
     instruction.operation = Operation::kSelectInto;
-    instruction.targets = std::exchange(select.into_variables, {});
+    instruction.targets = select.program_targets = std::exchange(select.into_variables, {});
     select.is_assigned = true;
   }
   program.add_instruction(instruction);

@@ -31,6 +31,8 @@ struct ResolvedNames {
   std::map<const ast::Expression*, const ast::Expression*> repeated_expressions;
   // The tables whose alias also names another table where one of their columns is used.
   std::set<const ast::TableReference*> ambiguous_tables;
+  // The unqualified calls of stored functions that have the name of a built-in one.
+  std::set<const ast::Call*> hiding_calls;
 };
 
 }  // namespace tenantdb::sql

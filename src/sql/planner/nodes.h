@@ -181,8 +181,10 @@ ExpressionPtr make_quotient_node(const ExpressionPtr& slot, int guard_digit_coun
 
 class ProgramVariableNode final : public Expression {
  public:
-  ProgramVariableNode(std::uint32_t index, const ExpressionType& type)
-      : Expression(ExpressionKind::kOther, type), index_(index) {
+  // `values` may be null. It and `plan` are used only while that plan is bound.
+  ProgramVariableNode(std::uint32_t index, const ExpressionType& type, const OwnedValue* values,
+                      Plan& plan)
+      : Expression(ExpressionKind::kOther, type), index_(index), values_(values), plan_(plan) {
     set_zerofill(type.is_zerofill);
   }
 
@@ -190,17 +192,24 @@ class ProgramVariableNode final : public Expression {
     context.poll_tick();
     return context.program_variables[index_].get();
   }
+  std::optional<Value> inspect_current_value() const override {
+    plan_.depends_on_variable_values = true;
+    return values_ != nullptr ? std::optional(values_[index_].get()) : std::nullopt;
+  }
 
  private:
   std::uint32_t index_;
+  const OwnedValue* values_;
+  Plan& plan_;
 };
 
 class StoredFunctionNode final : public Expression {
  public:
   StoredFunctionNode(std::size_t function, const FunctionSignature& signature,
-                     ExpressionList arguments)
+                     ExpressionList arguments, bool may_assign_user_variables)
       : Expression(ExpressionKind::kOther, signature.return_type, std::move(arguments),
-                   signature.is_deterministic && !signature.has_side_effects
+                   signature.is_deterministic && !signature.has_side_effects &&
+                           !(signature.has_user_variables && may_assign_user_variables)
                        ? Volatility::kPerStatement
                        : Volatility::kPerCall),
         function_(function) {

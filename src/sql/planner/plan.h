@@ -39,13 +39,15 @@ struct FunctionSignature {
   bool operator==(const FunctionSignature& other) const {
     return have_same_definition(return_type, other.return_type) &&
            parameter_count == other.parameter_count && is_deterministic == other.is_deterministic &&
-           has_side_effects == other.has_side_effects;
+           has_side_effects == other.has_side_effects &&
+           has_user_variables == other.has_user_variables;
   }
 
   ExpressionType return_type;
   std::size_t parameter_count = 0;
   bool is_deterministic = false;
-  bool has_side_effects = false;  // It may write or lock, also through other routines.
+  bool has_side_effects = false;    // It may write or lock, also through other routines.
+  bool has_user_variables = false;  // It may read some, likewise.
 };
 
 // One call of a stored function. It is named and not identified, as a table is.
@@ -109,8 +111,15 @@ struct Returning {
 };
 
 struct SelectPlan {
+  struct Target {
+    std::optional<std::uint32_t> program_variable;
+    std::string user_variable;
+  };
+
   std::shared_ptr<QueryBlock> block;
   std::vector<std::string> into_variables;
+  // The variables of INTO, also a program's, unless all outputs are only slots.
+  std::vector<Target> ordered_targets;
   bool is_assigned = false;         // As in ast::SelectStatement.
   bool is_expression_list = false;  // Likewise.
 };
@@ -185,6 +194,7 @@ struct Plan {
   bool is_ignore = false;
   bool is_explain = false;
   bool is_cacheable = true;
+  bool depends_on_variable_values = false;  // Of a program. Such a plan is not cached either.
   // A move can interrupt such a statement until its end, so its rows must not be sent earlier.
   bool changes_named_locks = false;
   std::optional<std::uint32_t> lock_timeout_seconds;  // FOR UPDATE WAIT n
@@ -192,7 +202,10 @@ struct Plan {
   std::string session_database;
   std::vector<TableReference> tables;  // A view precedes the tables that it reads.
   std::vector<FunctionReference> functions;
-  std::vector<ParameterRule> parameters;  // The markers, then the literals.
+  // The stored functions that would hide a built-in which it calls. `database` is as in `tables`.
+  std::vector<QualifiedName> absent_functions;
+  std::vector<std::uint32_t> program_variables;  // Those that it reads, perhaps repeatedly.
+  std::vector<ParameterRule> parameters;         // The markers, then the literals.
   std::size_t marker_count = 0;
   std::vector<std::shared_ptr<QueryBlock>> blocks;  // Outermost first.
   std::uint32_t slot_count = 0;

@@ -126,8 +126,9 @@ void CallRunner::record_final_state() {
   message.set_found_rows(progress.counts.found_rows);
   message.set_affected_rows(progress.counts.affected_rows);
   encode_diagnostics(progress.diagnostics, *message.mutable_diagnostics());
-  const std::string state = settings.SerializeAsString() + message.SerializeAsString() +
-                            (progress.call ? progress.call->state : "");
+  const std::string state =
+      settings.SerializeAsString() + message.SerializeAsString() +
+      (progress.call ? progress.call->canonical_state.value_or(progress.call->state) : "");
   if (has_continued_call_) {
     log_.set_state_hash(compute_hash64(state));
   } else {

@@ -20,6 +20,22 @@ Activation::Activation(ProgramPtr compiled_program, std::string_view invoker, Ca
                                       definition.allows_missing_definer, invoker)};
 }
 
+void Activation::check_anchors(SessionContext& context) const {
+  for (const ast::VariableDeclaration& variable : program->get_syntax().variables) {
+    if (variable.anchor == nullptr) {
+      continue;
+    }
+    const ast::TableName& table = variable.anchor->table;
+    const std::string_view database =
+        table.database.empty() ? environment.database : table.database;
+    if (context.find_temporary_table(database, table.name) != nullptr) {
+      throw_not_supported("TYPE OF a column of a temporary table");
+    }
+    context.get_session_login().require_table_privileges(environment.definer, database, table.name,
+                                                         kSelectPrivilege);
+  }
+}
+
 void Activation::restart() {
   position = 0;
   is_assigned.assign(is_assigned.size(), false);

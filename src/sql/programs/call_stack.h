@@ -34,6 +34,8 @@ struct Activation {
   Activation(ProgramPtr compiled_program, std::string_view invoker, CatalogCache& catalog);
   Activation(const Activation&) = delete;
 
+  // Throws unless its login may read the tables of TYPE OF, and no temporary table hides one.
+  void check_anchors(SessionContext& context) const;
   // Returns to the first instruction. The variables keep their values.
   void restart();
   const ast::Instruction& get_instruction() const {
@@ -46,7 +48,8 @@ struct Activation {
   std::vector<bool> is_assigned;  // It is empty unless the program is a trigger.
   std::vector<CursorState> cursors;
   std::vector<ActiveHandler> handlers;
-  std::uint64_t diagnostics_version = 0;  // As of its start.
+  std::uint64_t diagnostics_version = 0;    // As of its start.
+  std::uint64_t initial_affected_rows = 0;  // RowCounts::call_affected_rows, likewise.
   ProgramEnvironment environment;
   SavedVariables saved_variables;  // It is empty until a statement may assign a system variable.
   // CallState caches both here.

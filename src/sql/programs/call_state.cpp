@@ -6,7 +6,6 @@
 
 #include <array>
 #include <map>
-#include <set>
 
 #include "sql/catalog/stored_form.h"
 #include "sql/preemption.h"
@@ -136,9 +135,43 @@ std::size_t count_member_bytes(std::span<const ExpressionType> types) {
 
 class Encoder {
  public:
-  Encoder(SessionContext& context, const std::string& signing_key)
-      : context_(context), signing_key_(signing_key) {}
+  // With `inlines_new_blobs`, the encoding itself holds the blobs that the settings lack.
+  Encoder(SessionContext& context, const std::string& signing_key, bool inlines_new_blobs)
+      : context_(context), signing_key_(signing_key), inlines_new_blobs_(inlines_new_blobs) {}
 
+  std::string encode_call(CallState& call) {
+    EncodedCall message;
+    message.set_format_version(kFormatVersion);
+    for (const auto& activation : call.stack.activations) {
+      encode_activation(*activation, *message.add_activations());
+    }
+    message.set_diagnostics_version(call.stack.diagnostics_version);
+    message.set_affected_rows(context_.get_progress().counts.call_affected_rows);
+    message.set_step_count(call.step_count);
+    std::string bytes = message.SerializeAsString();
+    bytes += compute_signature(signing_key_, bytes);
+    return bytes;
+  }
+
+  // Of each use of a blob that the settings lack.
+  std::size_t get_new_blob_bytes() const { return new_blob_bytes_; }
+
+  void add_new_blobs() {
+    for (const auto& [key, data] : used_blobs_) {
+      if (!context_.get_settings().call_blobs.contains(key)) {
+        context_.change_settings().call_blobs.emplace(key, *data);
+      }
+    }
+  }
+
+  void remove_unused_blobs() {
+    const auto is_unused = [this](const auto& blob) { return !used_blobs_.contains(blob.first); };
+    if (std::ranges::any_of(context_.get_settings().call_blobs, is_unused)) {
+      std::erase_if(context_.change_settings().call_blobs, is_unused);
+    }
+  }
+
+ private:
   void encode_activation(Activation& activation, EncodedCall::Activation& output) {
     Activation& outermost =
         *outermost_activations_.try_emplace(activation.program.get(), &activation).first->second;
@@ -149,8 +182,12 @@ class Encoder {
     output.set_position(activation.position);
     output.set_instruction_count(activation.program->get_syntax().instructions.size());
     const CompiledProgram::TypingSettings settings = activation.program->get_typing_settings();
-    output.set_division_scale_increment(settings.division_scale_increment);
-    output.set_has_time_zone_transitions(settings.has_time_zone_transitions);
+    const SystemVariables& variables = context_.get_variables();
+    if (std::cmp_not_equal(settings.division_scale_increment, variables.division_scale_increment) ||
+        settings.has_time_zone_transitions != variables.time_zone.has_transitions()) {
+      output.set_division_scale_increment(settings.division_scale_increment);
+      output.set_has_time_zone_transitions(settings.has_time_zone_transitions);
+    }
     output.set_sql_mode(activation.environment.sql_mode.flags);
     output.set_diagnostics_version(activation.diagnostics_version);
     output.mutable_saved_variables()->Assign(activation.saved_variables.begin(),
@@ -176,14 +213,6 @@ class Encoder {
     }
   }
 
-  void remove_unused_blobs() {
-    if (context_.get_settings().call_blobs.size() != used_keys_.size()) {
-      std::erase_if(context_.change_settings().call_blobs,
-                    [this](const auto& blob) { return !used_keys_.contains(blob.first); });
-    }
-  }
-
- private:
   void set_bytes(const std::string& data, std::optional<std::uint64_t>& cached_key,
                  EncodedCall::Bytes& output) {
     if (data.size() < kMinBlobBytes) {
@@ -192,16 +221,21 @@ class Encoder {
     if (!cached_key) {
       cached_key = compute_blob_key(signing_key_, data);
     }
-    output.set_blob_key(*cached_key);
-    used_keys_.insert(*cached_key);
+    used_blobs_.emplace(*cached_key, &data);
     if (!context_.get_settings().call_blobs.contains(*cached_key)) {
-      context_.change_settings().call_blobs.emplace(*cached_key, data);
+      new_blob_bytes_ += data.size();
+      if (inlines_new_blobs_) {
+        return output.set_data(data);
+      }
     }
+    output.set_blob_key(*cached_key);
   }
 
   SessionContext& context_;
   const std::string& signing_key_;
-  std::set<std::uint64_t> used_keys_;
+  const bool inlines_new_blobs_;
+  std::map<std::uint64_t, const std::string*> used_blobs_;
+  std::size_t new_blob_bytes_ = 0;
   // The levels of a recursion share the encoded source of the first.
   std::map<const CompiledProgram*, Activation*> outermost_activations_;
 };
@@ -290,15 +324,20 @@ class Decoder {
   std::map<std::pair<std::string_view, OptionalSettings>, ProgramPtr> programs_;
 };
 
+std::size_t count_blob_bytes(const SessionContext& context) {
+  std::size_t byte_count = 0;
+  for (const auto& [key, data] : context.get_settings().call_blobs) {
+    byte_count += data.size();
+  }
+  return byte_count;
+}
+
 // A loop over a large cursor may assign a user variable for each row. `blob_version` is the
 // exported version of the settings, if that has the current blobs.
 void choose_settings_export(SessionContext& context, std::optional<std::uint64_t> blob_version,
                             SuspendedCall& call) {
   call.settings_version = context.get_settings_version();
-  std::size_t blob_bytes = 0;
-  for (const auto& [key, data] : context.get_settings().call_blobs) {
-    blob_bytes += data.size();
-  }
+  const std::size_t blob_bytes = count_blob_bytes(context);
   if (blob_version && blob_version != call.settings_version && blob_bytes != 0) {
     exported::Settings message;
     encode_settings_without_blobs(context.get_settings(), message);
@@ -334,19 +373,25 @@ std::size_t CallState::count_value_bytes() const {
 
 void CallState::encode_state(SessionContext& context) {
   const std::uint64_t initial_settings_version = context.get_settings_version();
-  EncodedCall message;
-  message.set_format_version(kFormatVersion);
-  Encoder encoder(context, signing_key);
+  Encoder encoder(context, signing_key, /*inlines_new_blobs=*/false);
+  SuspendedCall suspended{encoder.encode_call(*this), context.get_timer().get_call_duration(),
+                          has_committed};
   for (const auto& activation : stack.activations) {
-    encoder.encode_activation(*activation, *message.add_activations());
+    suspended.initial_affected_rows.push_back(activation->initial_affected_rows);
   }
   encoder.remove_unused_blobs();
-  message.set_diagnostics_version(stack.diagnostics_version);
-  message.set_affected_rows(context.get_progress().counts.call_affected_rows);
-  message.set_step_count(step_count);
-  std::string bytes = message.SerializeAsString();
-  bytes += compute_signature(signing_key, bytes);
-  SuspendedCall suspended{std::move(bytes), context.get_timer().get_call_duration(), has_committed};
+  // A new blob exports all others again, as does its removal. So it travels with the state until
+  // that has cost as much.
+  const std::size_t new_bytes = encoder.get_new_blob_bytes();
+  inlined_blob_bytes += new_bytes;
+  if (new_bytes != 0 && inlined_blob_bytes < count_blob_bytes(context)) {
+    suspended.canonical_state =
+        std::exchange(suspended.state,
+                      Encoder(context, signing_key, /*inlines_new_blobs=*/true).encode_call(*this));
+  } else if (new_bytes != 0) {
+    encoder.add_new_blobs();
+    inlined_blob_bytes = 0;
+  }
   std::optional<SuspendedCall>& previous = context.get_progress().call;
   const bool has_same_blobs =
       previous && context.get_settings_version() == initial_settings_version;
@@ -361,6 +406,10 @@ void CallState::decode_state(SessionContext& context) {
   const EncodedCall message = decoder.decode_message(suspended.state);
   for (const EncodedCall::Activation& activation : message.activations()) {
     stack.activations.push_back(decoder.decode_activation(activation, stack.get_definer()));
+    if (const std::size_t index = stack.activations.size() - 1;
+        index < suspended.initial_affected_rows.size()) {
+      stack.activations.back()->initial_affected_rows = suspended.initial_affected_rows[index];
+    }
   }
   stack.diagnostics_version = message.diagnostics_version();
   context.get_progress().counts.call_affected_rows = message.affected_rows();

@@ -32,6 +32,7 @@ struct CallState {
   CallStack stack;
   std::uint64_t step_count = 0;
   bool has_committed = false;
+  std::size_t inlined_blob_bytes = 0;  // Since a blob was last added to the settings. Not encoded.
 };
 
 }  // namespace tenantdb::sql

@@ -32,27 +32,11 @@ bool reads_statement_inputs(const ast::Expression& node) {
 bool needs_statement(const ast::Expression& node) {
   using enum ast::ExpressionKind;
   if (const auto* call = node.try_as<ast::Call>()) {
-    return is_stored_call(*call) || std::ranges::count(kSessionFunctions, call->name) != 0 ||
+    return may_be_stored_call(*call) || std::ranges::count(kSessionFunctions, call->name) != 0 ||
            (call->name == "last_insert_id" && !call->arguments.empty());
   }
   return std::ranges::count(std::array{kLiteral, kProgramVariable, kCast, kCollate, kRow},
                             node.kind) == 0;
-}
-
-// Returns an empty list if an expression is invalid, which is an error only if it is ever reached.
-ExpressionList try_bind_expressions(ast::ExpressionList expressions,
-                                    const StatementContext& context) {
-  ExpressionList bound;
-  try {
-    for (const ast::Expression* expression : expressions) {
-      Plan plan;
-      TableResolver tables(context, {});
-      bound.push_back(bind_expression(*expression, {context, tables, expression->text}, plan));
-    }
-  } catch (const SqlError&) {
-    bound.clear();
-  }
-  return bound;
 }
 
 std::string make_unique_cache_key() {
@@ -62,6 +46,19 @@ std::string make_unique_cache_key() {
 }
 
 }  // namespace
+
+DirectExpressions bind_direct_expressions(const ast::Instruction& instruction,
+                                          const StatementContext& context) {
+  DirectExpressions bound;
+  for (const ast::Expression* expression : instruction.expressions) {
+    Plan plan;
+    TableResolver tables(context, {});
+    bound.expressions.push_back(
+        bind_expression(*expression, {context, tables, expression->text}, plan));
+    bound.depend_on_variable_values |= plan.depends_on_variable_values;
+  }
+  return bound;
+}
 
 CompiledProgram::CompiledProgram(ProgramSource source, TableDefinitionPtr table,
                                  SessionContext& context, CatalogCache& catalog,
@@ -146,7 +143,11 @@ CompiledProgram::Code CompiledProgram::compile_instruction(const ast::Instructio
         return contains_node(*expression, needs_statement) ||
                (!has_fixed_time && contains_node(*expression, reads_statement_inputs));
       })) {
-    code.direct_expressions = try_bind_expressions(instruction.expressions, context);
+    try {
+      code.direct = bind_direct_expressions(instruction, context);
+    } catch (const SqlError&) {
+      // An invalid expression is an error only if it is ever reached.
+    }
   }
   return code;
 }

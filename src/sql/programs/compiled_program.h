@@ -12,6 +12,17 @@ namespace tenantdb::sql {
 
 class VariableTypeFactory;
 
+// The expressions of an instruction that read only the program's variables, and so need no
+// statement.
+struct DirectExpressions {
+  ExpressionList expressions;
+  bool depend_on_variable_values = false;  // They must be bound again for each evaluation.
+};
+
+// Throws SqlError.
+DirectExpressions bind_direct_expressions(const ast::Instruction& instruction,
+                                          const StatementContext& context);
+
 // A parsed program with typed variables. Any number of sessions may run it at once.
 class CompiledProgram {
  public:
@@ -20,8 +31,7 @@ class CompiledProgram {
     // The instruction's statement, or a SELECT of its expressions. It is null if there is neither.
     const ast::Statement* statement = nullptr;
     NormalizedStatement cache_key;  // Its key is empty unless the plan is worth caching.
-    // The bound expressions, if they read only the program's variables and so need no statement.
-    ExpressionList direct_expressions;
+    DirectExpressions direct;       // Empty if the instruction needs its statement.
   };
 
   // A variable that stands for a column of a trigger's row.
@@ -53,7 +63,7 @@ class CompiledProgram {
   TypingSettings get_typing_settings() const {
     return {typing_.division_scale_increment, typing_.has_time_zone_transitions};
   }
-  // Whether Code::direct_expressions are valid with these settings.
+  // Whether Code::direct is valid with these settings.
   bool matches_settings(const SystemVariables& variables, SqlMode sql_mode) const;
 
   // ProgramCache computes this on first use, and CachedPrograms guards it.

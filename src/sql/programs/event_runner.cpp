@@ -27,12 +27,20 @@ WallTime to_wall_time(std::int64_t seconds) {
 }
 
 Result<void> run_transaction(txn::TransactionManager& transactions,
-                             absl::FunctionRef<void(txn::Transaction&)> body) {
+                             absl::FunctionRef<void(txn::Transaction&)> body,
+                             const txn::CommitLimits& limits = {}) {
   const std::unique_ptr<txn::Transaction> transaction =
       transactions.begin({.is_single_statement = true});
   TDB_TRY(transaction->begin_statement({}));
   TDB_TRY(catch_errors([&] { body(*transaction); }));
-  return transaction->commit();
+  return transaction->commit(limits);
+}
+
+Result<std::uint64_t> get_commit_rate(txn::TransactionManager& transactions) {
+  return catch_errors([&] {
+    return get_cached_limits(*CatalogCache::get_current(transactions))
+        .max_commits_per_second.value_or(txn::CommitLimits::kUnlimited);
+  });
 }
 
 }  // namespace
@@ -41,7 +49,8 @@ Result<std::vector<PendingEvent>> list_pending_events(txn::TransactionManager& t
   std::vector<PendingEvent> events;
   TDB_TRY(run_transaction(transactions, [&](txn::Transaction& transaction) {
     get_or_throw(transaction.wait_until_visible(transaction.get_latest_sequence()));
-    if (get_or_throw(is_account_suspended(transactions))) {
+    if (get_or_throw(is_account_suspended(transactions)) ||
+        get_or_throw(get_commit_rate(transactions)) == 0) {
       return;
     }
     for (const Database& database :
@@ -82,9 +91,12 @@ Result<bool> EventRunner::claim_run() {
   }));
   if (!run_) {
     TDB_ASSIGN(const std::uint64_t revocation_count, count_revocations(transactions_));
-    TDB_TRY(run_transaction(transactions_, [&](txn::Transaction& transaction) {
-      start_run(transaction, revocation_count);
-    }));
+    // The start counts towards the commit rate. No storage limit keeps a cleanup from running.
+    TDB_ASSIGN(const std::uint64_t commit_rate, get_commit_rate(transactions_));
+    TDB_TRY(run_transaction(
+        transactions_,
+        [&](txn::Transaction& transaction) { start_run(transaction, revocation_count); },
+        {.max_commits_per_second = commit_rate}));
   } else if (!transactions_.get_replay_barrier().was_handed_over()) {
     ++run_->failed_owner_count;
     TDB_TRY(run_transaction(transactions_, [&](txn::Transaction& transaction) {

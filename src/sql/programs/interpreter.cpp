@@ -89,6 +89,8 @@ void Interpreter::push_activation(std::unique_ptr<Activation> activation) {
                 kMaxActivationCount);
   }
   activation->diagnostics_version = stack_.diagnostics_version;
+  activation->initial_affected_rows = context_.get_progress().counts.call_affected_rows;
+  activation->check_anchors(context_);
   stack_.activations.push_back(std::move(activation));
 }
 
@@ -284,7 +286,13 @@ void Interpreter::evaluate_expressions(const Code& code, ValueVisitor visit,
   if (is_direct(code)) [[likely]] {
     state_arena_.reset();
     evaluation_.expression_states = nullptr;
-    for (std::size_t index = 0; const ExpressionPtr& expression : code.direct_expressions) {
+    const DirectExpressions* direct = &code.direct;
+    if (direct->depend_on_variable_values) [[unlikely]] {
+      rebound_expressions_ = bind_direct_expressions(get_activation().get_instruction(),
+                                                     context_.make_statement_context());
+      direct = &rebound_expressions_;
+    }
+    for (std::size_t index = 0; const ExpressionPtr& expression : direct->expressions) {
       visit(index++, expression->evaluate(evaluation_), expression->type());
     }
     return;

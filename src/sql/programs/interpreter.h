@@ -75,7 +75,7 @@ class Interpreter {
   void push_activation(std::unique_ptr<Activation> activation);
   Status run_instructions();
   bool is_direct(const Code& code) const {
-    return allows_direct_ && !code.direct_expressions.empty();
+    return allows_direct_ && !code.direct.expressions.empty();
   }
   Status execute_instruction(Activation& activation, const ast::Instruction& instruction,
                              const Code& code);
@@ -126,8 +126,9 @@ class Interpreter {
   Arena state_arena_;  // Likewise.
   EvaluationContext evaluation_;
   bool allows_direct_ = false;
-  std::uint32_t instruction_count_ = 0;  // Since the last step.
-  std::optional<Condition> error_;       // The current instruction has failed with it.
+  DirectExpressions rebound_expressions_;  // The values of an instruction may refer to them.
+  std::uint32_t instruction_count_ = 0;    // Since the last step.
+  std::optional<Condition> error_;         // The current instruction has failed with it.
   // Whether the next error is added to the last conditions, as no statement has run since them.
   bool keeps_conditions_ = false;
   ExecutionResult result_;

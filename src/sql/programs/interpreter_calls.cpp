@@ -99,6 +99,9 @@ void Interpreter::return_to_caller() {
   const std::unique_ptr<Activation> callee = stack_.pop_activation(context_);
   enter_activation();
   keeps_conditions_ = false;
+  RowCounts& counts = context_.get_progress().counts;
+  counts.affected_rows =
+      static_cast<std::int64_t>(counts.call_affected_rows - callee->initial_affected_rows);
   // The conditions that the callee has left count as those of the CALL statement.
   if (callee->diagnostics_version != stack_.diagnostics_version) {
     context_.get_diagnostics() = context_.get_progress().diagnostics;

@@ -29,6 +29,7 @@ class Invocation final : private StepRunner {
     frame_.arena.set_limit(context.get_memory_limits().get_memory_limit());
     stack_.activations.push_back(std::make_unique<Activation>(std::move(program), invoker,
                                                               execution.resolver().get_cache()));
+    get_activation().check_anchors(context);
     frame_.invoked_program = &get_activation().environment;
   }
 
@@ -188,8 +189,9 @@ FunctionSignature make_signature(ProgramCache& programs, const ProgramPtr& funct
   if (type.is_string() || type.has_members()) {
     type.coercibility = Coercibility::kLiteral;  // As in MariaDB, a column's collation wins.
   }
+  const auto dependencies = programs.get_dependencies(function);
   return {std::move(type), function->get_syntax().parameter_count, definition.is_deterministic,
-          programs.get_dependencies(function)->has_side_effects};
+          dependencies->has_side_effects, dependencies->has_user_variables};
 }
 
 }  // namespace

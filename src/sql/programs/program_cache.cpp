@@ -177,9 +177,10 @@ class ProgramCache::DependencySearch {
                            std::string(name)};
     };
     dependencies_.has_side_effects |= syntax.has_side_effects;
+    dependencies_.has_user_variables |= syntax.has_user_variables;
     for (const ast::Call* call : syntax.function_calls) {
       dependencies_.has_side_effects |= changes_named_locks(*call);
-      if (is_stored_call(*call)) {
+      if (may_be_stored_call(*call)) {
         add_routine(ProgramKind::kFunction, qualify(call->database.value_or(""), call->name));
       }
     }

@@ -126,6 +126,10 @@ void retry_after_deadlock(SessionContext& context, absl::FunctionRef<void()> cha
   }
 }
 
+bool is_of_last_insert_id(const ast::VariableAssignment& assignment) {
+  return assignment.name == "last_insert_id" || assignment.name == "identity";
+}
+
 // Applies to `output` the assignments that lead from `before` to `after`, except those of the
 // variables that `prefix` lists.
 void copy_new_assignments(const SystemVariables& before, const SystemVariables& after,
@@ -436,8 +440,12 @@ const ExecutionResult& Dispatcher::run_with_variables(const ast::SetStatement& s
   const ScopedValue restores_mode(program != nullptr ? program->sql_mode : unused_mode,
                                   context_.get_sql_mode());
   SystemVariables variables = context_.get_variables();
+  const std::uint64_t last_insert_id = context_.get_progress().counts.last_insert_id;
   assign_variables(context_, statement.assignments, parameters, /*is_prefix=*/true);
   const absl::Cleanup restore_variables = [&, prefixed = context_.get_variables()] {
+    if (std::ranges::any_of(statement.assignments, is_of_last_insert_id)) {
+      context_.get_progress().counts.last_insert_id = last_insert_id;
+    }
     copy_new_assignments(prefixed, context_.get_variables(), statement, variables);
     context_.change_settings().variables = std::move(variables);
   };

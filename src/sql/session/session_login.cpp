@@ -49,6 +49,14 @@ bool SessionLogin::can_see_database(std::string_view database) {
          is_information_schema(database);
 }
 
+bool SessionLogin::can_see_tables(std::string_view database) {
+  constexpr Privileges kTablePrivileges =
+      kDatabasePrivileges & ~(kTemporaryTablesPrivilege | kLockTablesPrivilege | kExecutePrivilege |
+                              kCreateRoutinePrivilege | kAlterRoutinePrivilege | kEventPrivilege);
+  return (get_login().get_privileges(database) & kTablePrivileges) != 0 ||
+         is_information_schema(database);
+}
+
 void SessionLogin::require_account_privilege(Privilege privilege) {
   if (!has_account_privilege(privilege)) {
     throw_error(ErrorNumber::kPrivilegeRequired,

@@ -41,6 +41,7 @@ class SessionLogin {
 
   bool has_account_privilege(Privilege privilege);
   bool can_see_database(std::string_view database);
+  bool can_see_tables(std::string_view database);
   void require_account_privilege(Privilege privilege);
   void require_database_privilege(std::string_view database, Privilege privilege);
   void require_table_privileges(std::string_view database, std::string_view name,

@@ -179,6 +179,8 @@ void encode_progress(const SessionProgress& progress, exported::Progress& output
     call.set_elapsed_nanoseconds(progress.call->duration.total / 1ns);
     call.set_account_limit_nanoseconds(progress.call->duration.account_limit_part / 1ns);
     call.set_has_committed(progress.call->has_committed);
+    call.mutable_initial_affected_rows()->Assign(progress.call->initial_affected_rows.begin(),
+                                                 progress.call->initial_affected_rows.end());
     if (progress.call->newer_settings) {
       call.set_newer_settings(*progress.call->newer_settings);
     }
@@ -217,7 +219,8 @@ SessionProgress decode_progress(const exported::Progress& input) {
         call.state(),
         {call.elapsed_nanoseconds() * 1ns, call.account_limit_nanoseconds() * 1ns},
         call.has_committed(),
-        call.has_newer_settings() ? std::optional(call.newer_settings()) : std::nullopt};
+        call.has_newer_settings() ? std::optional(call.newer_settings()) : std::nullopt,
+        {call.initial_affected_rows().begin(), call.initial_affected_rows().end()}};
   }
   return progress;
 }

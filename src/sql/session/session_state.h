@@ -71,8 +71,11 @@ struct SuspendedCall {
   bool has_committed = false;
   // If set, these replace the exported settings other than their blobs, which are much larger.
   std::optional<std::string> newer_settings;
+  std::vector<std::uint64_t> initial_affected_rows;  // Of each activation.
   // What the session reports meanwhile, so that the blobs are not exported again. Not encoded.
   std::optional<std::uint64_t> settings_version;
+  // Set if `state` holds blobs: the encoding without them, which a replay repeats. Not encoded.
+  std::optional<std::string> canonical_state;
 };
 
 struct SessionProgress {

@@ -208,6 +208,9 @@ void visit_current_tables(SessionContext& context, std::string_view database_nam
     std::ranges::for_each(list_information_tables(), visit_selected);
     return;
   }
+  if (!context.get_session_login().can_see_tables(database_name)) {
+    return;
+  }
   CatalogStore store(context.get_catalog_transaction(), txn::LockMode::kNone);
   if (const std::optional<Database> database = store.find_database(database_name)) {
     store.visit_tables(*database, visit, is_name_selected);
@@ -256,7 +259,7 @@ void scan_information_table(SessionContext& context, const Table& table,
   const auto database_column = table.definition->find_column("TABLE_SCHEMA");
   const auto name_column = table.definition->find_column("TABLE_NAME");
   for (const std::string& database : list_database_names(context, database_filter)) {
-    if (!context.get_session_login().can_see_database(database) ||
+    if (!context.get_session_login().can_see_tables(database) ||
         !admits_value(filters, database_column, database)) {
       continue;
     }

@@ -127,7 +127,7 @@ class ShowRunner {
             context_.get_statement_host().find_session_table(name.database, name.name)) {
       return *table;
     }
-    if (!context_.get_session_login().can_see_database(name.database)) {
+    if (!context_.get_session_login().can_see_tables(name.database)) {
       context_.get_session_login().require_table_privileges(name.database, name.name,
                                                             kSelectPrivilege);
     }

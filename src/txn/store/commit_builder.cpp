@@ -158,7 +158,11 @@ Result<CommitSummary> summarize_commit(const CommitRequest& request) {
     const std::size_t after_bytes = get_entry_bytes(change.get_key(), change.after);
     add_mutation(change.get_space().database, before_bytes + after_bytes);
     summary.has_writes = true;
-    summary.data_byte_change += static_cast<std::int64_t>(after_bytes - before_bytes);
+    const auto byte_change = static_cast<std::int64_t>(after_bytes - before_bytes);
+    summary.data_byte_change += byte_change;
+    if (change.get_space().id == kScheduleSpace && change.get_space().database != kSystemDatabase) {
+      summary.schedule_byte_change += byte_change;
+    }
     return Result<void>();
   }));
   for (const DatabaseId database : request.dropped_databases) {

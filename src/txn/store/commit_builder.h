@@ -20,6 +20,8 @@ struct CommitSummary {
   absl::InlinedVector<DatabaseId, 4> databases;  // Ascending.
   std::uint64_t record_bytes = 0;                // A close estimate.
   std::int64_t data_byte_change = 0;             // Without the dropped databases.
+  // Its part in kScheduleSpace: an event's checkpoint, which the storage limit must not refuse.
+  std::int64_t schedule_byte_change = 0;
   bool has_drops = false;
   bool has_writes = false;
   bool uses_deletion_margin = false;

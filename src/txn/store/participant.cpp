@@ -9,7 +9,8 @@
 namespace tenantdb::txn {
 
 Result<void> EngineParticipant::prepare(const PrepareRequest& request) {
-  const std::int64_t growth = request.summary.data_byte_change;
+  const std::int64_t growth =
+      request.summary.data_byte_change - request.summary.schedule_byte_change;
   if (growth > 0 && request.data_bytes + growth > request.data_quota) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the account's disk quota is exceeded: data_bytes={} added_bytes={} "

@@ -37,3 +37,11 @@ SELECT @count
 CREATE FUNCTION uses_temporary() RETURNS INT BEGIN DECLARE n INT; CREATE TEMPORARY TABLE tt SELECT id FROM t;
   INSERT INTO tt VALUES (9); SELECT SUM(id) INTO n FROM tt; DROP TEMPORARY TABLE tt; RETURN n; END
 SELECT uses_temporary(), uses_temporary()
+CREATE TABLE owned_rows (id INT PRIMARY KEY, owner INT, KEY (owner))
+INSERT INTO owned_rows VALUES (1, 1), (2, 2), (3, 2), (4, 3)
+CREATE FUNCTION read_owner() RETURNS INT DETERMINISTIC RETURN @owner
+CREATE FUNCTION get_owner() RETURNS INT DETERMINISTIC RETURN read_owner()
+CREATE VIEW owned AS SELECT id FROM owned_rows WHERE owner = get_owner()
+SET @owner = 1
+SELECT id FROM (SELECT @owner := 2) AS assignment, owned ORDER BY id
+SELECT id FROM (SELECT @owner := 3) AS assignment, owned_rows WHERE owner = read_owner()
