@@ -43,7 +43,7 @@ class AccountInjector(FaultInjector):
         self._generator = random.Random(seed)
         self._target: Optional[Server] = None
 
-    def inject_fault(self, account: Account, kind: str, writer: Client) -> Server:
+    def inject_fault(self, account: Account, kind: str, writer: Optional[Client] = None) -> Server:
         """Returns the server that it aimed at, once the cluster is healthy again.
 
         A single fault of tests/faults lasts until `writer`, a client of the gateway, has committed.
@@ -71,6 +71,7 @@ class AccountInjector(FaultInjector):
             }[kind.partition("_")[2]])
             self._disturb_handover(account, kind, self._target, destination)
         else:
+            assert writer is not None
             move = cluster.spawn("move", name, "--to", destination.name)
             time.sleep(self._generator.uniform(0, 0.06))
             self._disturb_move(account, kind, self._target, writer)
