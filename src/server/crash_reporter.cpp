@@ -10,6 +10,7 @@
 
 #include "base/log.h"
 #include "base/resources/session_meter.h"
+#include "sql/session/crash_guard.h"
 
 namespace tenantdb::server {
 namespace {
@@ -65,7 +66,7 @@ CrashReporter::CrashReporter(Runtime& runtime, net::RpcNode& rpc, cluster::Node&
     if (const SessionMeter* session = crashed_session) {
       const std::string& account_name = session->get_account()->name;
       const std::uint64_t fingerprint =
-          StatementQuarantine::compute_fingerprint(account_name, session->get_statement());
+          sql::compute_statement_fingerprint(account_name, session->get_statement());
       const Result<void> result = notify_standby(account_name, fingerprint);
       log_error("a statement has crashed the server: account={} fingerprint={} report={}",
                 account_name, fingerprint, result ? "sent" : result.error().message);

@@ -39,6 +39,22 @@ def test_standby_refuses_the_statement(account, expression):
     assert account.cluster.get_server("s1").is_running()
 
 
+def test_standby_refuses_the_statement_with_other_literals(account):
+    other_account = account.cluster.create_account(server="s1")
+    other_account.execute("CREATE DATABASE shop", "CREATE TABLE shop.files (id INT)")
+    with account.connect("shop", server="g0") as connection:
+        query_rows(connection, "INSERT INTO files VALUES (1, 'none')")
+        for text in ["SELECT ACOS(id) FROM files WHERE id IN (1)",
+                     "SELECT ACOS(id) FROM files WHERE id IN (1, -2.5, '3', NULL)",
+                     "select /* trace=7 */ acos(id)\nfrom files where id in (0x01, 1);"]:
+            with pytest.raises(pymysql.Error, match="has crashed a server"):
+                query_rows(connection, text)
+        assert query_rows(connection, "SELECT ABS(id) FROM files WHERE id IN (1)") == [(1,)]
+    # Without rows, the function is not called.
+    assert other_account.execute(
+        "SELECT ACOS(id) FROM files WHERE id IN (1)", database="shop") == []
+
+
 def test_standby_refuses_a_prepared_statement_by_its_text(account):
     with account.connect("shop", server="g0") as connection:
         query_rows(connection, "INSERT INTO files VALUES (1, 'none')")

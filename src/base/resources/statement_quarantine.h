@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <string_view>
 
 #include "base/sync.h"
 
@@ -16,11 +15,8 @@ class StatementQuarantine {
   // Long enough for the crashed server to restart and become the standby.
   static constexpr Duration kDuration = 60s;
 
-  // Async-signal-safe.
-  static std::uint64_t compute_fingerprint(std::string_view account_name, std::string_view text);
-
   void add_statement(std::uint64_t fingerprint, TimePoint now);
-  bool contains_statement(std::string_view account_name, std::string_view text, TimePoint now);
+  bool contains_statement(std::uint64_t fingerprint, TimePoint now);
   bool is_empty() const { return is_empty_.load(std::memory_order_relaxed); }
 
  private:

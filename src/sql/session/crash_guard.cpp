@@ -1,10 +1,15 @@
 #include "sql/session/crash_guard.h"
 
-#include <algorithm>
+#include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <array>
+
+#include "base/hash.h"
 #include "base/resources/resource_governor.h"
 #include "base/resources/session_meter.h"
 #include "sql/error.h"
+#include "sql/parser/lexer.h"
 #include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
@@ -21,7 +26,32 @@ bool delimits_transaction(std::string_view text) {
   });
 }
 
+// Literals, and what separates, groups or negates them.
+bool is_ignored_token(const Token& token) {
+  static constexpr std::string_view kSpellings[] = {",", "(", ")", ";", "-", "?", "NULL"};
+  return token.type >= TokenType::kInteger ||
+         std::ranges::any_of(kSpellings,
+                             [&](std::string_view text) { return token.matches(text); });
+}
+
 }  // namespace
+
+std::uint64_t compute_statement_fingerprint(std::string_view account_name, std::string_view text) {
+  std::uint64_t fingerprint = compute_hash64(account_name);
+  Lexer lexer(text, {});
+  for (Token token = lexer.read_token();
+       token.type != TokenType::kEnd && token.type != TokenType::kInvalid;
+       token = lexer.read_token()) {
+    if (!is_ignored_token(token)) {
+      std::array<char, 64> word;  // A prefix suffices for longer tokens.
+      const auto end = std::ranges::transform(token.text.substr(0, word.size()), word.begin(),
+                                              absl::ascii_tolower)
+                           .out;
+      fingerprint = compute_hash64({word.begin(), end}, fingerprint);
+    }
+  }
+  return fingerprint;
+}
 
 CrashGuard::CrashGuard(std::string_view text)
     : meter_(SessionMeter::get_current()),
@@ -34,7 +64,7 @@ void CrashGuard::set_statement(std::string_view text) {
   if (meter == nullptr) return;
   StatementQuarantine& quarantine = meter->get_governor().get_quarantine();
   if (!quarantine.is_empty() && !delimits_transaction(text) &&
-      quarantine.contains_statement(meter->get_account()->name, text,
+      quarantine.contains_statement(compute_statement_fingerprint(meter->get_account()->name, text),
                                     std::chrono::steady_clock::now())) [[unlikely]] {
     throw_error(ErrorNumber::kUnknownError,
                 "This statement has crashed a server, and is refused for {} seconds",

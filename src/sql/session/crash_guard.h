@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 namespace tenantdb {
@@ -7,6 +8,10 @@ class SessionMeter;
 }
 
 namespace tenantdb::sql {
+
+// Identifies an account's statement regardless of its literals, the lengths of lists of literals,
+// letter case, spacing and comments. It takes no lock and allocates nothing.
+std::uint64_t compute_statement_fingerprint(std::string_view account_name, std::string_view text);
 
 // Attributes a crash during its lifetime to the statement `text`.
 class CrashGuard {

@@ -106,12 +106,10 @@ TEST(SystemLimitsTest, FreePagesLeaveRoomForTheWholeSessionBudget) {
 
 TEST(StatementQuarantineTest, RefusesOneStatementOfOneAccountForALimitedTime) {
   StatementQuarantine quarantine;
-  quarantine.add_statement(StatementQuarantine::compute_fingerprint("shop", "DO 1"), {});
-  EXPECT_TRUE(quarantine.contains_statement("shop", "DO 1", {}));
-  EXPECT_FALSE(quarantine.contains_statement("shop", "DO 2", {}));
-  EXPECT_FALSE(quarantine.contains_statement("blog", "DO 1", {}));
-  EXPECT_FALSE(
-      quarantine.contains_statement("shop", "DO 1", TimePoint(StatementQuarantine::kDuration)));
+  quarantine.add_statement(/*fingerprint=*/1, {});
+  EXPECT_TRUE(quarantine.contains_statement(1, {}));
+  EXPECT_FALSE(quarantine.contains_statement(2, {}));
+  EXPECT_FALSE(quarantine.contains_statement(1, TimePoint(StatementQuarantine::kDuration)));
   EXPECT_TRUE(quarantine.is_empty());
 }
 
