@@ -96,11 +96,15 @@ def test_simultaneous_commands_on_large_rows_fit_the_memory_limit(
     assert read_memory_status(cluster.servers[0], "VmHWM") < 512 << 20
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/unread_log_shows_exceed_server_memory.md")
 def test_unread_large_rows_fit_the_memory_limit(make_cluster):
     cluster = make_cluster(server_count=1, settings={"limits.server_memory": "512MiB"})
     account = create_files(cluster)
     account.execute(*["INSERT INTO shop.files VALUES (REPEAT(x'ff', 15000000))"] * 3)
+    readers = []
     for _ in range(12):
-        cluster.spawn("log", "show", f"{account.name}/shop", "--from", 3).stdout.read(1000)
+        readers.append(cluster.spawn("log", "show", f"{account.name}/shop", "--from", 3))
+        readers[-1].stdout.read(1000)
     assert read_memory_status(cluster.servers[0], "VmHWM") < 512 << 20
+    # The server has closed the first reader's connection, and the command resumes.
+    assert readers[0].stdout.read() == readers[-1].stdout.read()
+    assert readers[0].wait() == 0

@@ -40,6 +40,8 @@ class HttpExchange {
   bool is_complete() const { return is_complete_; }
   // Whether the client has disconnected or the server is stopping.
   bool is_abandoned() const { return stream_.is_closed(); }
+  // Makes current and later writes fail. Callable from any task.
+  void close_connection() { stream_.shut_down(); }
 
  private:
   Result<void> discard_body();

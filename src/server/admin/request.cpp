@@ -1,5 +1,7 @@
 #include "server/admin/request.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <utility>
 
 #include "cluster/directory/membership.h"
@@ -10,6 +12,10 @@ namespace tenantdb::server {
 namespace {
 
 constexpr std::size_t kMaxParameterBytes = 64 << 10;
+constexpr Duration kConnectionCheckInterval = 200ms;
+// A client that takes longer for one part of a large output counts as not reading.
+constexpr Duration kMaxPartDuration = 2s;
+constexpr std::size_t kLargeOutputPartBytes = 64 << 10;
 
 }  // namespace
 
@@ -92,11 +98,28 @@ Result<void> Request::write_output(std::string_view data) {
 }
 
 Result<Permit> Request::acquire_permit(Runtime& runtime, Semaphore& permits) const {
-  constexpr Duration kConnectionCheckInterval = 200ms;
   while (!permits.acquire_until(runtime.now() + kConnectionCheckInterval)) {
     TDB_TRY(check_connected());
   }
   return Permit(&permits);
+}
+
+Result<Permit> Request::acquire_output_permit(const ServerParts& server) const {
+  Semaphore& permits = *server.large_row_output_permits;
+  while (!permits.acquire_until(server.runtime.now() + kConnectionCheckInterval)) {
+    TDB_TRY(check_connected());
+    server.large_row_outputs->close_oldest_before(server.runtime.now() - kMaxPartDuration);
+  }
+  return Permit(&permits);
+}
+
+Result<void> Request::write_large_output(const ServerParts& server, std::string_view data) {
+  const absl::Cleanup end_output = [&] { server.large_row_outputs->remove_exchange(*exchange_); };
+  for (std::size_t offset = 0; offset < data.size(); offset += kLargeOutputPartBytes) {
+    server.large_row_outputs->record_write(*exchange_, server.runtime.now());
+    TDB_TRY(write_output(data.substr(offset, kLargeOutputPartBytes)));
+  }
+  return {};
 }
 
 Result<void> Request::check_connected() const {

@@ -6,6 +6,7 @@
 #include "base/sync.h"
 #include "cluster/node.h"
 #include "net/http/server.h"
+#include "server/admin/blocked_outputs.h"
 #include "server/admin/protocol.h"
 #include "sql/inspect.h"
 #include "sql/session.h"
@@ -40,6 +41,7 @@ struct ServerParts {
   std::unique_ptr<Semaphore> verification_permits;
   std::unique_ptr<Semaphore> large_row_output_permits;
   sql::NewAccountDefaults account_defaults;
+  std::unique_ptr<BlockedOutputs> large_row_outputs = std::make_unique<BlockedOutputs>();
   // These are set before the first request.
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;
@@ -83,10 +85,15 @@ class Request {
   Result<std::string> read_attachment_part();
   // Streams a part of the response. The operation's result is then not sent, but its error is.
   Result<void> write_output(std::string_view data);
+  // As write_output(), for the holder of a permit from acquire_output_permit().
+  Result<void> write_large_output(const ServerParts& server, std::string_view data);
   // kCancelled once the client has disconnected or the server is stopping.
   Result<void> check_connected() const;
   // Waits while the client is connected.
   Result<Permit> acquire_permit(Runtime& runtime, Semaphore& permits) const;
+  // Waits for one of `large_row_output_permits`, and meanwhile closes the connections of holders
+  // whose clients do not read. Those clients resume their requests later.
+  Result<Permit> acquire_output_permit(const ServerParts& server) const;
   void set_write_timeout(Duration timeout) { exchange_->set_write_timeout(timeout); }
 
  private:

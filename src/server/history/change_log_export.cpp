@@ -268,11 +268,12 @@ Result<bool> send_available_commits(const ServerParts& server, changelog::Reader
     }
     Permit permit;
     if (record->bytes.size() > kLargeRecordBytes) {
-      TDB_ASSIGN(permit, request.acquire_permit(server.runtime, *server.large_row_output_permits));
+      TDB_ASSIGN(permit, request.acquire_output_permit(server));
     }
     TDB_TRY(formatter.add_record(*record));
-    permit.reset();  // The write waits for the client.
-    if (output.size() >= kOutputBatchBytes) {
+    if (permit != nullptr) {
+      TDB_TRY(request.write_large_output(server, std::exchange(output, {})));
+    } else if (output.size() >= kOutputBatchBytes) {
       TDB_TRY(request.write_output(std::exchange(output, {})));
     }
     if (has_reached_last && record->header.ends_commit()) {
