@@ -201,19 +201,24 @@ class KeySampler {
   std::map<std::string, SampledKey> keys_;
 };
 
+// A read can change the calling task's thread, so the result must not be kept across one.
+[[gnu::noinline]] RangeSize& get_recent_size(std::size_t hash) {
+  thread_local std::vector<RangeSize> recent_sizes(1024);
+  return recent_sizes[hash % recent_sizes.size()];
+}
+
 }  // namespace
 
 double get_range_size(const StatementContext& statement, txn::Transaction& transaction,
                       txn::Space space, txn::KeyRange range) {
-  thread_local std::vector<RangeSize> recent_sizes(1024);
   const std::size_t hash = absl::HashOf(&statement.transactions, space, range.lower, range.upper);
-  RangeSize& entry = recent_sizes[hash % recent_sizes.size()];
-  if (entry.hash == hash && std::abs(statement.start_time - entry.time) < kRangeSizeLifetime) {
+  if (const RangeSize& entry = get_recent_size(hash);
+      entry.hash == hash && std::abs(statement.start_time - entry.time) < kRangeSizeLifetime) {
     return entry.key_count;
   }
   const std::uint64_t key_count = get_or_throw(transaction.estimate_key_count(space, range));
   if (key_count >= kMinRememberedRangeSize)
-    entry = {hash, statement.start_time, static_cast<double>(key_count)};
+    get_recent_size(hash) = {hash, statement.start_time, static_cast<double>(key_count)};
   return static_cast<double>(key_count);
 }
 
