@@ -1,6 +1,6 @@
 # Hundreds of statements of just under 1 MiB exceed a small `limits.server_memory`
 
-- Status: open
+- Status: fixed
 - Kind: promise
 - Reproducer: the test
 - Found by: a variant of the reproducer of that fix
@@ -8,9 +8,10 @@
   900 to 948 MiB.
 - Cause: Statements under 1 MiB never wait or fail, so that no neighbour's memory use delays ordinary statements, and
   values under 1 MiB are copied before any check.
-- Fix: [Returning free pages earlier](mixed_slow_readers_exceed_server_memory.md) sufficed for 250 readers, but not for
-  490. Thresholds of 256 KiB passed the test three times, and were not kept:
-  they break the promise that statements under 1 MiB never wait or fail, and still leave one threshold of unbounded
-  memory for each connection.
-- Test: `tests/integration/test_resource_isolation.py::test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit`, expected to fail
-- Cost: None.
+- Fix: A small statement now waits, but only while evictions are under way, so the wait always ends; a small account's statement under 256 KiB still never waits.
+  Eviction had freed one session a second. It now takes as many as the excess needs at once, and closes one that is blocked on its client after 0.1 s.
+  [Returning free pages earlier](mixed_slow_readers_exceed_server_memory.md) had sufficed only for 250 readers. A fixed threshold of 256 KiB for
+  all accounts still let 900 readers of rows of 250 kB reach 564 MiB.
+- Test: `tests/integration/test_resource_isolation.py::test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit`
+- Cost: The promise that a statement under 1 MiB never waits cannot hold together with a bound for the process, and is [narrower](../../docs/isolation.md#memory) now.
+  Each statement reads one rarely written flag.

@@ -45,6 +45,9 @@ class LayeredEngine final : public Engine {
       instance_->retire();
     }
     set_unflushed_bytes(0);
+    if (generation_ != nullptr) {
+      retire_memtables(generation_->layers, /*successor=*/{});
+    }
     resources_.runtime.run_blocking([&] {
       generation_.reset();
       instance_.reset();
@@ -298,6 +301,16 @@ class LayeredEngine final : public Engine {
     }
   }
 
+  void retire_memtables(const Generation::Layers& layers, const Generation::Layers& successor) {
+    for (const Memtable* memtable : {&std::as_const(*layers.active), layers.frozen.get()}) {
+      if (memtable != nullptr && memtable != successor.active.get() &&
+          memtable != successor.frozen.get()) {
+        memtable->get_pinnable_memory().retire(memtable->get_allocated_bytes(),
+                                               resources_.retired_bytes);
+      }
+    }
+  }
+
   // Returns the previous generation, to be destroyed without locks.
   // Requires: `flush_mutex_` and `write_lock_`.
   std::shared_ptr<const Generation> replace_generation(Generation::Layers layers) {
@@ -313,6 +326,7 @@ class LayeredEngine final : public Engine {
       }
     }
     update_unflushed_bytes();
+    retire_memtables(generation->layers, generation_->layers);
     return generation;
   }
 

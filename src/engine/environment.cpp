@@ -70,8 +70,17 @@ void Environment::run_with_flush_permits(std::size_t permit_count,
   }
 }
 
+std::uint64_t Environment::get_unflushed_bytes() const {
+  return resources_->unflushed_bytes;
+}
+
+std::uint64_t Environment::get_retired_bytes() const {
+  return resources_->retired_bytes;
+}
+
 EnvironmentStatistics Environment::get_statistics() const {
   return {.memtable_bytes = resources_->unflushed_bytes,
+          .retired_memtable_bytes = resources_->retired_bytes,
           .block_cache_bytes = resources_->block_cache->GetUsage(),
           .row_cache_bytes = resources_->row_cache.get_used_bytes(),
           .range_cache_bytes = resources_->range_cache.get_used_bytes(),

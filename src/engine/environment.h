@@ -36,6 +36,7 @@ struct EnvironmentOptions {
 
 struct EnvironmentStatistics {
   std::uint64_t memtable_bytes = 0;
+  std::uint64_t retired_memtable_bytes = 0;
   std::uint64_t block_cache_bytes = 0;
   std::uint64_t row_cache_bytes = 0;
   std::uint64_t range_cache_bytes = 0;
@@ -56,6 +57,10 @@ class Environment {
   // Runs `function` with `permit_count` more concurrent flushes. Suspends.
   void run_with_flush_permits(std::size_t permit_count, absl::FunctionRef<void()> function);
   EnvironmentStatistics get_statistics() const;
+  // The memtables of the engines' current states.
+  std::uint64_t get_unflushed_bytes() const;
+  // The memtables that only snapshots keep alive.
+  std::uint64_t get_retired_bytes() const;
   SharedResources& get_resources() { return *resources_; }
 
  private:

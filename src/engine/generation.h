@@ -19,6 +19,10 @@ struct Generation {
     std::size_t get_memtable_bytes() const {
       return active->get_allocated_bytes() + (frozen ? frozen->get_allocated_bytes() : 0);
     }
+    PinnedIds get_memtable_ids() const {
+      return {active->get_pinnable_memory().get_id(),
+              frozen ? frozen->get_pinnable_memory().get_id() : 0};
+    }
 
     std::shared_ptr<Memtable> active;
     std::shared_ptr<const Memtable> frozen;    // Null unless a flush is running.
@@ -30,12 +34,15 @@ struct Generation {
   };
 
   Generation(SharedResources& resources, Layers layers)
-      : resources(resources), layers(std::move(layers)) {}
+      : resources(resources),
+        layers(std::move(layers)),
+        memtable_ids(this->layers.get_memtable_ids()) {}
   ~Generation();
 
   // Apart from the shared_ptr's reference count, which every snapshot changes.
   alignas(64) SharedResources& resources;
   Layers layers;  // Only the destructor changes it.
+  const PinnedIds memtable_ids;
   // Only readers of the current generation may fill the row cache.
   mutable std::atomic<bool> is_current = true;
 };

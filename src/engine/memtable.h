@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/resources/pinned_memory.h"
 #include "base/sync.h"
 #include "engine/hashed_key.h"
 #include "engine/key_range.h"
@@ -137,6 +138,7 @@ class Memtable {
   std::size_t get_allocated_bytes() const {
     return allocated_bytes_.load(std::memory_order_relaxed);
   }
+  const PinnableMemory& get_pinnable_memory() const { return pinnable_memory_; }
 
  private:
   static constexpr int kMaxHeight = 12;
@@ -169,6 +171,7 @@ class Memtable {
   void switch_index();
   void copy_index_slots();
 
+  PinnableMemory pinnable_memory_;  // First, so that it counts `blocks_` until they are freed.
   std::vector<std::unique_ptr<char[]>> blocks_;
   std::span<char> free_bytes_;
   std::atomic<std::size_t> allocated_bytes_ = 0;

@@ -51,6 +51,7 @@ struct SharedResources {
   alignas(64) Semaphore flush_permits;
   CompactionLimiter compaction_limiter;
   std::atomic<std::size_t> unflushed_bytes = 0;
+  std::atomic<std::size_t> retired_bytes = 0;
   std::atomic<std::uint64_t> flush_count = 0;
   std::atomic<std::uint64_t> compaction_count = 0;
   std::atomic<std::uint64_t> disk_read_count = 0;

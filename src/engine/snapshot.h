@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/resources/pinned_memory.h"
 #include "base/result.h"
 #include "engine/key_range.h"
 
@@ -69,6 +70,8 @@ class Snapshot {
   // The later commits are in the memtables that the snapshot keeps alive.
   Sequence get_flushed_sequence() const;
   std::size_t get_memtable_bytes() const;
+  // For a MemoryPin. A cursor has its own.
+  PinnedIds get_memtable_ids() const;
 
   // Suspends while it reads from disk. A `table_prefix_size` other than 0 says that the keys with
   // the same prefix of that size form a table, which overlaps no erased range. Lookups beyond the

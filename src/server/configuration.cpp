@@ -340,14 +340,19 @@ void apply_memory_limit(Configuration& configuration) {
   txn::TransactionLimits& transactions = configuration.store.transactions;
   transactions.lock_escalation_bytes = std::min(transactions.account_memory_bytes / 8, limit / 64);
   configuration.store.queue_memory_bytes = limit / 16;
+  configuration.store.unflushed_memory_bytes = limit / 8;
+  configuration.store.idle_snapshot_memory_bytes = limit / 16;
+  const auto scale_default = [limit](std::uint64_t& byte_count, std::uint64_t default_bytes) {
+    if (byte_count == default_bytes && limit < kMemoryForDefaultCaches) {
+      byte_count = limit / (kMemoryForDefaultCaches / byte_count);
+    }
+  };
   using Options = engine::EnvironmentOptions;
   for (const auto cache :
        {&Options::block_cache_bytes, &Options::row_cache_bytes, &Options::range_cache_bytes}) {
-    std::size_t& cache_bytes = configuration.store.engine.*cache;
-    if (cache_bytes == Options().*cache && limit < kMemoryForDefaultCaches) {
-      cache_bytes = limit / (kMemoryForDefaultCaches / cache_bytes);
-    }
+    scale_default(configuration.store.engine.*cache, Options().*cache);
   }
+  scale_default(configuration.store.open_memory_bytes, txn::StoreOptions().open_memory_bytes);
 }
 
 }  // namespace

@@ -214,6 +214,7 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
                     statistics.disk_usable_bytes);
   const engine::EnvironmentStatistics& engine = statistics.engine;
   for (const auto& [use, byte_count] : {std::pair("memtables", engine.memtable_bytes),
+                                        {"pinned_memtables", engine.retired_memtable_bytes},
                                         {"block_cache", engine.block_cache_bytes},
                                         {"row_cache", engine.row_cache_bytes}}) {
     metrics.add_gauge("tenantdb_engine_memory_bytes", "Memory of the storage engine.", byte_count,

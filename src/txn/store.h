@@ -47,6 +47,10 @@ struct StoreOptions {
   Duration checkpoint_interval = std::chrono::seconds(30);
   // An account flushes by itself when its memtable and change log buffers reach this size.
   std::uint64_t account_flush_bytes = std::uint64_t{64} << 20;
+  // The largest accounts flush sooner while those of all accounts together exceed this size.
+  std::uint64_t unflushed_memory_bytes = std::uint64_t{4} << 30;
+  // The flushed memtables that the idle transactions of all accounts may keep.
+  std::uint64_t idle_snapshot_memory_bytes = std::uint64_t{2} << 30;
   // A checkpoint flushes an account whose unflushed records exceed this size. Those of the others
   // go to a shared file, which holds `checkpoint_wal_bytes` at most.
   std::uint64_t account_min_flush_bytes = std::uint64_t{256} << 10;

@@ -9,6 +9,7 @@
 #include "txn/replay_barrier.h"
 #include "txn/transaction/local_transaction.h"
 #include "txn/transaction/parked_transactions.h"
+#include "txn/transaction/snapshot_budget.h"
 #include "txn/transaction/transaction_exporter.h"
 #include "txn/transaction/transaction_importer.h"
 
@@ -56,6 +57,7 @@ class LocalTransactionManager final : public TransactionManager,
                         to_number(id));
     }
     TDB_PROBE("txn.resumed");
+    transaction->adopt_imported_memory();
     return hand_to_session(std::move(transaction));
   }
 
@@ -204,6 +206,10 @@ class LocalTransactionManager final : public TransactionManager,
       oldest = std::min(oldest, transaction->get_oldest_sequence());
     }
     return oldest;
+  }
+
+  std::uint64_t limit_idle_snapshots(std::uint64_t max_bytes) override {
+    return txn::limit_idle_snapshots(shared_, max_bytes);
   }
 
   TransactionStatistics get_statistics() const override {

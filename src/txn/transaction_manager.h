@@ -204,6 +204,9 @@ class TransactionManager {
   virtual TransactionStatistics get_statistics() const = 0;
   // To continue on another copy, the open transactions need no commit up to this one.
   virtual Sequence find_oldest_sequence() = 0;
+  // Releases the flushed memtables that idle transactions keep beyond `max_bytes`. Returns the
+  // bytes that they still keep.
+  virtual std::uint64_t limit_idle_snapshots(std::uint64_t max_bytes) = 0;
 };
 
 }  // namespace tenantdb::txn

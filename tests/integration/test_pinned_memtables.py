@@ -1,11 +1,11 @@
-"""Memtables that snapshots retain after their flush count against limits.server_memory."""
+"""Memtables, also those that snapshots retain after their flush, count against limits.server_memory."""
 
 from contextlib import ExitStack, suppress
 
 import pymysql
 import pytest
 
-from harness import NO_ARCHIVE, query_rows
+from harness import NO_ARCHIVE, query_rows, query_value, wait_until
 from harness.isolation import read_memory_status
 
 SERVER_MEMORY_BYTES = 256 << 20
@@ -27,8 +27,6 @@ def start_unread_select(connection):
     connection._result.unbuffered_active = False  # Closing the connection then reads no rows.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/snapshots_pin_memtables_beyond_server_memory.md")
 @pytest.mark.parametrize("start_reader", [open_idle_transaction, start_unread_select])
 def test_readers_stay_within_the_memory_limit(make_cluster, start_reader):
     cluster = make_cluster(server_count=1, settings=NO_ARCHIVE | {
@@ -45,3 +43,36 @@ def test_readers_stay_within_the_memory_limit(make_cluster, start_reader):
                 start_reader(stack.enter_context(account.connect("d")))
             account.execute(*[INSERT_MEGABYTE] * (FLUSH_MEGABYTES + 2), database="d")
             assert read_memory_status(cluster.servers[0], "RssAnon") < SERVER_MEMORY_BYTES
+
+
+def test_detached_snapshot_reads_its_rows(make_cluster):
+    cluster = make_cluster(server_count=1, settings=NO_ARCHIVE | {
+        "limits.server_memory": SERVER_MEMORY_BYTES, "storage.checkpoint_interval": "200ms",
+        "storage.account_flush_size": FLUSH_MEGABYTES << 20})
+    server, readers = cluster.servers[0], []
+    with ExitStack() as stack:
+        for _ in range(8):
+            account = cluster.create_account()
+            account.execute("CREATE DATABASE d", "CREATE TABLE d.cache (value LONGBLOB)")
+            for index in range(4):
+                account.execute(*[INSERT_MEGABYTE] * 3, database="d")
+                reader = stack.enter_context(account.connect("d", autocommit=False))
+                readers.append((reader, query_value(reader, "SELECT COUNT(*) FROM cache")))
+                assert readers[-1][1] == 30 * (index + 1)
+        wait_until(lambda: sum(
+            server.read_metrics()[f'tenantdb_engine_memory_bytes{{use="{use}"}}']
+            for use in ["memtables", "pinned_memtables"]) <= SERVER_MEMORY_BYTES // 16)
+        for reader, row_count in readers:
+            assert query_value(reader, "SELECT COUNT(LENGTH(value)) FROM cache") == row_count
+    assert server.read_metrics()["tenantdb_memory_evictions_total"] == 0
+
+
+def test_unflushed_commits_of_many_accounts_stay_within_the_memory_limit(make_cluster):
+    cluster = make_cluster(server_count=1, settings=NO_ARCHIVE | {
+        "limits.server_memory": SERVER_MEMORY_BYTES, "change_log.budget": "32MiB",
+        "storage.checkpoint_interval": "10min"})
+    for _ in range(10):
+        account = cluster.create_account()
+        account.execute("CREATE DATABASE d", "USE d", "CREATE TABLE cache (value LONGBLOB)",
+                        *[INSERT_MEGABYTE] * 28)
+        assert read_memory_status(cluster.servers[0], "RssAnon") < SERVER_MEMORY_BYTES

@@ -183,8 +183,10 @@ def test_readers_of_a_large_value_stay_within_the_memory_limit(small_cluster, is
     assert read_memory_status(server, "VmHWM") < SERVER_MEMORY_BYTES
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/small_statements_exceed_server_memory.md")
-def test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit(small_cluster):
+@pytest.mark.parametrize("query", [
+    "SELECT body FROM d.posts", "SELECT LEFT(a.body, 250000) FROM d.posts a, d.posts b",
+], ids=["900kB", "250kB"])
+def test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit(small_cluster, query):
     server, clients = small_cluster.servers[0], []
     with ExitStack() as stack:
         for _ in range(3):
@@ -195,10 +197,30 @@ def test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit(small_c
                 clients[-1].log_in(account.name, account.password)
         server.pause()  # All requests then start together.
         for client in clients:
-            client.send_command(b"\x03SELECT body FROM d.posts")
+            client.send_command(b"\x03" + query.encode())
         server.resume()
         wait_until(lambda: read_metric(small_cluster, "memory_evictions_total") >= 10)
     assert read_memory_status(server, "VmHWM") < SERVER_MEMORY_BYTES
+
+
+def test_destination_charges_carried_transactions_to_their_sessions(make_cluster):
+    cluster = make_cluster(server_count=2, gateway_count=1, copies=1)
+    account = cluster.create_account(server="s0")
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.files (body LONGBLOB)")
+    with ExitStack() as stack:
+        connections = [stack.enter_context(account.connect("d", "g0")) for _ in range(8)]
+        for connection in connections:
+            query_rows(connection, "BEGIN")
+            query_rows(connection, f"INSERT INTO files VALUES (REPEAT('x', {3 * MIB}))")
+        account.move_to("s1")
+        for connection in connections:
+            query_rows(connection, "DO 1")
+        assert cluster.servers[1].read_metrics()["tenantdb_session_memory_bytes"] >= 24 * MIB
+        for connection in connections:
+            query_rows(connection, "COMMIT")
+        wait_until(
+            lambda: cluster.servers[1].read_metrics()["tenantdb_session_memory_bytes"] < 8 * MIB)
+    assert account.execute("SELECT COUNT(*) FROM d.files") == [(8,)]
 
 
 def test_gateway_closes_the_idle_sessions_that_hold_its_memory(small_cluster):

@@ -27,6 +27,9 @@ struct AccountUsage {
   // Each statement reads this, so it has its own cache line.
   alignas(64) std::atomic<bool> exceeds_cpu_share = false;  // See ResourceGovernor.
 
+  // Its evicted sessions that have not freed their memory yet.
+  std::atomic<std::size_t> victim_count = 0;
+
   // Guarded by the lock of RequestWorkers.
   std::size_t running_worker_count = 0;
   std::uint64_t last_grant_number = 0;
@@ -45,6 +48,14 @@ class MemoryCharge {
   // Whether the pages of a large allocation return to the kernel when it is freed, in any arena.
   static bool should_release_pages() { return process_bytes_ > page_release_bytes_; }
   static void set_page_release_bytes(std::int64_t byte_count) { page_release_bytes_ = byte_count; }
+  // Whether the sum exceeded the budget at its last change. Unlike the sum, this is rarely written.
+  static bool is_budget_exceeded() { return budget_.is_exceeded.load(std::memory_order_relaxed); }
+  static void set_budget_bytes(std::int64_t byte_count) {
+    if (budget_.byte_count != byte_count) {
+      budget_.byte_count = byte_count;
+    }
+    compare_with_budget(process_bytes_);
+  }
 
   std::int64_t get_bytes() const { return bytes_; }
   void add_bytes(std::int64_t byte_count) {
@@ -54,9 +65,23 @@ class MemoryCharge {
     for (std::int64_t peak = peak_process_bytes_;
          peak < total_bytes && !peak_process_bytes_.compare_exchange_weak(peak, total_bytes);) {
     }
+    compare_with_budget(total_bytes);
   }
 
  private:
+  struct alignas(64) Budget {
+    std::atomic<std::int64_t> byte_count;
+    std::atomic<bool> is_exceeded;
+  };
+
+  static void compare_with_budget(std::int64_t total_bytes) {
+    if (const bool is_exceeded = total_bytes > budget_.byte_count;
+        is_exceeded != is_budget_exceeded()) {
+      budget_.is_exceeded = is_exceeded;
+    }
+  }
+
+  static inline constinit Budget budget_{INT64_MAX, false};
   static inline constinit std::atomic<std::int64_t> process_bytes_ = 0;
   static inline constinit std::atomic<std::int64_t> peak_process_bytes_ = 0;
   static inline constinit std::atomic<std::int64_t> page_release_bytes_ = INT64_MAX;

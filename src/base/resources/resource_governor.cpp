@@ -13,10 +13,8 @@ namespace {
 
 constexpr Duration kBusyCheckInterval = 10ms;
 constexpr Duration kIdleCheckInterval = 100ms;
-// How long an evicted request has to fail before its session is closed, and that session to end.
-constexpr Duration kEvictionTimeout = 1s;
-// A smaller charge may be a sampling error.
-constexpr std::int64_t kMinEvictedAccountBytes = 4 * kSampleBytes;
+// An account is small while it uses at most this part of the budget.
+constexpr std::int64_t kSmallAccountDivisor = 32;
 // Freed pages could fill the last quarter of a lower limit between two checks.
 constexpr std::int64_t kSmallProcessBytes = std::int64_t{4} << 30;
 constexpr Duration kRateInterval = 200ms;
@@ -26,6 +24,35 @@ constexpr Duration kUnusedAccountLifetime = 30s;
 constexpr double kBusyCpuFraction = 0.35;
 // However many accounts are active, each may use this fraction of the CPUs at full priority.
 constexpr double kMinCpuShare = 0.125;
+
+// Divides each of the `retired` blocks among those of `sessions` that pin it. Returns the sum.
+std::int64_t divide_pinned_memory(const SessionEvictor::AccountSessions& sessions,
+                                  const PinnableMemory::ByteCounts& retired) {
+  std::vector<std::pair<SessionMeter*, PinnableMemory::Id>> pins;
+  absl::flat_hash_map<PinnableMemory::Id, std::size_t> pin_counts;
+  for (SessionMeter* const session : sessions) {
+    for (std::size_t index = 0; index < PinTable::kCapacity; ++index) {
+      const PinnedIds ids = session->get_pins().get_pin(index);
+      for (const PinnableMemory::Id id : {ids.first, ids.second}) {
+        if (id != 0 && retired.contains(id)) {
+          pins.emplace_back(session, id);
+          ++pin_counts[id];
+        }
+      }
+    }
+  }
+  std::int64_t total_bytes = 0;
+  auto pin = pins.begin();
+  for (SessionMeter* const session : sessions) {
+    std::int64_t byte_count = 0;
+    for (; pin != pins.end() && pin->first == session; ++pin) {
+      byte_count += static_cast<std::int64_t>(retired.at(pin->second) / pin_counts[pin->second]);
+    }
+    session->set_pinned_bytes(byte_count);
+    total_bytes += byte_count;
+  }
+  return total_bytes;
+}
 
 }  // namespace
 
@@ -43,6 +70,12 @@ ResourceGovernor::ResourceGovernor(std::size_t cpu_count, std::uint64_t max_proc
 ResourceGovernor::~ResourceGovernor() {
   is_stopping_.set();
   monitor_.join();
+  const std::lock_guard guard(mutex_);
+  for (const auto& [name, account] : accounts_) {
+    if (account.pinned_charge != nullptr) {
+      account.pinned_charge->add_bytes(-account.pinned_charge->get_bytes());
+    }
+  }
 }
 
 UsageReport ResourceGovernor::get_usage(const std::string& account_name) const {
@@ -79,29 +112,54 @@ void ResourceGovernor::add_session(SessionMeter& session) {
 void ResourceGovernor::remove_session(SessionMeter& session) {
   const std::lock_guard guard(mutex_);
   accounts_.at(session.get_account()->name).sessions.erase(&session);
-  if (victim_ == &session) {
-    victim_ = nullptr;
-  }
+  evictor_.remove_session(session);
+}
+
+bool ResourceGovernor::is_small_account(const AccountUsage& account,
+                                        std::int64_t added_bytes) const {
+  return account.memory_bytes + added_bytes <= memory_budget_ / kSmallAccountDivisor;
 }
 
 bool ResourceGovernor::has_memory_for(const AccountUsage& account, std::int64_t byte_count) const {
   const std::int64_t budget = memory_budget_;
-  const bool is_small = account.memory_bytes + byte_count <= budget / 32;
+  const bool is_small = is_small_account(account, byte_count);
   return MemoryCharge::get_process_bytes() + byte_count <= budget + (is_small ? budget / 4 : 0);
+}
+
+// An account that is not being evicted may exceed the budget by an eighth.
+bool ResourceGovernor::must_delay_small_request(const AccountUsage& account,
+                                                std::int64_t byte_count) const {
+  const std::int64_t budget = memory_budget_;
+  return !lacks_victims_ && !has_memory_for(account, byte_count) &&
+         (account.victim_count > 0 ||
+          MemoryCharge::get_process_bytes() + byte_count > budget + budget / 8);
+}
+
+// A lost update is harmless, since the callers repeat their requests.
+void ResourceGovernor::request_memory(std::int64_t byte_count) {
+  if (byte_count > requested_bytes_) {
+    requested_bytes_ = byte_count;
+  }
 }
 
 void ResourceGovernor::run_monitor() {
   set_up_thread("governor", ThreadKind::kBackground);
   TimePoint now = std::chrono::steady_clock::now();
   TimePoint rate_time = now;
+  TimePoint pin_scan_time = now;
   for (Duration delay = 0s; !is_stopping_.wait_until(now + delay);) {
+    // The scan visits every session, so it is frequent only near the budget.
+    if (now - pin_scan_time >= kIdleCheckInterval ||
+        MemoryCharge::get_process_bytes() + requested_bytes_ > memory_budget_ / 2) {
+      charge_pinned_memory();
+      pin_scan_time = now;
+    }
     update_memory_budget();
+    MemoryCharge::set_budget_bytes(memory_budget_);
     now = std::chrono::steady_clock::now();
     const std::int64_t required_bytes =
         MemoryCharge::get_process_bytes() + requested_bytes_.exchange(0);
-    if (required_bytes > memory_budget_) {
-      evict_largest_session(now);
-    }
+    evict_sessions(now, required_bytes - memory_budget_);
     if (now - rate_time >= kRateInterval) {
       update_rates(now, now - std::exchange(rate_time, now));
     }
@@ -127,55 +185,49 @@ void ResourceGovernor::update_memory_budget() {
       std::clamp(target_bytes - other_bytes, max_process_bytes_ / 8, max_process_bytes_ / 2);
 }
 
-void ResourceGovernor::evict_largest_session(TimePoint now) {
-  std::unique_lock lock(mutex_);
-  if (is_eviction_pending(now)) {
+void ResourceGovernor::charge_pinned_memory() {
+  const PinnableMemory::ByteCounts retired = PinnableMemory::list_retired();
+  if (retired.empty() && !has_pinned_charges_) {
     return;
   }
-  victim_ = find_largest_session();
-  if (victim_ == nullptr) {
-    return;
+  has_pinned_charges_ = false;
+  const std::lock_guard guard(mutex_);
+  for (auto& [name, account] : accounts_) {
+    const std::int64_t byte_count = divide_pinned_memory(account.sessions, retired);
+    if (byte_count != 0 && account.pinned_charge == nullptr) {
+      account.pinned_charge = std::make_unique<MemoryCharge>(account.usage);
+    }
+    if (account.pinned_charge != nullptr) {
+      account.pinned_charge->add_bytes(byte_count - account.pinned_charge->get_bytes());
+    }
+    if (byte_count == 0) {
+      account.pinned_charge.reset();
+    }
+    has_pinned_charges_ |= byte_count != 0;
   }
-  const std::shared_ptr<AccountUsage> account = victim_->get_account();
-  const std::int64_t session_bytes = victim_->get_required_bytes();
-  const bool fails_request = victim_->try_evict_request();
-  victim_deadline_ = now + kEvictionTimeout;
-  if (!fails_request) {
-    victim_->close_session();
-  }
-  lock.unlock();
-  ++eviction_count_;
-  log_warning("limits.server_memory is reached, {}: account={} session_bytes={} account_bytes={}",
-              fails_request ? "failing a statement" : "closing a session", account->name,
-              session_bytes, account->memory_bytes.load());
 }
 
-bool ResourceGovernor::is_eviction_pending(TimePoint now) {
-  if (victim_ == nullptr || !(victim_->is_closed() || victim_->is_request_evicted())) {
-    return false;
-  }
-  // A request that waits for its client or for a lock reaches no preemption point.
-  if (now >= victim_deadline_ && !victim_->is_closed()) {
-    victim_->close_session();
-    victim_deadline_ = now + kEvictionTimeout;
-  }
-  return now < victim_deadline_;
-}
-
-SessionMeter* ResourceGovernor::find_largest_session() const {
-  SessionMeter* largest_session = nullptr;
-  std::int64_t largest_account_bytes = kMinEvictedAccountBytes;
-  for (const auto& [name, account] : accounts_) {
-    std::int64_t account_bytes = 0;
-    for (const SessionMeter* session : account.sessions) {
-      account_bytes += session->get_required_bytes();
+void ResourceGovernor::evict_sessions(TimePoint now, std::int64_t excess_bytes) {
+  std::vector<SessionEvictor::Eviction> evictions;
+  {
+    const std::lock_guard guard(mutex_);
+    if (const std::int64_t pending_bytes = evictor_.update_victims(now);
+        excess_bytes > pending_bytes) {
+      std::vector<const SessionEvictor::AccountSessions*> accounts;
+      for (const auto& [name, account] : accounts_) {
+        accounts.push_back(&account.sessions);
+      }
+      evictions = evictor_.evict_sessions(accounts, excess_bytes - pending_bytes,
+                                          memory_budget_ / kSmallAccountDivisor, now);
     }
-    if (account_bytes > largest_account_bytes) {
-      largest_account_bytes = account_bytes;
-      largest_session = std::ranges::max(account.sessions, {}, &SessionMeter::get_required_bytes);
-    }
+    lacks_victims_ = excess_bytes > 0 && !evictor_.has_victims();
   }
-  return largest_session;
+  eviction_count_ += evictions.size();
+  for (const auto& [account, session_bytes, fails_request] : evictions) {
+    log_warning("limits.server_memory is reached, {}: account={} session_bytes={} account_bytes={}",
+                fails_request ? "failing a statement" : "closing a session", account->name,
+                session_bytes, account->memory_bytes.load());
+  }
 }
 
 void ResourceGovernor::update_rates(TimePoint now, Duration interval) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <cstdint>
@@ -12,6 +11,7 @@
 #include "base/resources/account_usage.h"
 #include "base/resources/preemption_ticker.h"
 #include "base/resources/request_workers.h"
+#include "base/resources/session_evictor.h"
 #include "base/resources/statement_quarantine.h"
 #include "base/sync.h"
 
@@ -36,9 +36,9 @@ struct ResourceStatistics {
 };
 
 // Shares a process's CPUs and memory among the sessions that SessionMeters measure. When their
-// memory exceeds the budget, it evicts the largest session of the largest account: its request
-// fails, or the session is closed if that would not free the memory. While the CPUs are busy, it
-// marks the accounts that use more than an equal share of them. Thread-safe.
+// memory, with the retired memory that their statements pin, exceeds the budget, it evicts
+// sessions. While the CPUs are busy, it marks the accounts that use more than an equal share of
+// them. Thread-safe.
 class ResourceGovernor {
  public:
   // Sessions get half of `max_process_bytes`, and less while the rest of the process needs more.
@@ -59,15 +59,19 @@ class ResourceGovernor {
   RequestWorkers& get_workers() { return workers_; }
 
   std::int64_t get_memory_budget() const { return memory_budget_; }
+  bool is_small_account(const AccountUsage& account, std::int64_t added_bytes) const;
   // An account that uses little may exceed the budget, so that it does not wait for an eviction.
   bool has_memory_for(const AccountUsage& account, std::int64_t byte_count) const;
+  // For a request that is never refused. False unless an eviction can be expected to end the wait.
+  bool must_delay_small_request(const AccountUsage& account, std::int64_t byte_count) const;
   // Asks for an eviction, unless the budget has room for `byte_count` by then.
-  void request_memory(std::int64_t byte_count) { requested_bytes_ = byte_count; }
+  void request_memory(std::int64_t byte_count);
 
  private:
   struct Account {
     std::shared_ptr<AccountUsage> usage;
-    absl::flat_hash_set<SessionMeter*> sessions;
+    SessionEvictor::AccountSessions sessions;
+    std::unique_ptr<MemoryCharge> pinned_charge;  // Null unless its sessions pin retired memory.
     UsageReport rates;
     TimePoint last_use_time;
     double latest_cpu_count = 0;  // Over the last interval alone.
@@ -75,9 +79,8 @@ class ResourceGovernor {
 
   void run_monitor();
   void update_memory_budget();
-  void evict_largest_session(TimePoint now);
-  bool is_eviction_pending(TimePoint now) TDB_REQUIRES(mutex_);
-  SessionMeter* find_largest_session() const TDB_REQUIRES(mutex_);
+  void charge_pinned_memory();
+  void evict_sessions(TimePoint now, std::int64_t excess_bytes);
   void update_rates(TimePoint now, Duration interval);
   void update_cpu_shares() TDB_REQUIRES(mutex_);
 
@@ -86,15 +89,15 @@ class ResourceGovernor {
   std::atomic<std::int64_t> memory_budget_;
   std::atomic<std::int64_t> requested_bytes_ = 0;
   std::atomic<std::uint64_t> eviction_count_ = 0;
+  std::atomic<bool> lacks_victims_ = false;  // The budget is exceeded, and nothing can be evicted.
+  bool has_pinned_charges_ = false;          // Only the monitor uses it.
   PreemptionTicker ticker_;
   RequestWorkers workers_;
   StatementQuarantine quarantine_;
 
   mutable Mutex mutex_;
   absl::flat_hash_map<std::string, Account> accounts_ TDB_GUARDED_BY(mutex_);
-  // The evicted session whose memory is awaited.
-  SessionMeter* victim_ TDB_GUARDED_BY(mutex_) = nullptr;
-  TimePoint victim_deadline_ TDB_GUARDED_BY(mutex_);
+  SessionEvictor evictor_ TDB_GUARDED_BY(mutex_);
 
   Event is_stopping_;
   std::thread monitor_;

@@ -17,7 +17,10 @@ constexpr std::uint32_t kMinPreemptionPointCount = 3;
 constexpr Duration kSlotDuration = 5ms;
 constexpr Duration kReportInterval = 50ms;
 constexpr Duration kMemoryPollInterval = 10ms;
-// A request of this size is never delayed or refused, so that a session can always free memory.
+// A send that takes longer means that the client does not read.
+constexpr Duration kMaxSendDuration = 100ms;
+// A request of this size is never refused, and waits only for pending evictions, so that a session
+// can always free memory.
 constexpr std::int64_t kSmallRequestBytes = std::int64_t{1} << 20;
 
 thread_local constinit SessionMeter* current_meter = nullptr;
@@ -45,6 +48,18 @@ TimePoint read_clock() {
 void MeterBinding::swap_with_thread() {
   std::swap(meter, current_meter);
   charge_target = exchange_charge_target(charge_target);
+}
+
+SessionMeter::SendScope::SendScope() {
+  if (meter_ != nullptr) {
+    meter_->send_start_time_.store(read_clock(), std::memory_order_relaxed);
+  }
+}
+
+SessionMeter::SendScope::~SendScope() {
+  if (meter_ != nullptr) {
+    meter_->send_start_time_.store(TimePoint::max(), std::memory_order_relaxed);
+  }
 }
 
 SessionMeter::SessionMeter(ResourceGovernor& governor, const std::string& account_name,
@@ -77,6 +92,7 @@ void SessionMeter::begin_request() {
 
 void SessionMeter::end_request() {
   limits_ = nullptr;
+  pins_.clear_pins();
   state_.store(State::kIdle, std::memory_order_relaxed);
   restart_timer();
   if (is_on_worker_) [[unlikely]] {
@@ -133,6 +149,17 @@ void SessionMeter::record_preemption_point() {
 
 void SessionMeter::defer_statement() {
   EventLoop::defer_request();
+}
+
+void SessionMeter::wait_for_evictions() const {
+  while (!is_closed_ && !governor_.is_small_account(*account_, /*added_bytes=*/0) &&
+         governor_.must_delay_small_request(*account_, /*byte_count=*/0)) {
+    get_current_task().park(read_clock() + kMemoryPollInterval);
+  }
+}
+
+bool SessionMeter::is_blocked_on_client(TimePoint now) const {
+  return send_start_time_.load(std::memory_order_relaxed) < now - kMaxSendDuration;
 }
 
 Result<void> SessionMeter::admit_copy(std::size_t byte_count) {
@@ -215,7 +242,8 @@ void SessionMeter::report_usage() {
 
 Result<void> SessionMeter::check_memory_limits(std::int64_t input_bytes) const {
   const std::int64_t request_bytes = get_request_bytes() + input_bytes;
-  if (limits_ == nullptr || request_bytes <= kSmallRequestBytes) {
+  if (limits_ == nullptr ||
+      (request_bytes <= kSmallRequestBytes && (pinned_bytes_ == 0 || !is_request_evicted()))) {
     return {};
   }
   if (std::cmp_greater(request_bytes, limits_->get_max_statement_bytes())) {
@@ -232,18 +260,26 @@ Result<void> SessionMeter::check_memory_limits(std::int64_t input_bytes) const {
     return make_error(ErrorCode::kResourceExhausted,
                       "the server has reached limits.server_memory, and this statement is its "
                       "largest consumer: statement_bytes={}",
-                      request_bytes);
+                      request_bytes + pinned_bytes_);
   }
   return {};
 }
 
 bool SessionMeter::must_wait_for_memory(std::int64_t input_bytes) const {
-  return limits_ != nullptr && get_request_bytes() + input_bytes > kSmallRequestBytes &&
-         !governor_.has_memory_for(*account_, input_bytes) && !is_interrupted();
+  const std::int64_t request_bytes = get_request_bytes() + input_bytes;
+  if (limits_ == nullptr || (std::cmp_less_equal(request_bytes, kLargeInputBytes) &&
+                             (!MemoryCharge::is_budget_exceeded() ||
+                              governor_.is_small_account(*account_, /*added_bytes=*/0)))) {
+    return false;
+  }
+  return (request_bytes > kSmallRequestBytes
+              ? !governor_.has_memory_for(*account_, input_bytes)
+              : governor_.must_delay_small_request(*account_, input_bytes)) &&
+         !is_interrupted();
 }
 
 bool SessionMeter::try_evict_request() {
-  const std::int64_t request_bytes = get_request_bytes() + awaited_bytes_;
+  const std::int64_t request_bytes = get_request_bytes() + awaited_bytes_ + pinned_bytes_;
   State expected = State::kRunning;
   return request_bytes > std::max(kSmallRequestBytes, initial_bytes_.load()) &&
          state_.compare_exchange_strong(expected, State::kEvicted);

@@ -10,6 +10,7 @@
 
 #include "base/resources/account_usage.h"
 #include "base/resources/allocation_sampler.h"
+#include "base/resources/pinned_memory.h"
 #include "base/resources/preemption_tick.h"
 #include "base/result.h"
 #include "base/time.h"
@@ -71,6 +72,17 @@ class SessionMeter {
     const Scope scope_;
   };
 
+  // Marks the calling request, if there is one, as sending to its client during its lifetime.
+  class SendScope {
+   public:
+    SendScope();
+    SendScope(const SendScope&) = delete;
+    ~SendScope();
+
+   private:
+    SessionMeter* const meter_ = get_current();
+  };
+
   // Another thread calls `close_session` to reclaim the session's memory. It must also cancel the
   // running statement.
   SessionMeter(ResourceGovernor& governor, const std::string& account_name,
@@ -82,8 +94,12 @@ class SessionMeter {
   static SessionMeter* get_current();
 
   // Precedes a statement on its owner. If the account exceeds its share of a busy server, work
-  // outside a transaction lets the other accounts' go first.
+  // outside a transaction lets the other accounts' go first. A large account's statement also waits
+  // for evictions.
   void admit_statement(bool is_in_transaction) {
+    if (MemoryCharge::is_budget_exceeded()) [[unlikely]] {
+      wait_for_evictions();
+    }
     if (!is_in_transaction && account_->exceeds_cpu_share.load(std::memory_order_relaxed))
         [[unlikely]] {
       defer_statement();
@@ -132,13 +148,23 @@ class SessionMeter {
   void count_read_bytes(std::uint64_t byte_count) { unreported_.read_bytes += byte_count; }
   void count_written_bytes(std::uint64_t byte_count) { unreported_.written_bytes += byte_count; }
 
+  PinTable& get_pins() { return pins_; }
+
   // These are callable from any thread.
   ResourceGovernor& get_governor() const { return governor_; }
   const std::shared_ptr<AccountUsage>& get_account() const { return account_; }
-  // Includes the memory that it waits for. 0 once it is closed, since no eviction can free more.
+  // Includes the memory that it waits for or pins. 0 once it is closed, since no eviction can free
+  // more.
   std::int64_t get_required_bytes() const {
-    return is_closed_ ? 0 : charge_->get_bytes() + awaited_bytes_;
+    return is_closed_ ? 0 : charge_->get_bytes() + awaited_bytes_ + pinned_bytes_;
   }
+  // Sets its share of the retired memory in get_pins().
+  void set_pinned_bytes(std::int64_t byte_count) {
+    if (pinned_bytes_ != byte_count) {
+      pinned_bytes_ = byte_count;
+    }
+  }
+  bool is_blocked_on_client(TimePoint now) const;
   // Makes the running request fail, if that holds most of the session's memory.
   bool try_evict_request();
   bool is_request_evicted() const { return state_ == State::kEvicted; }
@@ -162,6 +188,7 @@ class SessionMeter {
   void record_preemption_point();
   void renew_slot();
   static void defer_statement();
+  void wait_for_evictions() const;
   void restart_timer();
   void report_usage();
   std::int64_t get_request_bytes() const { return charge_->get_bytes() - initial_bytes_; }
@@ -182,6 +209,9 @@ class SessionMeter {
   std::atomic<State> state_ = State::kIdle;
   std::atomic<std::int64_t> initial_bytes_ = 0;
   std::atomic<std::int64_t> awaited_bytes_ = 0;
+  std::atomic<std::int64_t> pinned_bytes_ = 0;
+  std::atomic<TimePoint> send_start_time_ = TimePoint::max();
+  PinTable pins_;
   const StatementLimits* limits_ = nullptr;
   std::string_view statement_;
   Duration request_cpu_time_{};  // Excludes `unreported_`.

@@ -1,6 +1,7 @@
 #include "mysql/owner/result_sinks.h"
 
 #include "base/resources/preemption_tick.h"
+#include "base/resources/session_meter.h"
 #include "mysql/protocol/replies.h"
 #include "sql/error.h"
 
@@ -57,6 +58,7 @@ void StreamingSink::send_row(std::span<const sql::Value> row) {
   // Earlier replies do not count, so that equal results are flushed at the same rows.
   if (writer.get_bytes().size() - unflushed_start_.byte_count >= kFlushThresholdBytes) {
     has_flushed_ = true;
+    const SessionMeter::SendScope send_scope;
     const Result<void> result = channel_.flush();
     unflushed_start_ = writer.get_mark();
     if (!result) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "base/sync.h"
@@ -35,6 +36,19 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   bool take_usage();
   // nullopt if the copy is closed or deleted.
   std::optional<OpenCost> estimate_open_cost() const;
+  // 0 if the copy is closed.
+  std::uint64_t get_unflushed_bytes() const {
+    const std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open();
+    return storage != nullptr ? storage->get_unflushed_bytes() : 0;
+  }
+  void start_flush() { applier_.start_flush(); }
+  // See TransactionManager. 0 unless the copy is the owner.
+  std::uint64_t limit_idle_snapshots(std::uint64_t max_bytes) {
+    std::unique_lock lock(lock_);
+    const std::shared_ptr<Sequencer> sequencer = sequencer_;
+    lock.unlock();
+    return sequencer != nullptr ? sequencer->get_transactions().limit_idle_snapshots(max_bytes) : 0;
+  }
   // Returns false while a transaction is open.
   bool try_release_idle_reservations();
   // Returns whether the copy is closed, or the error of its flush. A small tail stays unflushed

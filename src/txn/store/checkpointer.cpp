@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "txn/store/fair_share.h"
 #include "txn/store/image_rebuild.h"
 
 namespace tenantdb::txn {
@@ -215,23 +216,16 @@ void Checkpointer::wait_for_turn(const Pace& pace, std::size_t turn) const {
   }
 }
 
-// Finds the largest limit for each account under which all together fit in the budget.
 void Checkpointer::divide_log_budget() {
   const std::uint64_t configured_bytes = context_.options.log_budget_bytes;
-  std::uint64_t remaining_bytes =
+  const std::uint64_t budget_bytes =
       configured_bytes != 0 ? configured_bytes : context_.disk_budget.get_total_bytes() / 4;
   std::vector<std::uint64_t> sizes;
   for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
     yield_if_due();
     sizes.push_back(copy->get_statistics().log_bytes);
   }
-  std::ranges::sort(sizes);
-  std::uint64_t share = remaining_bytes;
-  for (std::size_t index = 0; index < sizes.size(); ++index) {
-    share = remaining_bytes / (sizes.size() - index);
-    remaining_bytes -= std::min(sizes[index], share);
-  }
-  context_.max_account_log_bytes = share;
+  context_.max_account_log_bytes = compute_fair_share(std::move(sizes), budget_bytes);
 }
 
 }  // namespace tenantdb::txn

@@ -113,10 +113,14 @@ Result<void> CommitApplier::apply_batch(AccountStorage& storage, std::string& ba
   TDB_ASSIGN(const Head head, storage.commit(batch));
   log_.mark_applied(head, batch.size());
   batch.clear();
-  if (storage.get_unflushed_bytes() >= context_.options.account_flush_bytes) {
-    start_once(is_flushing_, "flush", [this] { return storage_manager_.flush(); });
+  if (storage.get_unflushed_bytes() >= context_.account_flush_bytes) {
+    start_flush();
   }
   return {};
+}
+
+void CommitApplier::start_flush() {
+  start_once(is_flushing_, "flush", [this] { return storage_manager_.flush(); });
 }
 
 Result<void> CommitApplier::process_fragments(const std::shared_ptr<AccountStorage>& storage) {
@@ -175,7 +179,7 @@ Result<void> CommitApplier::apply_large_commit(const std::shared_ptr<AccountStor
 Result<void> CommitApplier::wait_for_flush_capacity(AccountStorage& storage,
                                                     std::uint64_t commit_bytes) {
   const std::uint64_t limit_bytes =
-      (commit_bytes < kSmallCommitBytes ? 3 : 2) * context_.options.account_flush_bytes;
+      (commit_bytes < kSmallCommitBytes ? 3 : 2) * context_.account_flush_bytes;
   if (storage.get_unflushed_bytes() < limit_bytes) {
     return {};
   }

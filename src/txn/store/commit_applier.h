@@ -27,6 +27,8 @@ class CommitApplier final : public AccountLog::Applier {
   // Suspends while the unflushed commits are at twice their limit, or at three times for a small
   // `commit_bytes`. Small commits thus continue while an import waits for a flush.
   Result<void> wait_for_flush_capacity(AccountStorage& storage, std::uint64_t commit_bytes);
+  // Does nothing while such a flush is running.
+  void start_flush();
   // Lets unapplied records overflow to disk; suspends only while that lags far behind.
   Result<void> limit_queue();
 

@@ -12,6 +12,7 @@
 #include "txn/store/checkpointer.h"
 #include "txn/store/copy_evictor.h"
 #include "txn/store/copy_table.h"
+#include "txn/store/memtable_budget.h"
 #include "txn/store/quarantine_file.h"
 #include "txn/store/queue_spiller.h"
 #include "txn/store/recovery.h"
@@ -362,6 +363,10 @@ class LocalStore final : public Store {
            [this] { checkpointer_->run_if_due(); });
     repeat("spill-queues", kMaintenanceInterval, Placement::kBulkLoop,
            [this] { spill_largest_queues(*context_, copies_); });
+    repeat("limit-memtables", kMaintenanceInterval, Placement::kBulkLoop, [this] {
+      flush_largest_memtables(*context_, copies_);
+      detach_largest_snapshots(*context_, copies_);
+    });
     repeat("remove-files", kMaintenanceInterval, Placement::kBulkLoop, [this] {
       copies_.release_deleted(scratch_);
       if (scratch_.has_queued_removals()) {

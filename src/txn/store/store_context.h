@@ -45,6 +45,8 @@ struct StoreContext {
   std::atomic<std::uint64_t> write_error_count = 0;  // See StoreStatistics.
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
+  // Below that of `options` while the memtables exceed their budget.
+  std::atomic<std::uint64_t> account_flush_bytes = options.account_flush_bytes;
   std::atomic<std::uint64_t> log_bytes_removed_early = 0;
   std::atomic<std::size_t> scratch_engine_count = 0;
   // The last commit of an account that has made no large one recently.

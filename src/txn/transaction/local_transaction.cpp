@@ -144,6 +144,7 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
     discard_unused_view();
   }
   set_view_in_use(false);
+  view_pin_.set_ids({});
   if (options_.isolation == Isolation::kReadCommitted) {
     read_view_.reset();
   }
@@ -281,6 +282,7 @@ Result<Sequence> LocalTransaction::acquire_snapshot() {
   if (!read_view_) {
     TDB_TRY(create_read_view());
   }
+  view_pin_.set_ids(read_view_->get_engine_snapshot().get_memtable_ids());
   if (statement_.inputs != nullptr) {
     statement_.inputs->snapshot = {read_view_->get_sequence(), read_view_->get_catalog_version()};
   }
@@ -345,6 +347,8 @@ Result<void> LocalTransaction::create_read_view() {
 Result<const ReadView*> LocalTransaction::prepare_read_view(Space space) {
   TDB_TRY(acquire_snapshot());
   TDB_TRY(read_view_->prepare(space, shared_, statement_));
+  // A detached view has got another snapshot.
+  view_pin_.set_ids(read_view_->get_engine_snapshot().get_memtable_ids());
   return &*read_view_;
 }
 

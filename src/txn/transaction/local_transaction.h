@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/resources/adopted_memory.h"
 #include "txn/transaction.h"
 #include "txn/transaction/named_locks.h"
 #include "txn/transaction/read_view.h"
@@ -47,6 +48,8 @@ class LocalTransaction final : public Transaction {
   static std::unique_ptr<LocalTransaction> create_for_import(SharedState& shared,
                                                              const transfer::Update& first_update);
   Result<void> import_update(const transfer::Update& update);
+  // Charges what import_update() has allocated to the calling session, until the transaction ends.
+  void adopt_imported_memory();
   // Calls `visitor` unless there is no view or a statement is using it. For any task.
   void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
   // That of its begin, or of an older snapshot that it has brought along. Thread-safe.
@@ -271,6 +274,9 @@ class LocalTransaction final : public Transaction {
   // The lowest end of `completed_writes_` since the last capture.
   WriteSet::Mark unchanged_mark_ TDB_GUARDED_BY(view_lock_) = 0;
   WriteSet writes_;
+  std::size_t imported_bytes_ = 0;  // Until adopt_imported_memory().
+  std::optional<AdoptedMemory> adopted_memory_;
+  MemoryPin view_pin_;  // While a statement uses `read_view_`.
 
   // The exported members.
   std::uint64_t version_ = to_number(id_);

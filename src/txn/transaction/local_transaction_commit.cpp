@@ -229,8 +229,10 @@ void LocalTransaction::release_resources(Sequence pending_commit) {
     shared_.replacement_record.schedule_update();
   }
   read_view_.reset();
+  view_pin_.set_ids({});
   completed_writes_ = {};
   writes_.roll_back_to(0);
+  adopted_memory_.reset();
 }
 
 }  // namespace tenantdb::txn

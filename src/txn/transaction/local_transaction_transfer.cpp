@@ -100,7 +100,14 @@ Result<void> LocalTransaction::import_update(const transfer::Update& update) {
   if (update.has_state()) {
     import_state(update.state());
   }
+  imported_bytes_ = writes_.get_memory_bytes() + locks_.memory_charge.get_bytes();
   return {};
+}
+
+void LocalTransaction::adopt_imported_memory() {
+  if (imported_bytes_ != 0) {
+    adopted_memory_.emplace(static_cast<std::int64_t>(std::exchange(imported_bytes_, 0)));
+  }
 }
 
 void LocalTransaction::import_state(const transfer::State& input) {

@@ -30,6 +30,7 @@ class MemoryBudget {
         byte_count_ = byte_count;
       }
     }
+    std::size_t get_bytes() const { return byte_count_; }
     void release() {
       if (byte_count_ != 0) {
         set_bytes(*budget_, 0);

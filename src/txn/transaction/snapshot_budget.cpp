@@ -17,32 +17,20 @@ void visit_idle_views(SharedState& shared, absl::FunctionRef<void(ReadView&)> vi
   }
 }
 
-// Returns the flushed sequence of the oldest snapshots that exceed the budget, or `current`.
-Sequence find_first_excess(SharedState& shared, Sequence current) {
-  std::map<Sequence, std::size_t> byte_counts;  // Snapshots between two flushes share memtables.
+// For each flushed sequence before `current`. Snapshots between two flushes share memtables.
+std::map<Sequence, std::size_t> measure_idle_snapshots(SharedState& shared, Sequence current) {
+  std::map<Sequence, std::size_t> byte_counts;
   visit_idle_views(shared, [&](ReadView& view) {
-    if (const engine::Snapshot& snapshot = view.get_engine_snapshot()) {
+    const engine::Snapshot& snapshot = view.get_engine_snapshot();
+    if (snapshot && snapshot.get_flushed_sequence() < current) {
       std::size_t& byte_count = byte_counts[snapshot.get_flushed_sequence()];
       byte_count = std::max(byte_count, snapshot.get_memtable_bytes());
     }
   });
-  std::size_t total_bytes = 0;
-  for (const auto& [flushed, byte_count] : byte_counts) {
-    if ((total_bytes += byte_count) > shared.write_sets.limits.snapshot_memory_bytes) {
-      return flushed;
-    }
-  }
-  return current;
+  return byte_counts;
 }
 
-}  // namespace
-
-void enforce_snapshot_budget(SharedState& shared) {
-  const Sequence current = shared.engine.get_flushed_sequence();
-  if (shared.budgeted_flush == current || shared.budgeted_flush.exchange(current) == current) {
-    return;
-  }
-  const Sequence first_excess = find_first_excess(shared, current);
+void detach_idle_snapshots(SharedState& shared, Sequence first_excess, Sequence current) {
   std::vector<ReadView::Contents> detached;  // Destroyed outside the locks.
   visit_idle_views(shared, [&](ReadView& view) {
     const engine::Snapshot& snapshot = view.get_engine_snapshot();
@@ -52,6 +40,28 @@ void enforce_snapshot_budget(SharedState& shared) {
       detached.push_back(view.detach());
     }
   });
+}
+
+}  // namespace
+
+std::uint64_t limit_idle_snapshots(SharedState& shared, std::uint64_t max_bytes) {
+  const Sequence current = shared.engine.get_flushed_sequence();
+  std::uint64_t kept_bytes = 0;
+  for (const auto& [flushed, byte_count] : measure_idle_snapshots(shared, current)) {
+    if (kept_bytes + byte_count > max_bytes) {
+      detach_idle_snapshots(shared, flushed, current);
+      break;
+    }
+    kept_bytes += byte_count;
+  }
+  return kept_bytes;
+}
+
+void enforce_snapshot_budget(SharedState& shared) {
+  const Sequence current = shared.engine.get_flushed_sequence();
+  if (shared.budgeted_flush != current && shared.budgeted_flush.exchange(current) != current) {
+    limit_idle_snapshots(shared, shared.write_sets.limits.snapshot_memory_bytes);
+  }
 }
 
 }  // namespace tenantdb::txn

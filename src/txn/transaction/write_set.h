@@ -68,6 +68,7 @@ class WriteSet {
 
   const View& get_view() const { return view_; }
   Mark get_mark() const { return view_.end; }
+  std::size_t get_memory_bytes() const { return memory_charge_.get_bytes(); }
   bool is_spilled() const { return view_.runs != nullptr; }
 
   // Suspends if it spills. After an error, roll back to an earlier mark.
