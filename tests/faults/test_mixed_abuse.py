@@ -1,4 +1,4 @@
-"""Many accounts abuse memory, stack and disk in a seeded order, beside neighbours that get no error.
+"""Many accounts abuse memory, stack and disk in a seeded order, and neighbours get no error.
 
 MIXED_ABUSE_SEEDS=1,2,3 selects other seeds.
 """

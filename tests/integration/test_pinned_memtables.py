@@ -1,4 +1,4 @@
-"""Memtables, also those that snapshots retain after their flush, count against limits.server_memory."""
+"""Memtables, also flushed ones that snapshots retain, count against limits.server_memory."""
 
 from contextlib import ExitStack, suppress
 

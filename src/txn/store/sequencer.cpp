@@ -373,6 +373,7 @@ void Sequencer::seal_next_record(RecordHeader header, std::span<char> record,
 }
 
 Result<void> Sequencer::append_parts(std::string records) {
+  const UnchargedScope uncharged;  // The WAL's buffer is shared by all accounts.
   return log_.append(std::move(records), end_, term_.get());
 }
 
