@@ -216,7 +216,8 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
   for (const auto& [use, byte_count] : {std::pair("memtables", engine.memtable_bytes),
                                         {"pinned_memtables", engine.retired_memtable_bytes},
                                         {"block_cache", engine.block_cache_bytes},
-                                        {"row_cache", engine.row_cache_bytes}}) {
+                                        {"row_cache", engine.row_cache_bytes},
+                                        {"range_cache", engine.range_cache_bytes}}) {
     metrics.add_gauge("tenantdb_engine_memory_bytes", "Memory of the storage engine.", byte_count,
                       {{"use", use}});
   }
