@@ -12,6 +12,6 @@
   Eviction had freed one session a second. It now takes as many as the excess needs at once, and closes one that is blocked on its client after 0.1 s.
   [Returning free pages earlier](mixed_slow_readers_exceed_server_memory.md) had sufficed only for 250 readers. A fixed threshold of 256 KiB for
   all accounts still let 900 readers of rows of 250 kB reach 564 MiB.
-- Test: `tests/integration/test_resource_isolation.py::test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit`
+- Test: `tests/integration/test_resource_isolation.py::test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit`, and `test_readers_at_a_gateway_stay_within_its_memory_limit`
 - Cost: The promise that a statement under 1 MiB never waits cannot hold together with a bound for the process, and is [narrower](../../docs/isolation.md#memory) now.
   Each statement reads one rarely written flag.

@@ -203,6 +203,23 @@ def test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit(small_c
     assert read_memory_status(server, "VmHWM") < SERVER_MEMORY_BYTES
 
 
+def test_readers_at_a_gateway_stay_within_its_memory_limit(make_cluster):
+    cluster = make_cluster(server_count=1, gateway_count=1, settings={"threads": 2})
+    gateway = cluster.get_member("g0")
+    gateway.configure({"limits.server_memory": SERVER_MEMORY_BYTES})
+    gateway.restart()
+    with ExitStack() as stack:
+        for _ in range(3):
+            account = create_blog(cluster)
+            account.execute("UPDATE d.posts SET body = REPEAT(body, 9) WHERE id < 20")
+            for _ in range(300):
+                client = stack.enter_context(RawClient(gateway.sql_port))
+                client.log_in(account.name, account.password)
+                client.send_command(b"\x03SELECT body FROM d.posts")
+        wait_until(lambda: gateway.read_metrics()["tenantdb_memory_evictions_total"] >= 10)
+    assert read_memory_status(gateway, "VmHWM") < SERVER_MEMORY_BYTES
+
+
 def test_destination_charges_carried_transactions_to_their_sessions(make_cluster):
     cluster = make_cluster(server_count=2, gateway_count=1, copies=1)
     account = cluster.create_account(server="s0")

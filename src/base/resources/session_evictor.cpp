@@ -68,10 +68,13 @@ std::vector<SessionEvictor::Eviction> SessionEvictor::evict_sessions(
     AccountCandidates& account = *largest_accounts.top().second;
     largest_accounts.pop();
     const auto [byte_count, session] = account.sessions.back();
-    const std::int64_t min_account_bytes =
-        std::max(kMinEvictedAccountBytes, has_victims() ? small_account_bytes : 0);
-    if (account.byte_count <= min_account_bytes && !session->is_blocked_on_client(now)) {
-      continue;
+    if (!session->is_blocked_on_client(now)) {
+      if (account.byte_count <= kMinEvictedAccountBytes) {
+        continue;
+      }
+      if (has_victims() && account.byte_count <= small_account_bytes) {
+        break;  // No smaller account may go before it.
+      }
     }
     evictions.push_back(evict_session(*session, byte_count, now));
     excess_bytes -= byte_count;
