@@ -146,7 +146,6 @@ the rest of the archiver 1.4%, and the bulk threads' yields 0.9%. A pack there h
 ## Open
 
 - Uploads to S3 go through libcurl, and so are not paced like a move's bulk streams.
-- An owner from an old disk is not detected by commits that are only in a segment of the last 30 s, until its next listing.
 
 ## Recovering with the archive
 

@@ -35,7 +35,7 @@ unknown fields when it changes the owner, so the field is stored with its epoch 
 
 ## A lease against clones
 
-It applies to servers with `replication.copies = 1`. With a standby, the predecessor needs that standby, since it can no longer write the record.
+It applies to servers with `replication.copies = 1`, and on other servers to [the accounts that are set to one copy](bugs/single_copy_account_lacks_protections.md). With a standby, the predecessor needs that standby, since it can no longer write the record.
 
 **Invariant.** When a process begins to serve, its predecessor has stopped acknowledging commits and answering reads,
 unless the predecessor and all peers that it reaches are cut off from the etcd that the successor reaches.
@@ -47,7 +47,9 @@ unless the predecessor and all peers that it reaches are cut off from the etcd t
 3. A successor changes the incarnation key, which ends the renewals of rule 1.
 4. Unless it has proof that its predecessor has ended, it then waits until etcd has answered it for 8.5 s without a failure, so that
    rule 2 has not applied meanwhile. Proof is an orderly stop noted on the disk, or the same kernel boot and lock file inode. So `kill -9` costs no wait.
-5. It writes its registration after the wait, so a crash during the wait passes the duty on.
+5. It writes its registration after the wait, so a crash during the wait passes the duty on. If only some accounts need the lease, it registers at once
+   with `awaits_account_lease`, and only those accounts wait. A successor that finds the flag waits too, whatever its proof.
+6. A suspension that the operating system reports (`CLOCK_BOOTTIME`) [ends the lease](bugs/suspended_original_serves_beside_its_clone.md).
 
 | Option | Result |
 |---|---|
@@ -67,7 +69,7 @@ The simulator's `ReplacementTest` crashes the clone and the peers at 18 moments 
 | The original commits after the image was taken, before its lease ends | It was the rightful owner. This is [a recent disk image](../docs/replication.md#restarts-old-disks-and-damage). |
 | The original, and every peer that it reaches, is cut off from etcd; a cluster's only server has no peers | They cannot tell that from an outage of etcd, through which they must commit. The successor cannot tell it from their failure. |
 | An account that should have a standby has none | Its owner must serve promptly after a reboot, so it has no lease |
-| The original's monotonic clock stops, as in a suspended machine | It serves until its next request to etcd. Only a message for each commit, which is a second copy, avoids that. |
+| A hypervisor stops all clocks of the original | [It cannot know of the pause](bugs/suspended_original_serves_beside_its_clone.md), and serves until its next request to etcd. |
 | The clone includes the memory | Both are the same process to every observer |
 
 ## Reports of replaced disks

@@ -14,6 +14,7 @@ For a full server, the new copies take from 20 minutes to hours.
    With a record that has no standby, no witness and no such flag, commits wait.
    The write that sets the flag, or names a witness, also stores the committed sequence. An owner that restarts without it is outdated.
    A writer that does not serve yet stores its durable sequence. While a write that names a new witness is in flight, no commit completes through a member, for at most `standby_timeout`.
+   [Invariant 15](#replaced-members) covers the commits after that.
 3. A witness is *current* once, in this process, it has made durable all that a current owner had sequenced when a feed began.
    It never stores that, since its disk may be an old image.
 4. The predecessor becomes the owner by a compare-and-swap that marks it as incomplete and makes the former owner its standby.
@@ -88,13 +89,14 @@ no commit is on one disk while a server has been able to hold it for 4 s.
 | Let the witness trim its log to the archived position | Not built. It needs a start that moves, in the record and in every comparison. It would also bound [the sum of many logs](bugs/witness_logs_fill_disk_of_other_tenants.md). |
 | Take the archiver's own position | Rejected. That shows an upload, and not that a restore has a snapshot and no gap. |
 | Replace it only while the archive advances, and release it afterwards | Chosen. An outage leaves at most one former log, and the predecessor can take over through it. The new state is only in the owner's memory, so no format changes. |
+| Mark a full log in the record, for the next owner | Rejected. The owner asks the former witnesses' servers for the size of the account's logs instead, which also finds [several that are full only together](bugs/restarted_owner_keeps_full_witness_log.md). |
 
 The first version kept the full log, but a takeover from the archive did not use it: that demanded the start of the current log. The test on real processes, which destroys the owner
 just after a replacement, found the account stopped 77 commits short. The simulator's tests had always let the predecessor return. The takeover now accepts the start of any former log.
 
 ## Gaps
 
-14. With `allow_commits_alone = false`, a new witness continues the predecessor and the former logs without a gap, unless the owner cannot read its own log.
+14. With `allow_commits_alone = false`, a new witness continues the predecessor and the former logs without a gap. If the owner [cannot read those commits](bugs/witness_starts_after_unreadable_gap.md), it names no witness until the archive has them.
     Once the archive has replaced a log, the witness [inherits the last log too](bugs/commits_are_acknowledged_after_a_gap_behind_a_released_log.md), whose end the record does not show.
 
 | Option for [the commits that a restart leaves on one disk](bugs/commits_are_acknowledged_after_a_gap.md) | Verdict |
@@ -104,6 +106,25 @@ just after a replacement, found the account stopped 77 commits short. The simula
 | Inherit only the gap, at any length | Chosen. It consists of the commits that waited, so the sessions bound it. |
 
 A recovery [fills a gap from the archive](bugs/recovery_ignores_archive_after_released_log.md). It extends the copy instead of restoring another, up to the hash at a log's start. Without [a witness's log](bugs/recovery_ignores_archive_if_witness_is_gone.md), it takes the archive's end, but only if `min_owner_sequence` shows that the copy lacks commits.
+
+## Replaced members
+
+If the write that names a witness is overdue, commits resume through the member that it replaces: the removed standby, the former owner, or the previous witness.
+They are [neither within `min_owner_sequence` nor on the new witness](bugs/image_after_delayed_takeover.md).
+
+15. That write names the replaced member, and keeps its log. The first attach stores in the witness's log the last commit that can have completed without the witness.
+    A restarted owner without a standby serves only once its log reaches that commit, or it has adopted the replaced member's log. A record with `commits_alone` is exempt.
+16. The owner does not ask that member if the witness's server may have lost the log with its disk. The owner may then have served without the former owner's last records, which must stay absent.
+
+| Option | Verdict |
+|---|---|
+| Pause commits until the write has its result | Rejected: etcd with a full quota stopped the account. It remains for a record with 16 former witnesses, which cannot name a further log. |
+| Feed the new witness before the write | Rejected. A standby whose takeover is in flight would have to feed a witness while it follows the owner. |
+| Ask the replaced member only if it answers | Leaves the loss whenever that member is silent. |
+| Clear the member from the record with a second write | Doubles the writes of a failover. The witness's log is the same proof, and is written anyway. |
+| Stop the account if the member's log is longer | A former owner often has records that nobody acknowledged, so a plain crash would need an operator. |
+
+The wait is no new dependency. An owner that crashes after its member has failed, and before the write, already needs that member (invariant 7). That window now ends one attach later.
 
 ## Rebuilding the directory without a member
 
@@ -120,7 +141,7 @@ rebuild, or `account recover` on the owner, which `RebuildTest.OperatorDecidesWh
 
 | Check | Covers |
 |---|---|
-| `tests/model/member_model_test.cpp` | Invariants 1 to 5, the first half of 6, and 7 with old images of the owner, in 2.1 and 1.6 million states. Each of fourteen rules, when removed, gives a violation. |
+| `tests/model/member_model_test.cpp` | Invariants 1 to 5, the first half of 6, 7 and 15 with old images of the owner, in 3.8 and 1.3 million states. Each of sixteen rules, when removed, gives a violation. |
 | `WitnessFaultTest` | A power loss of the owner, the predecessor or the witness at each disk change, network send and directory write of joining, leaving, a move and a takeover |
 | Simulator seeds | P6 at each acknowledgement. About a third of the seeds with standbys and three or more servers have three copies. |
 | `tests/faults/test_second_failure.py` | The sequence above on real processes: with the standby's disk returning, with both disks gone and an archive, and with two of three disks gone |
@@ -136,9 +157,9 @@ Old images of the owner showed three windows, each about one directory write lon
 
 | Window | Result |
 |---|---|
-| An owner commits through a member after it has sent the write that removes it | Closed unless the write takes over 250 ms: commits pause for it. The first version had no such bound, and an independent test stalled an account for all 15 s of a quota alarm of etcd. They already waited if the member had failed, so only the replacement of a slow standby or a full witness costs more, by one write. Feeding the new witness first would avoid that, but needs a member that no record names. |
+| An owner commits through a member after it has sent the write that removes it | Closed: commits pause for 250 ms, and [invariant 15](#replaced-members) covers a slower write. The first version had no such bound, and an independent test stalled an account for all 15 s of a quota alarm of etcd. They already waited if the member had failed, so only the replacement of a slow standby or a full witness costs more, by one write. Feeding the new witness first would avoid that, but needs a member that no record names. |
 | A takeover stores the sequence that the standby knows to be committed, which lags | Closed: it stores the durable sequence. |
-| The owner returns and commits through the standby while the standby's takeover is in flight | [Open](bugs/image_after_delayed_takeover.md), and an assumption of the model |
+| The owner returns and commits through the standby while the standby's takeover is in flight | Closed by [invariant 15](#replaced-members) |
 
 Two seeds once did not converge. Both were reproduced on their own commits, and in both the servers were right to wait.
 
@@ -183,6 +204,16 @@ An account keeps a slot that it has. The order is each owner's own, since no ser
 `bench/run repair --scale 0.25 --cpus 2` lost the owner of 25 accounts of 20 MB among nine servers, at 2,000 commits a second, on that loaded machine and one disk.
 All copies were back after 13.9, 14.5 and 14.5 s, which includes the 10 s of `rebuild_delay`. Seven or eight servers sent 683 MB in 2.2 to 2.9 s, and no client saw an error.
 No full server was measured. If each of 16 senders fills a link of 1 Gbit/s, 1 TB takes about 9 minutes.
+
+## Verdicts on leads
+
+| Lead | Verdict |
+|---|---|
+| A witness is replaced with a long log, or is full, and then the owner is lost | Fixed by [former members](#former-members) and [full logs](#full-logs): a log goes only after a successor or the archive has it. |
+| A hanging archive holds one request slot for each account with a full witness | Harmless. Each such account has 1 GiB of log, so they are few, and only the first check waits 30 s. The comparison of the hash now has the same timeout; no test hangs the archive between the two. |
+| A takeover from the archive stops at a former witness that is down, although a later snapshot exists | Not reproduced. It needs a snapshot ahead of the segments, which the archiver no longer writes while it can read its log (`WitnessTest.NoArchivedSnapshotIsAheadOfTheSegments`). Nothing is lost: the takeover is repeated every 30 s. |
+| Witnesses that fail while they inherit a gap all stay in the record | Reproduced and [fixed](bugs/witness_starts_after_unreadable_gap.md) |
+| Logs that are full only together are never released | Reproduced and [fixed](bugs/restarted_owner_keeps_full_witness_log.md) |
 
 ## Not built
 

@@ -15,6 +15,8 @@
     commits cannot hide the gap, and `account recover` voids it. The check follows authentication, so a gateway's key alone
     stops no account. For that reason gateways do not push it unasked, and other clients can be served first.
   - Any image, if a later commit has reached the archive, which takes up to 2 s. The new owner presents the archived head to the same check, just after it begins to serve.
+    After a crash of the machine, it lists each account without a standby or witness for that, since its published position can be 30 s older than the segments.
+    Asking before it serves would make each such reboot depend on the archive, and could not save the commits of the last upload interval either.
     `account recover --from-archive` then gets those commits back; see [the archive](../archive.md#recovering-with-the-archive).
 
   If the clients connected to the server itself and no later commit was archived, a block-level image from before a crash stays undetected. No fix keeps the
@@ -31,6 +33,6 @@
   More frequent watermarks, in etcd or on peers, would only shorten the 5 s, which last as long as an outage of their holder.
 - Test: `tests/integration/test_disk_faults.py::test_copy_of_the_data_directory_is_trusted_only_after_a_stop`,
   `test_gateway_proves_that_a_recent_image_lacks_commits` and
-  `test_recent_image_that_keeps_the_birth_times_is_detected` there, whose case `kill` is expected to fail.
+  `test_recent_image_that_keeps_the_birth_times_is_detected` there, whose case `kill` is expected to fail. `ReplacementTest.ArchivedSegmentRevealsAnOldImage`.
 - Cost: With one copy, a data directory that is copied after a crash needs `account recover`, or the removal of
-  `wal/durable-end` before its first start. A stop makes one more etcd write, and waits up to its timeout.
+  `wal/durable-end` before its first start. A stop makes one more etcd write, and waits up to its timeout. A crash of the machine costs one listing of the archive for each such account.

@@ -12,8 +12,11 @@
 
   Creations now wait. Each registration holds the term, and a server refuses to create accounts while another has been
   silent since before the term in which it started or resumed itself. A server that ran through the restore has seen the later state,
-  unless it was cut off. That case remains. So do the accounts of a server that answers but cannot reach etcd, and
-  of one that joined after the copy was made, of which nothing knows.
+  unless it was cut off. That case remains. A server that answers but has not reached etcd in that term is [asked what it has seen](../rollback-check.md),
+  which marks the directory for a rebuild.
+
+  A server that joined after the copy was made is in no registration. If it reaches neither etcd nor a server that has seen it, the creator has the same inputs as after a plain restart of etcd,
+  and has no address to ask. Only an operator's step after every restart of etcd would prevent that creation. The earlier account keeps its files, and is reported when its server returns.
 
   A paused process notices its pause (`PauseMonitor`). If the term has changed across it, its standbys take over only after a
   message from the owner, as after a restart.
@@ -28,7 +31,7 @@
   `test_name_stays_reserved_in_a_backup_that_no_running_server_contradicts` and
   `test_creation_waits_for_a_server_only_after_etcd_and_the_creator_restart` pass.
   So do `test_removed_standby_does_not_take_over_in_a_restored_snapshot` and `test_paused_server_creates_no_name_that_old_etcd_files_lack`.
-  `test_cut_off_standby_does_not_take_over_in_old_etcd_files` is expected to fail; it has two servers. `test_directory_rollback.py` has three, and passes.
+  `test_cut_off_standby_does_not_take_over_in_old_etcd_files` is expected to fail; it has two servers. `test_directory_rollback.py` has three, and passes. So does its `test_server_without_access_to_etcd_keeps_the_name_of_its_account_reserved`.
 - Cost: An owner that is lost while its standby is paused and etcd holds an election needs `account recover`. With a dead server still registered, a later election of etcd and then a restart of another server make that one
   refuse `account create` and `restore`, until `remove-server` or `directory rebuild`. The command tries no other
   server. Each process lists the servers once, at its first creation.

@@ -8,4 +8,4 @@
 - Cause: [The earlier fix](full_witness_log_is_deleted.md) released a full log only beside a ready successor, for which that log left no space.
 - Fix: Without a witness, the owner releases the former logs once the archive has the commit at which it saw the last one removed. See [invariant 12](../witnesses.md#full-logs).
 - Test: `FullWitnessTest.LogThatFilledItsDiskIsReleasedAfterTheOutageOfTheArchive`. The simulator compares each such release with the archive.
-- Cost: Until the next witness is named, the loss of the owner needs `account recover` and the archive. On real processes, writes resumed 40 to 50 s after the archive had returned. An owner that restarts during the outage [still keeps the log](restarted_owner_keeps_full_witness_log.md).
+- Cost: Until the next witness is named, the loss of the owner needs `account recover` and the archive. On real processes, writes resumed 40 to 50 s after the archive had returned. An owner that restarts during the outage needed [a further fix](restarted_owner_keeps_full_witness_log.md).

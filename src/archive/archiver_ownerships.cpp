@@ -5,6 +5,7 @@
 #include "archive/archiver.h"
 #include "archive/placement.h"
 #include "base/probe.h"
+#include "cluster/directory/membership.h"
 #include "cluster/epoch.h"
 #include "cluster/ownership.h"
 
@@ -16,6 +17,15 @@ constexpr int kRefreshIntervals = 30;
 constexpr int kStateIntervals = 15;
 // An account that is further ahead of its published position gets a listing, which is current.
 constexpr std::uint64_t kMaxRepeatedCommitCount = 100'000;
+
+// Whether no standby or witness has shown that the account's copy has every commit.
+bool is_uncompared_after_reboot(cluster::Node& node, const std::string& account_name) {
+  if (!node.get_membership().get_registration().has_rebooted()) {
+    return false;
+  }
+  const Result<cluster::CopyStatus> status = node.get_copy_status(account_name);
+  return status.ok() && status->record.standbys.empty() && !status->record.witness;
+}
 
 }  // namespace
 
@@ -154,15 +164,18 @@ Result<void> Archiver::adopt_position(Ownership& ownership, const ArchivedPositi
   if (is_comparable) {
     measure_lag(ownership, *account, position.head.sequence);
   }
+  // Segments can be later than the position, and only they may show that the disk is an old image.
+  const bool needs_listing = ownership.previous_owner == server_ &&
+                             is_uncompared_after_reboot(parts_.node, ownership.name);
   const TimePoint now = runtime_.now();
   const std::lock_guard guard(mutex_);
   ownership.is_known_to_be_archived = true;
   if (is_comparable && (head.ok() ? *head != position.head : position.head.sequence > end)) {
     ownership.diverged_timeline = position.origin.timeline;
   }
-  if (!is_comparable || !head.ok() || *head != position.head || position.has_problem ||
-      position.name != ownership.name || position.placement != ownership.placement ||
-      ownership.is_metadata_changed ||
+  if (needs_listing || !is_comparable || !head.ok() || *head != position.head ||
+      position.has_problem || position.name != ownership.name ||
+      position.placement != ownership.placement || ownership.is_metadata_changed ||
       to_number(end) - to_number(position.head.sequence) > kMaxRepeatedCommitCount) {
     return {};
   }

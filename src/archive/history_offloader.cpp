@@ -151,7 +151,14 @@ Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
                                                             Sequence min_sequence) {
   TDB_ASSIGN(const Chain chain, find_latest_chain(copy.get_key().account, servers, min_sequence));
   const Head end = chain.end;
-  TDB_ASSIGN(const Head head, find_head(copy, end.sequence));
+  const std::shared_ptr<txn::Account> account = store_.find_copy(copy.get_key());
+  if (account == nullptr) {
+    return Error{ErrorCode::kNotOwner, "the copy has been deleted"};
+  }
+  TDB_ASSIGN(
+      const Head head,
+      run_lookup<Head>([=, this] { return find_head(*account, end.sequence); },
+                       runtime_.now() + kChainTimeout, [this] { return stopped_.is_set(); }));
   if (head != end) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the archive ends in a commit that the copy lacks: sequence={}",

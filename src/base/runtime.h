@@ -32,6 +32,8 @@ class Runtime {
   virtual ~Runtime() = default;
 
   virtual TimePoint now() const = 0;
+  // now() plus the time for which the operating system has suspended the machine.
+  virtual TimePoint get_boot_time() const = 0;
   virtual WallTime get_wall_time() const = 0;
   // Not for cryptographic use.
   virtual std::uint64_t generate_random() = 0;

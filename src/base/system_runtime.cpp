@@ -74,6 +74,12 @@ TimePoint SystemRuntime::now() const {
   return std::chrono::steady_clock::now();
 }
 
+TimePoint SystemRuntime::get_boot_time() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
 WallTime SystemRuntime::get_wall_time() const {
   return std::chrono::time_point_cast<WallTime::duration>(std::chrono::system_clock::now());
 }

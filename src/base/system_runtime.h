@@ -26,6 +26,7 @@ class SystemRuntime : public Runtime {
   ~SystemRuntime() override;
 
   TimePoint now() const override;
+  TimePoint get_boot_time() const override;
   WallTime get_wall_time() const override;
   std::uint64_t generate_random() override;
   std::size_t get_loop_count() const override { return loops_.size(); }

@@ -42,6 +42,7 @@ class Node::Implementation final : public Membership::Host {
                  net::RpcNode& rpc, txn::Store& store, ServerIdentity identity,
                  ClusterOptions options);
 
+  Result<void> check_silent_servers();
   Result<void> start(TimePoint deadline);
   void stop();
   Result<AccountRecord> create_account(const std::string& name,
@@ -214,7 +215,12 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
     }
   });
   TDB_TRY(retry_until(deadline, [&] { return membership.join_cluster(); }));
-  tasks.spawn("server lease", [this] { lease.run_renewals(context.stopped); });
+  if (lease.is_required()) {
+    lease.start_renewals(tasks, context.stopped);
+  }
+  if (registration.awaits_account_lease()) {
+    tasks.spawn("lease expiry", [this] { registration.await_account_lease(context.stopped); });
+  }
   tasks.spawn("successor refresh", [this] { peers.run_refreshes(context.stopped); });
   pauses.start(tasks, context.stopped);
   detector.start();
@@ -307,6 +313,13 @@ void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> 
       controllers.open_controller(record, std::move(copies), health)->observe_record(record);
     }
   }
+}
+
+Result<void> Node::Implementation::check_silent_servers() {
+  return registration.check_silent_servers([this](const std::string& server) -> Result<void> {
+    TDB_TRY(rollback_check.verify_servers({server}));
+    return {};
+  });
 }
 
 bool Node::Implementation::has_role(const std::string& /*name*/, AccountId id) const {
@@ -532,7 +545,7 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
     TDB_ASSIGN(name_entries, membership.read_verified_entries(list_name_keys(name, key.account)));
     TDB_TRY(check_account_name(writer, name, name_entries));
     TDB_TRY(pauses.compare_terms());
-    return registration.check_silent_servers();
+    return check_silent_servers();
   }));
   AccountRecord draft{
       .name = name,
@@ -717,7 +730,7 @@ Result<void> Node::undrop_account(AccountId id, const std::string& name, TimePoi
   TDB_ASSIGN(const auto controller, node.get_controller(id));
   TDB_TRY(node.retry_until(deadline, [&]() -> Result<void> {
     TDB_TRY(node.membership.verify_directory());
-    return node.registration.check_silent_servers();
+    return node.check_silent_servers();
   }));
   const AccountRecord record = controller->get_state().status.record;
   if (!record.drop && record.name != name) {

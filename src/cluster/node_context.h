@@ -27,7 +27,7 @@ struct NodeContext {
   ReplicationContext& replication;
   const CheckedDirectory& directory;
   const Registration& registration;
-  const ServerLease& lease;
+  ServerLease& lease;
   PauseMonitor& pauses;
   RollbackCheck& rollback_check;
   WritePacer& write_pacer;

@@ -135,6 +135,7 @@ AccountRecord assign_witness(AccountRecord record, std::optional<Witness> witnes
 
 AccountRecord supersede_witness(AccountRecord record, Sequence committed) {
   Witness witness = std::exchange(record.witness, std::nullopt).value();
+  witness.replaced_member.reset();
   if (record.former_witnesses.size() >= kMaxFormerWitnesses && record.commits_alone) {
     return record;
   }

@@ -37,6 +37,10 @@ Result<WitnessChoice> WitnessSelector::choose_witness(txn::Account& copy,
            (total_bytes <= max_bytes &&
             (!request.commits_alone || admit_inherited_bytes(byte_count)));
   });
+  if (request.requires_inheritance && !choice.start) {
+    TDB_PROBE("cluster.gap_unreadable");
+    return WitnessChoice{.has_unreadable_gap = true};
+  }
   if (request.deferred_start && !(choice.start && choice.start < request.deferred_start)) {
     return WitnessChoice{};
   }

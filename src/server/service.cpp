@@ -61,6 +61,7 @@ std::string read_lock_id(Runtime& runtime, const std::string& data_directory) {
 cluster::ServerIdentity make_identity(Runtime& runtime, const Configuration& configuration) {
   // A container may have no such file.
   const Result<std::string> machine_id = read_file(get_posix_file_system(), "/etc/machine-id");
+  const std::string lock_id = read_lock_id(runtime, configuration.store.directory);
   return {.name = configuration.name,
           .zone = configuration.zone,
           .sql_address = configuration.sql_endpoint.get_public_address(),
@@ -71,9 +72,8 @@ cluster::ServerIdentity make_identity(Runtime& runtime, const Configuration& con
           .machine_id = machine_id.ok() ? *machine_id : "",
           .peer_listen_address = configuration.rpc_endpoint.listen,
           .hardware_addresses = list_hardware_addresses(configuration.rpc_endpoint),
-          .lock_id = configuration.cluster.copy_count == 1
-                         ? read_lock_id(runtime, configuration.store.directory)
-                         : ""};
+          .lock_id = configuration.cluster.copy_count == 1 ? lock_id : "",
+          .account_lock_id = lock_id};
 }
 
 // A stack takes two mappings, and the process aborts if it cannot map one.

@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from harness import query_rows, wait_until
+from harness import CommandError, query_rows, wait_until
 from harness.delay_relay import DelayRelay
 from harness.directory_loss import Ledger, back_up_etcd, lose_etcd_data, wait_until_healthy
 from harness.etcd_client import run_etcd_client
@@ -82,6 +82,24 @@ def test_witness_prevents_an_outdated_copy_from_serving(make_cluster, outdated_r
         current.start()
         cluster.run("directory", "rebuild")
         ledger.assert_complete(outdated.name)
+        cluster.stop(force=True)
+
+
+def test_server_without_access_to_etcd_keeps_the_name_of_its_account_reserved(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, start=False)
+    holder, creator = cluster.servers
+    with ExitStack() as stack:
+        relay, settings = add_relay(stack, holder)
+        holder.configure({"directory.endpoints": settings["directory.endpoints"]})
+        cluster.start()
+        creator.kill()
+        back_up_etcd(cluster)
+        account = cluster.create_account(server=holder.name)
+        relay.process.send_signal(signal.SIGSTOP)
+        lose_etcd_data(cluster)
+        creator.start()
+        with pytest.raises(CommandError, match="directory rebuild"):
+            cluster.create_account(account.name, creator.name)
         cluster.stop(force=True)
 
 

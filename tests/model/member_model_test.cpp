@@ -5,6 +5,7 @@
 // - A compare-and-swap applies at any later time or never. Any timeout may fire at any moment, and
 //   any search for a witness may find C or nobody. That includes every selection and back-off.
 // - A new witness may inherit the replaced one's start. C keeps the last replaced log.
+// - Commits do not pause while a member is replaced, since the servers bound that pause.
 // - An attach, a hand-over and a fetch from the witness are atomic.
 // - C may restart with any prefix of its witness's log. So may an owner with its own, if the
 //   record has a witness, no standby and no `commits_alone`.
@@ -26,6 +27,7 @@ constexpr Byte kServerCount = 3;
 constexpr Byte kNobody = kServerCount;
 constexpr Byte kWitnessServer = 2;
 constexpr Byte kWitnessFeed = kServerCount;  // Follows the servers in arrays of feeds.
+constexpr Byte kPreviousWitness = kNobody + 1;
 
 enum class MemberRule : Byte {
   kNone,
@@ -40,11 +42,9 @@ enum class MemberRule : Byte {
   kReadRecordAfterRestart,
   kRequireOwnerSequence,
   kExtendFromWitness,
-  kPauseDuringReplacement,  // The servers keep it only for `standby_timeout`.
   kStoreDurableSequence,
-  // An assumption, not a rule of the servers: a standby that has acknowledged a write while its
-  // takeover was in flight does not restart from an old image.
-  kNoImageAfterDelayedTakeover,
+  kAskReplacedMemberWithoutLog,
+  kAskReplacedMemberAfterShortLog,
   kWaitForEachStandby,
   kReplicateBeforeHandover,
 };
@@ -81,6 +81,7 @@ struct Record {
   Byte witness_start = 0;
   Byte min_owner_length = 0;
   Byte predecessor = kNobody;
+  Byte replaced_member = kNobody;  // A server, or kPreviousWitness.
   bool is_owner_incomplete = false;
   bool commits_alone = false;
 
@@ -92,7 +93,7 @@ struct Record {
   }
   void drop_witness() {
     witness_id = witness_start = min_owner_length = 0;
-    predecessor = kNobody;
+    predecessor = replaced_member = kNobody;
     is_owner_incomplete = false;
   }
 };
@@ -117,6 +118,7 @@ struct Server {
 struct WitnessState {
   Byte id = 0;
   Byte start = 0;
+  Byte min_owner_length = 0;
   Log log;
   // A restart resets the members below.
   bool is_current = false;
@@ -135,7 +137,6 @@ struct State {
   Byte denied_writes = 0;  // An owner has begun to serve without these.
   Byte sequenced_writes = 0;
   bool has_single_disk_commit = false;
-  bool has_delayed_takeover = false;
   Limits limits;
 };
 
@@ -288,6 +289,11 @@ class MemberModel {
         record.min_owner_length = server.log.length;
       }
       record.predecessor = predecessor;
+      if (!server.view.commits_alone) {
+        record.replaced_member = server.view.witness_id != 0 ? kPreviousWitness
+                                 : server.view.has_standby() ? predecessor
+                                                             : kNobody;
+      }
       send_request(state, index, description, record);
       if (server.view.witness_id != 0 && server.view.witness_start < record.witness_start) {
         record.witness_start = server.view.witness_start;
@@ -392,6 +398,18 @@ class MemberModel {
     owner.log = extends_log ? witness.log : server.log;
     owner.is_current = true;
     owner.mode = Mode::kAttaching;
+    const bool has_log = witness.id == server.view.witness_id;
+    const bool asks_member = has_log ? owner.log.length < witness.min_owner_length &&
+                                           has_rule(MemberRule::kAskReplacedMemberAfterShortLog)
+                                     : has_rule(MemberRule::kAskReplacedMemberWithoutLog);
+    if (const Byte member = server.view.replaced_member; member != kNobody && asks_member) {
+      const Log& log = member != kPreviousWitness ? state.servers[member].log
+                       : has_log                  ? state.former_log
+                                                  : witness.log;
+      if (log.length > owner.log.length && log.get_common_length(owner.log) == owner.log.length) {
+        owner.log = log;
+      }
+    }
   }
 
   static void commit_writes(State& state, Byte index, Byte length) {
@@ -413,10 +431,6 @@ class MemberModel {
       State& next = add_step(state, index, "sequences a write");
       Log& log = next.servers[index].log;
       next.sequenced_writes |= log.writes.at(log.length++) = next.limits.writes--;
-    }
-    if (server.request.witness_id != 0 && server.request.witness_id != server.view.witness_id &&
-        !list_required_feeds(server).empty() && has_rule(MemberRule::kPauseDuringReplacement)) {
-      return;
     }
     Byte length = server.log.length;
     bool is_attached = true;
@@ -475,6 +489,7 @@ class MemberModel {
         next->former_log = witness.log;
         next->witness = {.id = view.witness_id,
                          .start = view.witness_start,
+                         .min_owner_length = server.log.length,
                          .log = server.log.get_prefix(view.witness_start),
                          .min_trusted_version = witness.min_trusted_version};
       }
@@ -498,7 +513,6 @@ class MemberModel {
       }
       next = &add_step(state, peer_index, "receives a write");
       next->servers[peer_index].log = server.log.get_prefix(peer.log.length + 1);
-      next->has_delayed_takeover |= peer.request.version != 0;
     } else {
       if (peer.mode == Mode::kConfirming || peer.view.version > server.view.version ||
           (!is_standby && server.mode != Mode::kServing)) {
@@ -582,8 +596,10 @@ class MemberModel {
                                .request = state.servers[index].request,
                                .mode = Mode::kConfirming};
         if (index == kWitnessServer) {
-          next.witness = {
-              .id = witness.id, .start = witness.start, .log = witness.log.get_prefix(length)};
+          next.witness = {.id = witness.id,
+                          .start = witness.start,
+                          .min_owner_length = witness.min_owner_length,
+                          .log = witness.log.get_prefix(length)};
           next.witness.min_trusted_version =
               has_rule(MemberRule::kReadRecordAfterRestart) ? state.record.version + 1 : 0;
           // The owner's next commit would otherwise count as a breach of P6.
@@ -600,8 +616,7 @@ class MemberModel {
     const Record& record = state.record;
     const Server& owner = state.servers[record.owner];
     if (state.limits.restarts == 0 || !has_only_witness(record) || record.is_owner_incomplete ||
-        record.commits_alone || owner.request.commits_alone ||
-        (state.has_delayed_takeover && has_rule(MemberRule::kNoImageAfterDelayedTakeover))) {
+        record.commits_alone || owner.request.commits_alone) {
       return;
     }
     for (Byte length = 0; length < owner.log.length; ++length) {
@@ -640,27 +655,16 @@ TEST(MemberModelTest, WitnessJoinsLeavesAndEnablesATakeover) {
                        {MemberRule::kConfirmWithWitness, Violation::kStaleRead},
                        {MemberRule::kFenceWitness, Violation::kLostCommit},
                        {MemberRule::kRequireCurrentWitness, Violation::kLostCommit},
-                       {MemberRule::kFetchBeforeServing, Violation::kLostCommit},
+                       {MemberRule::kFetchBeforeServing, Violation::kSingleDisk},
                        {MemberRule::kDistrustFormerWitness, Violation::kLostCommit},
                        {MemberRule::kDiscardOwnTail, Violation::kRevivedCommit},
                        {MemberRule::kYieldIfIncomplete, Violation::kRevivedCommit},
                        {MemberRule::kReadRecordAfterRestart, Violation::kRevivedCommit},
                        {MemberRule::kRequireOwnerSequence, Violation::kLostCommit},
                        {MemberRule::kExtendFromWitness, Violation::kLostCommit},
-                       {MemberRule::kPauseDuringReplacement, Violation::kLostCommit},
                        {MemberRule::kStoreDurableSequence, Violation::kLostCommit},
-                       {MemberRule::kNoImageAfterDelayedTakeover, Violation::kLostCommit}});
-}
-
-// test_open_bugs.py expects this to fail. The servers keep neither rule without exception.
-TEST(MemberModelTest, DISABLED_ImageAfterADelayedWriteLosesNothing) {
-  for (const MemberRule rule :
-       {MemberRule::kPauseDuringReplacement, MemberRule::kNoImageAfterDelayedTakeover}) {
-    MemberModel model(1, rule);
-    const SearchResult result =
-        search_states(model, model.make_initial_state({.writes = 2, .requests = 3, .restarts = 1}));
-    EXPECT_EQ(result.violation, Violation::kNone) << result.trace;
-  }
+                       {MemberRule::kAskReplacedMemberWithoutLog, Violation::kLostCommit},
+                       {MemberRule::kAskReplacedMemberAfterShortLog, Violation::kLostCommit}});
 }
 
 TEST(MemberModelTest, TwoStandbysWithAHandover) {

@@ -95,12 +95,14 @@ Result<void> Machine::open_server(Server& server) {
       server.pins.emplace_back(copy, copy->pin_history(Sequence{}));
     }
   }
+  const std::string lock_id = fmt::format("{}:{}", name_, boot_count_);
   const cluster::ServerIdentity identity{
       .name = server_name_,
       .zone = zone_,
       .peer_address = advertised_host_ + ":1",
       .data_directory = scenario_.store.directory,
-      .lock_id = scenario_.cluster.copy_count == 1 ? fmt::format("{}:{}", name_, boot_count_) : ""};
+      .lock_id = scenario_.cluster.copy_count == 1 ? lock_id : "",
+      .account_lock_id = lock_id};
   server.rpc = std::make_unique<net::RpcNode>(server.process, *server.network);
   server.checked_directory =
       std::make_unique<cluster::CheckedDirectory>(server.process, *server.directory);
@@ -254,6 +256,11 @@ void Machine::pause(Duration duration, bool stops_clocks) {
     root.sleep_for(duration);
     process.resume();
   });
+}
+
+void Machine::suspend(Duration duration) {
+  pause(duration, /*stops_clocks=*/true);
+  server_->process.add_suspended_duration(duration);
 }
 
 void Machine::set_trigger(Action action, std::uint64_t count, std::function<void()> fault) {

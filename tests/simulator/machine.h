@@ -89,6 +89,8 @@ class Machine {
   // Cuts the power for good.
   void decommission();
   void pause(Duration duration, bool stops_clocks = false);
+  // A pause that stops the clocks, and that the operating system knows of.
+  void suspend(Duration duration);
   // Returns the previous disk. Requires: no process is running.
   std::unique_ptr<Disk> replace_disk(std::unique_ptr<Disk> disk);
 

@@ -32,6 +32,7 @@ std::string encode_label(const CopyLabel& label) {
   message.set_may_be_outdated(label.may_be_outdated);
   message.set_has_diverged(label.has_diverged);
   message.set_is_witness(label.is_witness);
+  message.set_min_owner_sequence(to_number(label.min_owner_sequence));
   for (const CopyLocation& standby : label.pending_standbys) {
     encode_location(standby, *message.add_pending_standbys());
   }
@@ -54,7 +55,8 @@ Result<CopyLabel> decode_label(const std::string& metadata) {
   CopyLabel label{.account_name = record.name,
                   .may_be_outdated = message.may_be_outdated(),
                   .has_diverged = message.has_diverged(),
-                  .is_witness = message.is_witness()};
+                  .is_witness = message.is_witness(),
+                  .min_owner_sequence = Sequence{message.min_owner_sequence()}};
   label.record = std::move(record);
   for (const wire::CopyLocation& standby : message.pending_standbys()) {
     label.pending_standbys.push_back(decode_location(standby));

@@ -29,6 +29,8 @@ struct CopyLabel {
   bool has_diverged = false;
   // The copy is a witness's log, which belongs to the WitnessService. `record` is never updated.
   bool is_witness = false;
+  // Of a witness's log: no later commit has completed without it.
+  Sequence min_owner_sequence{};
 
   // Ignores an older version.
   void update_record(const AccountRecord& version);

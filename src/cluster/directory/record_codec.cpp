@@ -65,6 +65,10 @@ void encode_members(const AccountRecord& record, wire::Account& message) {
     encode_location(record.witness->location, *members.mutable_witness());
     members.set_witness_start(to_number(record.witness->start));
     members.set_is_owner_incomplete(record.is_owner_incomplete);
+    if (const std::optional<ReplacedMember>& member = record.witness->replaced_member) {
+      encode_location(member->location, *members.mutable_replaced_member());
+      members.set_replaced_member_revision(to_number(member->revision));
+    }
   }
   if (const std::optional<Predecessor>& predecessor = record.predecessor) {
     wire::Members& members = *message.mutable_members();
@@ -104,6 +108,10 @@ void decode_members(const wire::Account& message, AccountRecord& record) {
   if (members.has_witness()) {
     record.witness = {decode_location(members.witness()), Sequence{members.witness_start()}};
     record.is_owner_incomplete = members.is_owner_incomplete();
+    if (members.has_replaced_member()) {
+      record.witness->replaced_member = {decode_location(members.replaced_member()),
+                                         Revision{members.replaced_member_revision()}};
+    }
   }
   if (members.has_predecessor()) {
     record.predecessor = {decode_location(members.predecessor()),
@@ -298,6 +306,8 @@ std::string encode_record(const ServerRecord& record) {
   message.mutable_hardware_addresses()->Assign(record.identity.hardware_addresses.begin(),
                                                record.identity.hardware_addresses.end());
   message.set_lock_id(record.identity.lock_id);
+  message.set_account_lock_id(record.identity.account_lock_id);
+  message.set_awaits_account_lease(record.awaits_account_lease);
   message.set_supports_session_tracking(true);
   message.set_supports_undrop(record.identity.supports_undrop);
   message.set_total_disk_bytes(record.load.total_disk_bytes);
@@ -348,7 +358,8 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                    .hardware_addresses = {message.hardware_addresses().begin(),
                                           message.hardware_addresses().end()},
                    .supports_undrop = message.supports_undrop(),
-                   .lock_id = message.lock_id()},
+                   .lock_id = message.lock_id(),
+                   .account_lock_id = message.account_lock_id()},
       .load = {.total_disk_bytes = message.total_disk_bytes(),
                .available_disk_bytes = message.available_disk_bytes(),
                .owner_count = message.owner_count(),
@@ -356,6 +367,7 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
                .commits_per_second = message.commits_per_second()},
       .draining = message.draining(),
       .supports_member_lists = message.supports_member_lists(),
+      .awaits_account_lease = message.awaits_account_lease(),
       .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
       .directory_term = message.directory_term(),
       .disk = {message.store_id(), Lsn{message.wal_watermark()}, message.disk_rolled_back(),

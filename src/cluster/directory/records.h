@@ -64,11 +64,21 @@ struct DropState {
   bool operator==(const DropState&) const = default;
 };
 
+// The member for which commits waited until a write of the record named a witness instead.
+struct ReplacedMember {
+  CopyLocation location;
+  Revision revision = kAbsent;  // Of the record that the write replaced.
+
+  bool operator==(const ReplacedMember&) const = default;
+};
+
 // A member that holds only the end of the log, while an account has no standby. Commits and reads
 // wait for it as for a standby. Its server may also hold a candidate.
 struct Witness {
   CopyLocation location;
   Sequence start{};  // Its log begins after this commit.
+  // It may hold commits from while that write was in flight. Not set for a former witness.
+  std::optional<ReplacedMember> replaced_member;
 
   bool operator==(const Witness&) const = default;
 };
@@ -204,6 +214,9 @@ struct ServerIdentity {
   // Identifies the kernel's boot and the data directory's lock, which two running processes cannot
   // share. Empty unless the process serves under a ServerLease.
   std::string lock_id;
+  // The same, if only the accounts that are set to one copy need that lease. Empty in the record of
+  // release 0.4.0 or earlier.
+  std::string account_lock_id;
 };
 
 struct ServerLoad {
@@ -236,6 +249,8 @@ struct ServerRecord {
   bool draining = false;
   // False for release 0.3.0 and earlier, which know neither a second standby nor a witness.
   bool supports_member_lists = true;
+  // An earlier process may still serve the accounts that are set to one copy.
+  bool awaits_account_lease = false;
   WallTime update_time{};
   std::uint64_t directory_term = 0;  // Directory::get_term() before that update. 0 if unknown.
   DiskRecord disk;

@@ -15,6 +15,7 @@ namespace {
 // The request is a server's name. The answer is the process identifier, or empty for another name.
 constexpr char kIdentifyMethod[] = "cluster.v1.identify";
 constexpr Duration kIdentifyTimeout = 2s;
+constexpr Duration kLeaseRetryDelay = 200ms;
 // While the WAL grows. An older image of the disk than this is detected.
 constexpr Duration kWatermarkInterval = 5s;
 
@@ -62,11 +63,16 @@ Result<ServerRecord> Registration::register_server() {
   TDB_TRY(apply_policy(facts));
   if (facts.holder != writer_.get_incarnation()) {
     must_await_lease_ = !has_registered_ && may_predecessor_hold_lease(facts);
+    if (!has_registered_) {
+      has_rebooted_ = must_await_lease_ || may_predecessor_hold_account_lease(facts);
+      awaits_account_lease_ = has_rebooted_ && !must_await_lease_;
+    }
   }
   TDB_TRY(writer_.acquire_name(entries->back()));
   if (must_await_lease_) {
     // The registration still names the predecessor, so a successor of this process waits too.
-    if (const auto result = wait_for_lease_expiry(runtime_, writer_, identity_.name);
+    Event never_set;
+    if (const auto result = wait_for_lease_expiry(runtime_, writer_, identity_.name, never_set);
         !result.ok()) {
       writer_.suspend_requests();
       return result.error();
@@ -99,6 +105,16 @@ Result<ServerRecord> Registration::register_server() {
   }
   record_start();
   return record_;
+}
+
+void Registration::await_account_lease(Event& stopped) {
+  while (!wait_for_lease_expiry(runtime_, writer_, identity_.name, stopped).ok()) {
+    if (stopped.wait_until(runtime_.now() + kLeaseRetryDelay)) {
+      return;
+    }
+  }
+  awaits_account_lease_ = false;
+  std::ignore = rewrite_record();  // Until a write succeeds, a successor only waits again.
 }
 
 // The disk comes first, so that the directory never expects more than the disk has. A server with
@@ -230,7 +246,8 @@ Result<std::vector<DirectoryEntry>> Registration::check_registration(
   return entries;
 }
 
-Result<void> Registration::check_silent_servers() {
+Result<void> Registration::check_silent_servers(
+    absl::FunctionRef<Result<void>(const std::string&)> verify_server) {
   const std::uint64_t term = unverified_term_;
   if (term == 0) {
     return {};
@@ -248,6 +265,7 @@ Result<void> Registration::check_silent_servers() {
                         "or `tenantdb directory rebuild`: server={}",
                         server.identity.name);
     }
+    TDB_TRY(verify_server(server.identity.name));
   }
   unverified_term_ = 0;
   return {};
@@ -453,6 +471,7 @@ Result<void> Registration::write_record(ServerRecord record) {
   record.load.total_disk_bytes = statistics.disk_total_bytes;
   record.load.available_disk_bytes = statistics.disk_spare_bytes;
   record.disk.wal_watermark = store_.get_durable_lsn();
+  record.awaits_account_lease = awaits_account_lease_;
   record.update_time = runtime_.get_wall_time();
   record.directory_term = directory_.get_store().get_term();
   DirectoryTransaction transaction{.conditions = {{key_, revision_}},

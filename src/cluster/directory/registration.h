@@ -28,6 +28,13 @@ class Registration {
   // kFailedPrecondition if the name belongs to another server, or the disk to another name. Other
   // errors may be retried; if the directory is older than the disk, they last until its rebuild.
   Result<ServerRecord> register_server();
+  // Whether this process has started after a crash of the machine, or from an image of its disk.
+  bool has_rebooted() const { return has_rebooted_; }
+  // Whether the previous process may still serve the accounts that are set to one copy, under its
+  // ServerLease. Never suspends.
+  bool awaits_account_lease() const { return awaits_account_lease_; }
+  // Returns once that has ended, or `stopped` is set.
+  void await_account_lease(Event& stopped);
   // Returns whether register_server() is due again, because the directory has lost data or has been
   // rebuilt. Reads the directory every few seconds, which also detects a replacement.
   bool has_expired();
@@ -35,7 +42,9 @@ class Registration {
   Result<std::vector<DirectoryEntry>> read_with_registration(std::vector<std::string> keys);
   // Fails with kFailedPrecondition while a server has been silent since before the directory's term
   // in which this process started. It may know a state that an old copy of etcd's files lacks.
-  Result<void> check_silent_servers();
+  // Calls `verify_server` for each that answers, but has not reached the directory since.
+  Result<void> check_silent_servers(
+      absl::FunctionRef<Result<void>(const std::string&)> verify_server);
   // Makes that check treat `term` as the one in which this process started.
   void require_server_check(std::uint64_t term) { unverified_term_ = term; }
   // Suspends the writer for a rebuild, and returns the registration that the rebuild is to write.
@@ -124,6 +133,8 @@ class Registration {
   std::atomic<std::uint64_t> unverified_term_ = 0;
   // The higher of `saved_revision_` and the revision of the latest write.
   std::atomic<Revision> min_revision_ = kAbsent;
+  std::atomic<bool> has_rebooted_ = false;
+  std::atomic<bool> awaits_account_lease_ = false;
   mutable SpinLock reason_lock_;
   std::optional<std::string> rebuild_reason_ TDB_GUARDED_BY(reason_lock_);
   Mutex mutex_;  // Held during a write.

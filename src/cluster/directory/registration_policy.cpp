@@ -216,6 +216,17 @@ bool may_predecessor_hold_lease(const RegistrationFacts& facts) {
          facts.holder != facts.disk.last_stop;
 }
 
+// The same table, for the accounts that are set to one copy on any other server. Only they wait, so
+// the previous process may have registered, and ended, before its own wait was over.
+bool may_predecessor_hold_account_lease(const RegistrationFacts& facts) {
+  if (!facts.registration || facts.registration->identity.account_lock_id.empty()) {
+    return false;
+  }
+  return facts.registration->awaits_account_lease ||
+         (facts.registration->identity.account_lock_id != facts.identity.account_lock_id &&
+          facts.holder != facts.disk.last_stop);
+}
+
 RegistrationDecision decide_registration(const RegistrationFacts& facts) {
   if (facts.registration) {
     if (RegistrationDecision decision = check_name(facts); decision.kind != kRegister) {

@@ -73,6 +73,7 @@ struct RegistrationDecision {
 
 RegistrationDecision decide_registration(const RegistrationFacts& facts);
 bool may_predecessor_hold_lease(const RegistrationFacts& facts);
+bool may_predecessor_hold_account_lease(const RegistrationFacts& facts);
 // The registration to write after kRegister. `current` is this process's last one, if it has one.
 ServerRecord make_registration(const RegistrationFacts& facts,
                                const std::optional<ServerRecord>& current, WallTime now);

@@ -21,6 +21,12 @@ constexpr Duration kRelayTimeout = kReadTimeout + 500ms;
 // The margin covers any plausible clock drift.
 constexpr Duration kExpiryDelay = kServerLeaseDuration + kServerLeaseDuration / 16;
 
+// A delay between the two reads makes the result too low, never too high.
+Duration measure_suspended_duration(const Runtime& runtime) {
+  const TimePoint boot_time = runtime.get_boot_time();
+  return boot_time - runtime.now();
+}
+
 }  // namespace
 
 ServerLease::ServerLease(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
@@ -30,21 +36,39 @@ ServerLease::ServerLease(Runtime& runtime, Directory& directory, DirectoryWriter
       writer_(writer),
       rpc_(rpc),
       server_(std::move(server)),
-      is_required_(is_required) {
+      is_required_(is_required),
+      suspended_duration_(measure_suspended_duration(runtime)) {
   rpc.register_call_handler(kRelayMethod, std::bind_front(&ServerLease::relay_incarnation, this));
 }
 
 TimePoint ServerLease::get_renewal_time() const {
-  return std::max(writer_.get_verification_time(), extension_time_.load());
+  const TimePoint time = std::max(writer_.get_verification_time(), extension_time_.load());
+  return time < resume_time_.load() ? TimePoint::min() : time;
 }
 
 bool ServerLease::is_held() const {
-  return !is_required_ ||
-         (!writer_.is_replaced() && runtime_.now() < get_renewal_time() + kServerLeaseDuration);
+  // This includes a suspension that detect_suspension() has not seen yet.
+  const TimePoint now = runtime_.get_boot_time() - suspended_duration_.load();
+  return !writer_.is_replaced() && now < get_renewal_time() + kServerLeaseDuration;
+}
+
+void ServerLease::detect_suspension() {
+  if (const Duration duration = measure_suspended_duration(runtime_);
+      duration > suspended_duration_.load() + kPollInterval) {
+    resume_time_ = runtime_.now();
+    suspended_duration_ = duration;
+  }
+}
+
+void ServerLease::start_renewals(TaskGroup& tasks, Event& stopped) {
+  if (!is_started_.exchange(true)) {
+    tasks.spawn("server lease", [this, &stopped] { run_renewals(stopped); });
+  }
 }
 
 void ServerLease::run_renewals(Event& stopped) {
-  for (bool was_held = true; is_required_ && !stopped.wait_until(runtime_.now() + kPollInterval);) {
+  for (bool was_held = true; !stopped.wait_until(runtime_.now() + kPollInterval);) {
+    detect_suspension();
     if (const TimePoint now = runtime_.now(); now >= get_renewal_time() + kRenewalAge) {
       renew_lease();
     } else if (now >= refresh_time_ && now < writer_.get_verification_time() + kReadTimeout) {
@@ -53,7 +77,8 @@ void ServerLease::run_renewals(Event& stopped) {
     if (std::exchange(was_held, is_held()) && !is_held()) {
       TDB_PROBE("cluster.lease_expired");
       log_error(
-          "accounts wait until etcd confirms that no clone has replaced this process: "
+          "accounts with one copy wait until etcd confirms that no clone has replaced this "
+          "process: "
           "server={}",
           server_);
     }
@@ -116,13 +141,17 @@ Result<std::string> ServerLease::relay_incarnation(std::string_view server) {
 }
 
 Result<void> wait_for_lease_expiry(Runtime& runtime, DirectoryWriter& writer,
-                                   const std::string& server) {
+                                   const std::string& server, Event& stopped) {
+  // During an outage of the directory, this keeps the retries out of the log.
+  TDB_TRY(writer.read_entry(make_server_key(server)));
   log_info(
-      "waiting for the lease of the previous process, which may be running on a cloned "
-      "machine: server={} seconds={:.1f}",
+      "accounts with one copy wait for the lease of the previous process, which may be running on "
+      "a cloned machine: server={} seconds={:.1f}",
       server, to_seconds(kExpiryDelay));
   for (const TimePoint end_time = runtime.now() + kExpiryDelay; runtime.now() < end_time;) {
-    runtime.sleep_for(kPollInterval);
+    if (stopped.wait_until(runtime.now() + kPollInterval)) {
+      return Error{ErrorCode::kCancelled, "the server is stopping"};
+    }
     TDB_TRY(writer.read_entry(make_server_key(server)));
   }
   TDB_PROBE("cluster.lease_awaited");

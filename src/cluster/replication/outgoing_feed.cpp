@@ -53,6 +53,8 @@ void OutgoingFeed::start() {
   if (feeds_witness()) {
     if (const auto start = account_.find_head(parameters_.record.witness->start); start.ok()) {
       *attach.mutable_witness_start() = to_wire(*start);
+      attach.set_min_owner_sequence(
+          std::max(attach.durable(), to_number(parameters_.quorum->get_acknowledged())));
     }
   }
   link_->send_message(get_id(), std::move(message));

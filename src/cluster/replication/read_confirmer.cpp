@@ -72,6 +72,9 @@ bool ReadConfirmer::wait_until_connected(Duration timeout) {
 }
 
 bool ReadConfirmer::wait_for_lease(Duration timeout) {
+  if (!is_lease_required_ && !server_lease_.is_required()) {
+    return true;
+  }
   for (Duration waited{}; !server_lease_.is_held(); waited += kRetryDelay) {
     std::unique_lock lock(lock_);
     if (waited >= timeout ||

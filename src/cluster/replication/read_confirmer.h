@@ -14,8 +14,8 @@
 namespace tenantdb::cluster {
 
 // Confirms one owner's reads with every copy that could take over. Such a copy closes its feed
-// before it serves, so an open feed proves that it has not served yet. In a cluster with one copy,
-// the server's lease stands in. Thread-safe.
+// before it serves, so an open feed proves that it has not served yet. For an account with one
+// copy, the server's lease stands in. Thread-safe.
 class ReadConfirmer final : public txn::OwnershipConfirmer,
                             public std::enable_shared_from_this<ReadConfirmer> {
  public:
@@ -36,6 +36,8 @@ class ReadConfirmer final : public txn::OwnershipConfirmer,
         on_wait_(std::move(on_wait)) {}
 
   void set_replicas(Replicas replicas);
+  // Whether the account needs the server's lease although other accounts do not.
+  void set_lease_required(bool is_required) { is_lease_required_ = is_required; }
   // Ends all current and later waits, except those for the result of a hand-over.
   void stop();
   // Call it while the account is fenced, before stop(). `epoch` is the hand-over's.
@@ -66,6 +68,7 @@ class ReadConfirmer final : public txn::OwnershipConfirmer,
   // Reads need no confirmation before this time, which is kNoDeadline without replicas.
   std::atomic<TimePoint> lease_deadline_ = kNoDeadline;
   std::atomic<bool> is_connected_ = true;
+  std::atomic<bool> is_lease_required_ = false;
   std::atomic<txn::TicketId> ticket_id_{};
 };
 

@@ -28,6 +28,28 @@ Result<void> send_records(Runtime& runtime, txn::Account& copy, net::RpcStream& 
 
 }  // namespace
 
+Result<void> serve_log(ReplicationContext& context, txn::Account& copy, Sequence start_sequence,
+                       const wire::WitnessRequest& request, wire::WitnessReply reply,
+                       net::RpcStream& stream) {
+  reply.set_incarnation(to_number(context.directory.get_incarnation()));
+  TDB_ASSIGN(const changelog::Head start, copy.find_head(start_sequence));
+  *reply.mutable_start() = to_wire(start);
+  const auto has_commit = [&](const wire::Head& head) -> Result<bool> {
+    return head.sequence() < to_number(start.sequence) ? false
+                                                       : contains_head(copy, from_wire(head));
+  };
+  TDB_ASSIGN(const bool has_head, has_commit(request.head()));
+  TDB_ASSIGN(const bool has_committed, has_commit(request.committed()));
+  reply.set_contains_head(has_head);
+  reply.set_contains_committed(has_committed);
+  if (const Sequence head{reply.head().sequence()}; !has_head && head > start.sequence) {
+    TDB_ASSIGN(const Epoch tail_epoch, read_epoch(copy, head));
+    reply.set_tail_epoch(to_number(tail_epoch));
+  }
+  TDB_TRY(send_message(stream, reply));
+  return send_records(context.runtime, copy, stream);
+}
+
 StoredWitness::StoredWitness(ReplicationContext& context, AccountRecord record,
                              std::shared_ptr<txn::Account> copy, Revision min_trusted_revision)
     : context_(context),
@@ -110,8 +132,11 @@ Result<void> StoredWitness::attach_feed(const std::shared_ptr<IncomingFeed>& fee
   }
   close_feed();
   if (!copy_ && attach.has_witness_start()) {
+    const CopyLabel label{.record = record,
+                          .is_witness = true,
+                          .min_owner_sequence = Sequence{attach.min_owner_sequence()}};
     TDB_ASSIGN(copy_, context_.store.create_copy(
-                          key_, {.metadata = encode_label({.record = record, .is_witness = true}),
+                          key_, {.metadata = encode_label(label),
                                  .snapshot_head = from_wire(attach.witness_start())}));
   }
   TDB_ASSIGN(wire::AttachReply attach_reply, describe_log(copy_.get(), /*base=*/{}));
@@ -122,7 +147,8 @@ Result<void> StoredWitness::attach_feed(const std::shared_ptr<IncomingFeed>& fee
 }
 
 Result<void> StoredWitness::serve_request(const wire::WitnessRequest& request,
-                                          const AccountRecord& record, net::RpcStream& stream) {
+                                          const AccountRecord& record,
+                                          std::uint64_t account_log_bytes, net::RpcStream& stream) {
   std::unique_lock lock(mutex_);
   observe_record(record);
   if (request.fences()) {
@@ -138,27 +164,13 @@ Result<void> StoredWitness::serve_request(const wire::WitnessRequest& request,
                       record.name, context_.identity.name);
   }
   wire::WitnessReply reply;
-  reply.set_incarnation(to_number(context_.directory.get_incarnation()));
   reply.set_is_current(check_current());
   reply.set_is_attached(feed_ && !feed_->is_closed());
   *reply.mutable_head() = to_wire(copy->get_progress().sequenced);
   lock.unlock();
-  TDB_ASSIGN(const changelog::Head start, copy->find_head(witness_.start));
-  *reply.mutable_start() = to_wire(start);
-  const auto has_commit = [&](const wire::Head& head) -> Result<bool> {
-    return head.sequence() < to_number(start.sequence) ? false
-                                                       : contains_head(*copy, from_wire(head));
-  };
-  TDB_ASSIGN(const bool has_head, has_commit(request.head()));
-  TDB_ASSIGN(const bool has_committed, has_commit(request.committed()));
-  reply.set_contains_head(has_head);
-  reply.set_contains_committed(has_committed);
-  if (const Sequence head{reply.head().sequence()}; !has_head && head > start.sequence) {
-    TDB_ASSIGN(const Epoch tail_epoch, read_epoch(*copy, head));
-    reply.set_tail_epoch(to_number(tail_epoch));
-  }
-  TDB_TRY(send_message(stream, reply));
-  return send_records(context_.runtime, *copy, stream);
+  reply.set_min_owner_sequence(to_number(get_label(*copy).min_owner_sequence));
+  reply.set_account_log_bytes(account_log_bytes);
+  return serve_log(context_, *copy, witness_.start, request, std::move(reply), stream);
 }
 
 bool StoredWitness::is_review_due(TimePoint now) const {

@@ -10,6 +10,12 @@
 
 namespace tenantdb::cluster {
 
+// Completes and sends `reply`, which has the head of `copy`, for its log after `start_sequence`.
+// Then answers a WitnessRead if one follows.
+Result<void> serve_log(ReplicationContext& context, txn::Account& copy, Sequence start_sequence,
+                       const wire::WitnessRequest& request, wire::WitnessReply reply,
+                       net::RpcStream& stream);
+
 // One witness on this server: the end of an account's log, and the feed that extends it. The store
 // holds it as a copy that awaits a snapshot for ever, so nothing is applied. Thread-safe.
 class StoredWitness final : public IncomingFeed::Host,
@@ -25,7 +31,7 @@ class StoredWitness final : public IncomingFeed::Host,
                            const wire::Attach& attach);
   // Answers `request`, and then a WitnessRead if one follows.
   Result<void> serve_request(const wire::WitnessRequest& request, const AccountRecord& record,
-                             net::RpcStream& stream);
+                             std::uint64_t account_log_bytes, net::RpcStream& stream);
   // Ends an open feed with `reason`. The log stays.
   void reject_feed(const Error& reason);
   // Whether to call review_record(). Never suspends.

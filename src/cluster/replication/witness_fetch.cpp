@@ -1,7 +1,10 @@
 #include "cluster/replication/witness_fetch.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/directory/record_codec.h"
 #include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/history_archive.h"
@@ -223,10 +226,48 @@ Result<void> add_former_logs(ReplicationContext& context, const AccountRecord& r
   return transfer_result;
 }
 
+// Whether the witness's server may have lost a log with its disk since the record named it.
+Result<bool> may_have_lost_log(ReplicationContext& context, const Witness& witness) {
+  TDB_ASSIGN(const DirectoryEntry entry,
+             context.directory.read_entry(make_server_key(witness.location.server)));
+  TDB_ASSIGN(const ServerRecord server, decode_server(entry));
+  return context.runtime.get_wall_time() < server.disk.confirmation_time &&
+         (server.disk.incarnation == Incarnation{} ||
+          get_start_revision(server.disk.incarnation) > witness.replaced_member->revision);
+}
+
+// Adds the commits that have completed while the write that named the witness was in flight.
+Result<void> add_replaced_members_log(ReplicationContext& context, const AccountRecord& record,
+                                      txn::Account& copy) {
+  TDB_PROBE("cluster.replaced_member_asked");
+  const Result<OpenLog> log = open_log(context, record, copy, WitnessFetch::kExtend,
+                                       record.witness->replaced_member->location);
+  if (log.has_error(ErrorCode::kNotFound)) {
+    return {};
+  }
+  if (!log.ok()) {
+    return make_error(log.error().code, "cannot read the member that the witness replaced: {}",
+                      log.error().message);
+  }
+  return may_extend_copy(log->comparison) ? adopt_log(context, record, copy, *log) : Result<void>();
+}
+
 Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& record,
                              txn::Account& copy, WitnessFetch purpose) {
-  TDB_ASSIGN(const OpenLog log,
-             open_next_log(context, record, copy, purpose, record.witness->location));
+  const bool may_need_replaced_member = purpose == WitnessFetch::kExtend &&
+                                        record.standbys.empty() && record.witness->replaced_member;
+  Result<OpenLog> result = open_next_log(context, record, copy, purpose, record.witness->location);
+  if (result.has_error(ErrorCode::kNotFound) && may_need_replaced_member) {
+    // After a log has existed, the owner may have served without that member's last records.
+    const Result<bool> is_log_lost = may_have_lost_log(context, *record.witness);
+    if (!is_log_lost.ok()) {
+      return Error{ErrorCode::kUnavailable, is_log_lost.error().message};
+    }
+    if (!*is_log_lost) {
+      TDB_TRY(add_replaced_members_log(context, record, copy));
+    }
+  }
+  TDB_ASSIGN(const OpenLog log, std::move(result));
   const WitnessLog& comparison = log.comparison;
   if (purpose == WitnessFetch::kCheck && log.reply.is_attached()) {
     return make_error(ErrorCode::kAborted, "the owner still feeds the witness: server={}",
@@ -253,6 +294,10 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
   if (has_all_commits || may_extend_copy(comparison)) {
     TDB_TRY(adopt_log(context, record, copy, log));
   }
+  if (may_need_replaced_member &&
+      copy.get_progress().sequenced.sequence < Sequence{log.reply.min_owner_sequence()}) {
+    TDB_TRY(add_replaced_members_log(context, record, copy));
+  }
   return has_all_commits;
 }
 
@@ -261,6 +306,27 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
 bool has_unlogged_commits(const AccountRecord& record) {
   return !record.witness && record.predecessor &&
          record.predecessor->sequence < record.min_owner_sequence;
+}
+
+Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& context,
+                                                         const AccountRecord& record,
+                                                         txn::Account& copy) {
+  Result<std::optional<CopyLocation>> result = std::optional<CopyLocation>();
+  std::set<std::string> asked_servers;
+  for (const Witness& former : record.former_witnesses) {
+    if (asked_servers.contains(former.location.server)) {
+      continue;
+    }
+    const auto log = open_log(context, record, copy, WitnessFetch::kCheck, former.location);
+    if (log.ok() && log->reply.account_log_bytes() > context.options.max_witness_bytes) {
+      return std::optional(former.location);
+    }
+    if (!log.has_error(ErrorCode::kNotFound)) {
+      asked_servers.insert(former.location.server);
+      result = log.ok() ? result : log.error();
+    }
+  }
+  return result;
 }
 
 Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,

@@ -16,7 +16,8 @@ enum class WitnessFetch : std::uint8_t {
   // its start, and makes the copy's log end like the witness's.
   kComplete,
   // For a copy that the record takes for complete, after a restart. Fences the witness, and adopts
-  // its log unless the copy contains that, or ends in a later epoch.
+  // its log unless the copy contains that, or ends in a later epoch. Likewise for the log of the
+  // witness's replaced member, unless the witness shows that the copy has those commits.
   kExtend,
   // For an operator's recovery of any other copy. As kComplete if the witness has received every
   // commit, also before a restart, and otherwise as kExtend. The archive fills gaps between logs.
@@ -26,6 +27,12 @@ enum class WitnessFetch : std::uint8_t {
 // Whether the record has no witness, and shows commits after those of its predecessor and former
 // logs.
 bool has_unlogged_commits(const AccountRecord& record);
+
+// A former witness whose server holds over ClusterOptions::max_witness_bytes of the account's logs.
+// Fails if none is found and a server does not answer.
+Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& context,
+                                                         const AccountRecord& record,
+                                                         txn::Account& copy);
 
 // All but kExtend use the logs of the record's former witnesses to reach the witness's. Returns
 // whether the copy is then known to hold every acknowledged commit, unless a disk is an old image.

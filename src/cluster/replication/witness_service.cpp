@@ -74,16 +74,17 @@ Result<void> WitnessService::serve_request(net::RpcStream& stream) {
   wire::WitnessRequest request;
   TDB_TRY(receive_message(stream, request, context_.runtime.now() + kReceiveTimeout));
   TDB_ASSIGN(const AccountRecord record, from_wire(request.record()));
+  const std::uint64_t log_bytes = count_log_bytes(record.id);
   std::unique_lock lock(mutex_);
   if (is_started_ && request.former_copy_id() != 0) {
     const auto entry = witnesses_.find({record.id, CopyId{request.former_copy_id()}});
     if (entry == witnesses_.end()) {
-      return make_error(ErrorCode::kNotFound, "the former witness has no log: account={} server={}",
-                        record.name, context_.identity.name);
+      lock.unlock();
+      return serve_full_copy(request, record, stream);
     }
     const std::shared_ptr<StoredWitness> witness = entry->second;
     lock.unlock();
-    return witness->serve_request(request, record, stream);
+    return witness->serve_request(request, record, log_bytes, stream);
   }
   if (!is_started_ || !record.witness ||
       record.witness->location.server != context_.identity.name) {
@@ -92,14 +93,27 @@ Result<void> WitnessService::serve_request(net::RpcStream& stream) {
   }
   const std::shared_ptr<StoredWitness> witness = open_witness(record);
   lock.unlock();
-  return witness->serve_request(request, record, stream);
+  return witness->serve_request(request, record, log_bytes, stream);
+}
+
+// For an owner whose witness has replaced that copy; see Witness::replaced_member.
+Result<void> WitnessService::serve_full_copy(const wire::WitnessRequest& request,
+                                             const AccountRecord& record, net::RpcStream& stream) {
+  const auto copy = context_.store.find_copy({record.id, CopyId{request.former_copy_id()}});
+  if (!copy || copy->is_awaiting_snapshot() || copy->get_quarantine_reason()) {
+    return make_error(ErrorCode::kNotFound, "the former member has no log: account={} server={}",
+                      record.name, context_.identity.name);
+  }
+  wire::WitnessReply reply;
+  *reply.mutable_head() = to_wire(copy->get_progress().sequenced);
+  return serve_log(context_, *copy, record.min_owner_sequence, request, std::move(reply), stream);
 }
 
 bool WitnessService::has_spare_disk_space() const {
   return context_.store.get_disk_statistics().disk_spare_bytes > 0;
 }
 
-Result<void> WitnessService::check_log_size(AccountId account) const {
+std::uint64_t WitnessService::count_log_bytes(AccountId account) const {
   std::vector<txn::CopyKey> keys;
   std::unique_lock lock(mutex_);
   for (auto entry = witnesses_.lower_bound({account, CopyId{}});
@@ -112,6 +126,11 @@ Result<void> WitnessService::check_log_size(AccountId account) const {
     const std::shared_ptr<txn::Account> copy = context_.store.find_copy(key);
     byte_count += copy ? copy->get_statistics().unapplied_bytes : 0;
   }
+  return byte_count;
+}
+
+Result<void> WitnessService::check_log_size(AccountId account) const {
+  const std::uint64_t byte_count = count_log_bytes(account);
   if (byte_count <= context_.options.max_witness_bytes) {
     return {};
   }

@@ -41,6 +41,9 @@ class WitnessService {
   WitnessList list_witnesses() const;
   std::shared_ptr<StoredWitness> open_witness(const AccountRecord& record) TDB_REQUIRES(mutex_);
   Result<void> serve_request(net::RpcStream& stream);
+  Result<void> serve_full_copy(const wire::WitnessRequest& request, const AccountRecord& record,
+                               net::RpcStream& stream);
+  std::uint64_t count_log_bytes(AccountId account) const;
   // Beyond ClusterOptions::max_witness_bytes, an account's logs grow only into the disk space that
   // a new copy could take.
   bool has_spare_disk_space() const;

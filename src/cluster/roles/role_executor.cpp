@@ -119,6 +119,7 @@ void RoleExecutor::observe() {
                           .urgency = actor_.get_urgency(context_.now()),
                           .is_disk_hung = !context_.replication.check_progress().ok(),
                           .has_unconfirmed_disk = context_.registration.has_unconfirmed_disk(),
+                          .awaits_account_lease = context_.registration.awaits_account_lease(),
                           .departure = find_departure()};
   if (feed_) {
     const std::optional<Sequence> sequence = feed_->get_current_sequence();
@@ -439,6 +440,21 @@ void RoleExecutor::perform(const action::ReviewStandby& action) {
   });
 }
 
+void RoleExecutor::perform(const action::MeasureFormerLogs& /*action*/) {
+  // Thousands of accounts may have a log on a dead server, and each would wait for a timeout.
+  const bool are_all_lost =
+      std::ranges::all_of(machine_.get_record().former_witnesses, [this](const Witness& former) {
+        return context_.detector.is_peer_lost(former.location.server, CopyRole::kStandby);
+      });
+  start_request([&context = context_.replication, record = machine_.get_record(),
+                 copy = copies_.get_named_copy(), are_all_lost]() -> Event {
+    const Result<std::optional<CopyLocation>> full_log =
+        are_all_lost ? Error{ErrorCode::kUnavailable, "the former witnesses' servers are lost"}
+                     : find_full_former_log(context, record, *copy);
+    return [full_log](RoleMachine& machine) { machine.handle_former_log_measurement(full_log); };
+  });
+}
+
 void RoleExecutor::perform(const action::CheckArchive& action) {
   start_request([&archive = *context_.get_options().history_archive,
                  copy = copies_.get_named_copy(), servers = get_copy_servers(machine_.get_record()),
@@ -494,6 +510,10 @@ void RoleExecutor::perform(const action::BeginOwnership& action) {
 void RoleExecutor::perform(const action::SetQuorum& action) {
   get_account().set_epoch(action.epoch);
   get_account().set_redundancy(action.redundancy);
+  if (action.requires_lease) {
+    context_.lease.start_renewals(context_.replication.tasks, context_.stopped);
+  }
+  replicas_->get_quorum().get_confirmer()->set_lease_required(action.requires_lease);
   replicas_->set_required_copies(action.required_copies, action.holds_commits);
   replicas_->get_quorum().set_paused(action.is_paused);
 }

@@ -71,6 +71,7 @@ class RoleExecutor {
   void perform(const action::ChooseWitness& action);
   void perform(const action::FetchWitnessLog& action);
   void perform(const action::ReviewStandby& action);
+  void perform(const action::MeasureFormerLogs& action);
   void perform(const action::CheckArchive& action);
   void perform(const action::SendRecord& action);
   void perform(const action::AvoidServer& action);

@@ -38,6 +38,7 @@ struct Observation {
   bool is_disk_hung = false;
   bool is_idle = false;  // See Actor::defer_until_use(); only for an owner without another copy.
   bool has_unconfirmed_disk = false;  // See Registration.
+  bool awaits_account_lease = false;  // Likewise.
   Departure departure = Departure::kNone;
 
   bool is_attached = false;       // The owner's feed is open.
@@ -59,6 +60,8 @@ struct WitnessChoice {
   std::optional<Sequence> start;
   // The link has no room for the earlier commits now, so a later witness must inherit them.
   bool is_inheritance_deferred = false;
+  // No server is chosen, since the owner cannot read the commits that a witness must inherit.
+  bool has_unreadable_gap = false;
 };
 
 // An operator's request; see Node.
@@ -137,9 +140,11 @@ struct ReviewStandby {  // handle_standby_review()
   bool is_inherited = false;  // Another owner has chosen it.
 };
 
-// This one runs beside them, since the archive may hang. handle_archive_check()
-struct CheckArchive {
-  Sequence min_sequence{};  // As for HistoryArchive::restore_copy().
+// These run beside them, since the archive or a former witness may hang.
+
+struct MeasureFormerLogs {};  // handle_former_log_measurement()
+struct CheckArchive {         // handle_archive_check()
+  Sequence min_sequence{};    // As for HistoryArchive::restore_copy().
 };
 
 // These complete before the next action begins.
@@ -163,8 +168,9 @@ struct BeginOwnership {
 struct SetQuorum {
   Epoch epoch{};
   std::vector<CopyId> required_copies;
-  bool holds_commits = false;  // They wait although no copy is required.
-  bool is_paused = false;      // Further acknowledgements complete no commit.
+  bool holds_commits = false;   // They wait although no copy is required.
+  bool is_paused = false;       // Further acknowledgements complete no commit.
+  bool requires_lease = false;  // See ServerLease.
   txn::Redundancy redundancy;
 
   bool operator==(const SetQuorum&) const = default;
@@ -199,12 +205,13 @@ struct FinishCommand {
 
 }  // namespace action
 
-using Action = std::variant<action::ReadRecord, action::WriteRecord, action::ChooseServer,
-                            action::ChooseWitness, action::FetchWitnessLog, action::ReviewStandby,
-                            action::CheckArchive, action::SendRecord, action::AvoidServer,
-                            action::CloseFeed, action::BeginOwnership, action::SetQuorum,
-                            action::StartServing, action::EndOwnership, action::PublishOwner,
-                            action::SendProbe, action::Fence, action::Unfence, action::SendHandover,
-                            action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
+using Action =
+    std::variant<action::ReadRecord, action::WriteRecord, action::ChooseServer,
+                 action::ChooseWitness, action::FetchWitnessLog, action::ReviewStandby,
+                 action::MeasureFormerLogs, action::CheckArchive, action::SendRecord,
+                 action::AvoidServer, action::CloseFeed, action::BeginOwnership, action::SetQuorum,
+                 action::StartServing, action::EndOwnership, action::PublishOwner,
+                 action::SendProbe, action::Fence, action::Unfence, action::SendHandover,
+                 action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
 
 }  // namespace tenantdb::cluster

@@ -176,7 +176,10 @@ TimePoint RoleMachine::advance() {
       advance_following();
       break;
     case kBlocked:
-      if (input_.health == CopyHealth::kIntact && !record_.needs_recovery && complete_log()) {
+      if (input_.awaits_account_lease && requires_lease()) {
+        check_timer(input_.now + options_.standby_timeout);
+      } else if (input_.health == CopyHealth::kIntact && !record_.needs_recovery &&
+                 complete_log()) {
         begin_ownership(/*follows_handover=*/false);
       }
       break;

@@ -104,6 +104,7 @@ class RoleMachine {
   void handle_server_choice(const Result<std::string>& server);
   void handle_witness_choice(const Result<WitnessChoice>& choice);
   void handle_witness_fetch(const Result<bool>& result);
+  void handle_former_log_measurement(const Result<std::optional<CopyLocation>>& full_log);
   void handle_archive_check(const Result<Sequence>& archived);
   void handle_standby_review(StandbyPlacement placement);
   void handle_serving_result(const Result<void>& result);
@@ -162,11 +163,14 @@ class RoleMachine {
     TimePoint exclusion_time = TimePoint::min();  // An excluded standby stays until then.
     std::optional<FullLog> full_log;              // The latest.
     std::optional<FullLog> last_former_log;       // `sequence` is from after its removal.
-    Sequence archived{};                          // By the checks that `full_log` has needed.
+    std::optional<CopyLocation> measured_log;     // The last former one at the latest measurement.
+    TimePoint measurement_time = kNoDeadline;
+    Sequence archived{};                              // By the checks that `full_log` has needed.
     TimePoint archive_check_time = TimePoint::min();  // kNoDeadline while one is running.
     Sequence unreplicated{};                          // See txn::Redundancy.
     bool has_found_no_witness = false;
     bool is_inheritance_deferred = false;  // See WitnessChoice.
+    bool has_unreadable_gap = false;       // Likewise.
     bool is_paused = false;                // See pause_commits().
     bool is_awaiting_pause = false;
     TimePoint pause_end_time;  // A directory that accepts no writes must not stop the account.
@@ -225,6 +229,10 @@ class RoleMachine {
   // The first standby with a view for which `predicate` holds, or nullptr.
   const ReplicaView* find_standby(absl::FunctionRef<bool(const ReplicaView&)> predicate) const;
   int get_copy_count() const { return cluster::get_copy_count(record_, options_.copy_count); }
+  // Whether only the ServerLease keeps an earlier process of the owner from serving.
+  bool requires_lease() const {
+    return record_.copy_count == 1 && record_.standbys.empty() && !record_.witness;
+  }
   // Returns false if this owner has just yielded, or has to observe again.
   bool compare_with_standbys();
   // Whether publishing `candidate` would leave both members on disks that a mount can hide.
@@ -251,6 +259,8 @@ class RoleMachine {
   bool needs_predecessor(const AccountRecord& record) const;
   // Records that `next` has removed `member`, which holds the committed records.
   void set_predecessor(AccountRecord& next, CopyLocation member) const;
+  std::optional<ReplacedMember> find_replaced_member() const;
+  void keep_replaced_log(AccountRecord& next);
   // Adds a witness to `next` if that needs one. Returns false until a server has been chosen.
   bool add_witness(AccountRecord& next, const std::string& failed_server);
   // Returns true once no commit can complete until the next write has its result, or is overdue.
@@ -260,6 +270,8 @@ class RoleMachine {
   void replace_witness(WitnessState state);
   // Writes the record if the witness has caught up, or this owner has become complete.
   void record_witness_progress(WitnessState state);
+  bool names_full_log() const;
+  void measure_former_logs();
   void release_full_log(bool is_witness_ready);
   void release_logs_without_witness();
   // Returns whether the archive is known to have the commit `sequence`, and otherwise asks it.

@@ -50,6 +50,7 @@ void RoleMachine::update_quorum() {
   }
   quorum.holds_commits = is_unprotected();
   quorum.is_paused = ownership_->is_paused;
+  quorum.requires_lease = requires_lease();
   quorum.redundancy = {.is_last_full_copy = quorum.required_copies.empty(),
                        .refuses_commits = refuses_commits(),
                        .unreplicated = ownership_->unreplicated};
@@ -427,6 +428,9 @@ bool RoleMachine::is_placement_settled() const {
 std::string RoleMachine::describe_delay() const {
   if (state_ == RoleState::kConfirming) {
     return "confirming the record in the directory";
+  }
+  if (state_ == RoleState::kBlocked && input_.awaits_account_lease && requires_lease()) {
+    return "waiting for the lease of the server's previous process";
   }
   if (!witness_results_.result.ok() && witness_results_.revision == record_.revision &&
       (witness_results_.purpose < WitnessFetch::kExtend || state_ == RoleState::kBlocked) &&

@@ -142,6 +142,30 @@ void RoleMachine::set_predecessor(AccountRecord& next, CopyLocation member) cons
   }
 }
 
+std::optional<ReplacedMember> RoleMachine::find_replaced_member() const {
+  const std::optional<CopyLocation> location = !ownership_       ? record_.owner
+                                               : record_.witness ? record_.witness->location
+                                                                 : record_.get_first_standby();
+  if (!location || record_.commits_alone) {
+    return std::nullopt;
+  }
+  return ReplacedMember{*location, record_.revision};
+}
+
+// Commits resume through the present witness if the write of `next` is overdue.
+void RoleMachine::keep_replaced_log(AccountRecord& next) {
+  if (!record_.witness || !next.witness || !next.witness->replaced_member ||
+      names_witness_log(next, record_.witness->location)) {
+    return;
+  }
+  if (next.former_witnesses.size() < kMaxFormerWitnesses) {
+    next.former_witnesses.push_back({record_.witness->location, record_.witness->start});
+  } else {
+    next.witness->replaced_member.reset();
+    ownership_->pause_end_time = kNoDeadline;
+  }
+}
+
 bool RoleMachine::add_witness(AccountRecord& next, const std::string& failed_server) {
   if (next.witness || !next.standbys.empty() || get_copy_count() == 1) {
     return true;
@@ -157,9 +181,18 @@ bool RoleMachine::add_witness(AccountRecord& next, const std::string& failed_ser
   std::optional<Witness> witness;
   if (choice.server) {
     witness = {{*choice.server, CopyId{input_.random_number}},
-               choice.start.value_or(input_.committed)};
+               choice.start.value_or(input_.committed),
+               find_replaced_member()};
   }
   if (ownership_) {
+    if (!std::exchange(ownership_->has_unreadable_gap, choice.has_unreadable_gap) &&
+        choice.has_unreadable_gap) {
+      emit(action::ReportChange{
+          RecordChange::kWitnessChange,
+          fmt::format("writes are refused until a standby or the archive has the commits that the "
+                      "change logs no longer hold: account={} sequence={}",
+                      record_.name, to_number(ownership_->unreplicated))});
+    }
     ownership_->has_found_no_witness = !witness;
     ownership_->is_inheritance_deferred = choice.is_inheritance_deferred;
     ownership_->witness_time = witness && !choice.is_inheritance_deferred
@@ -180,7 +213,8 @@ bool RoleMachine::add_witness(AccountRecord& next, const std::string& failed_ser
 }
 
 // A later commit through the leaving member would be neither within the record's
-// `min_owner_sequence` nor on the new witness, so a restart from an old image could miss it.
+// `min_owner_sequence` nor on the new witness, so a restart from an old image would depend on that
+// member.
 bool RoleMachine::pause_commits() {
   if (!ownership_ || ownership_->quorum.required_copies.empty()) {
     return true;
@@ -262,18 +296,20 @@ void RoleMachine::replace_witness(WitnessState state) {
   const ReplicaView* previous = record_.witness && input_.witness ? &*input_.witness : nullptr;
   const bool has_failed = previous != nullptr && (previous->state == ReplicaState::kLost ||
                                                   previous->feed.is_peer_draining);
+  const Sequence durable = previous != nullptr ? previous->feed.durable : Sequence{};
   // Until it serves, a copy does not know which of its last records an owner has committed.
   const bool is_surplus =
       record_.former_witnesses.size() >= kMaxFormerWitnesses && is_serving() && record_.witness &&
       (input_.committed <= record_.witness->start ||
-       (record_.predecessor && input_.committed <= record_.predecessor->sequence));
+       (record_.predecessor && (input_.committed <= record_.predecessor->sequence ||
+                                (input_.committed <= ownership_->unreplicated &&
+                                 durable <= record_.predecessor->sequence))));
   const bool keeps_log =
       record_.witness && input_.sequenced > record_.witness->start && !is_surplus;
   AccountRecord next = keeps_log ? supersede_witness(record_, input_.committed) : record_;
   next.witness.reset();
   // The witness may lack the commits that this owner made when it began to serve.
   if (ownership_->unreplicated != Sequence{} && next.predecessor) {
-    const Sequence durable = previous != nullptr ? previous->feed.durable : Sequence{};
     next.predecessor->sequence =
         std::clamp(durable, record_.predecessor->sequence, next.predecessor->sequence);
   }
@@ -282,6 +318,7 @@ void RoleMachine::replace_witness(WitnessState state) {
       !add_witness(next, has_failed ? previous->location.server : "")) {
     return;
   }
+  keep_replaced_log(next);
   if (next == record_) {
     wake_time_ = input_.now;  // This advance() has set no timer for the next search.
     return;
@@ -309,11 +346,49 @@ void RoleMachine::record_witness_progress(WitnessState state) {
     check_timer(input_.now + options_.retry_interval);
   }
   if (state_ == RoleState::kServing && options_.history_archive != nullptr) {
+    measure_former_logs();
     release_full_log(is_ready);
+    if (ownership_->has_unreadable_gap && !record_.witness) {
+      check_archive(ownership_->unreplicated);
+    }
   }
   // While the owner is marked as incomplete, a restart makes it depend on the witness again.
   if (is_current_ && record_.is_owner_incomplete) {
     write_record(record_);
+  }
+}
+
+bool RoleMachine::names_full_log() const {
+  return ownership_->full_log && names_witness_log(record_, ownership_->full_log->location);
+}
+
+// A log may have become full under an earlier owner, or only together with others on its server.
+void RoleMachine::measure_former_logs() {
+  if (record_.former_witnesses.empty() || names_full_log()) {
+    return;
+  }
+  // A successor usually releases the logs within this delay.
+  if (const CopyLocation& last_log = record_.former_witnesses.back().location;
+      std::exchange(ownership_->measured_log, last_log) != last_log) {
+    ownership_->measurement_time = input_.now + options_.placement_interval;
+  }
+  if (check_timer(ownership_->measurement_time)) {
+    ownership_->measurement_time = kNoDeadline;
+    emit(action::MeasureFormerLogs{});
+  }
+}
+
+void RoleMachine::handle_former_log_measurement(
+    const Result<std::optional<CopyLocation>>& full_log) {
+  if (!ownership_ || names_full_log()) {
+    return;
+  }
+  if (!full_log.ok()) {
+    ownership_->measurement_time =
+        std::min(ownership_->measurement_time, input_.now + options_.max_poll_interval);
+  } else if (*full_log) {
+    TDB_PROBE("cluster.former_log_found_full");
+    ownership_->full_log = {**full_log, input_.committed};
   }
 }
 
@@ -352,7 +427,7 @@ void RoleMachine::release_full_log(bool is_witness_ready) {
 
 // A full log may occupy the disk of the only server that could hold its successor.
 void RoleMachine::release_logs_without_witness() {
-  if (!ownership_->full_log || !names_witness_log(record_, ownership_->full_log->location)) {
+  if (!names_full_log()) {
     return;
   }
   // No later commit has waited for a witness that this record names as a former one.

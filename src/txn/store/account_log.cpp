@@ -168,8 +168,12 @@ std::uint64_t AccountLog::get_entry_number() const {
 
 void AccountLog::write_entry(EntryType type, std::string_view body) {
   const EntryHeader header{type, key_.account, key_.copy, ++entry_number_, decided_};
-  context_.wal.append(view_bytes(header), body, type == EntryType::kRecords ? this : nullptr,
-                      to_number(end_.head.sequence));
+  const bool has_records = type == EntryType::kRecords;
+  // No other disk could show that such a commit is missing from a damaged last group.
+  const bool is_on_one_disk =
+      has_records && term_ != nullptr && !requires_acknowledgement_ && is_last_full_copy_;
+  context_.wal.append(view_bytes(header), body, has_records ? this : nullptr,
+                      to_number(end_.head.sequence), /*syncs_end_mark=*/is_on_one_disk);
 }
 
 Result<void> AccountLog::append(std::string records, const LogEnd& new_end, const Term* term) {

@@ -37,8 +37,16 @@ class DirectoryClient final : public cluster::Directory {
     if (service_.is_full_) {
       return Error{ErrorCode::kOutcomeUnknown, "database space exceeded"};
     }
+    const bool writes_account = std::ranges::any_of(transaction.writes, [](const auto& write) {
+      return write.key.starts_with(cluster::kAccountPrefix);
+    });
+    const Duration delay = writes_account ? std::exchange(service_.account_write_delay_, {}) : 0s;
     return send_request<DirectoryOutcome>(
-        true, deadline, [&service = service_, host = host_, transaction](Directory& /*contents*/) {
+        true, deadline,
+        [&service = service_, host = host_, transaction, delay](Directory& /*contents*/) {
+          if (delay > 0s) {
+            service.scheduler_.get_root().sleep_for(delay);
+          }
           return service.apply_transaction(host, transaction);
         });
   }

@@ -42,6 +42,9 @@ class DirectoryService {
   void set_fault_probability(double probability) { fault_probability_ = probability; }
   // Each later request takes effect after this further time.
   void set_request_delay(Duration delay) { request_delay_ = delay; }
+  // The next transaction that writes an account's record takes effect after this further time.
+  void delay_next_account_write(Duration delay) { account_write_delay_ = delay; }
+  bool has_sent_delayed_write() const { return account_write_delay_ == Duration::zero(); }
   // As etcd at its quota: reads succeed, and writes fail with an unknown outcome.
   void set_full(bool is_full) { is_full_ = is_full; }
   bool has_fault() const { return has_lost_data_ || is_full_ || fault_probability_ > 0; }
@@ -67,6 +70,7 @@ class DirectoryService {
   bool has_lost_data_ = false;
   double fault_probability_ = 0;
   Duration request_delay_{};
+  Duration account_write_delay_{};
   bool is_full_ = false;
   std::size_t request_count_ = 0;
   std::size_t account_read_count_ = 0;

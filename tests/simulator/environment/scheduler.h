@@ -69,6 +69,7 @@ class Process final : public Runtime {
   ~Process() override;
 
   TimePoint now() const override { return to_local_time(scheduler_.now()); }
+  TimePoint get_boot_time() const override { return now() + suspended_duration_; }
   WallTime get_wall_time() const override;
   std::uint64_t generate_random() override { return scheduler_.get_random().draw(); }
   std::size_t get_loop_count() const override { return loop_count_; }
@@ -87,6 +88,7 @@ class Process final : public Runtime {
   void pause(bool stops_clocks);
   void resume();
   bool is_paused() const { return is_paused_; }
+  void add_suspended_duration(Duration duration) { suspended_duration_ += duration; }
   void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
 
   const std::string& get_name() const { return name_; }
@@ -108,6 +110,7 @@ class Process final : public Runtime {
   const std::string name_;
   const Duration clock_offset_;
   Duration wall_clock_error_{};
+  Duration suspended_duration_{};
   const std::size_t loop_count_;
   bool is_alive_ = true;
   bool is_paused_ = false;

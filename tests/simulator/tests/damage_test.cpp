@@ -58,6 +58,41 @@ TEST(DamageTest, IntactTablesWithADamagedLogOutliveACopyWithDamagedTables) {
   }
 }
 
+// Inverts a byte of `marker` in the file below `inode` that contains it.
+bool damage_marker(Inode& inode, std::string_view marker) {
+  if (const std::size_t offset = inode.contents.rfind(marker); offset != std::string::npos) {
+    inode.contents[offset] = inode.durable_contents[offset] = static_cast<char>(~marker.front());
+    return true;
+  }
+  return std::ranges::any_of(
+      inode.entries, [&](const auto& entry) { return damage_marker(*entry.second, marker); });
+}
+
+// Each seed keeps other unsynced sectors through the power loss.
+TEST(DamageTest, DamagedLastWalGroupStopsAnAccountThatCommitsOnOneDisk) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    const auto script = [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      if (seed % 2 == 0) {
+        const auto set_copy_count = [](cluster::Node& node, TimePoint deadline) {
+          return node.set_copy_count("shop", 1, deadline);
+        };
+        cluster.call_node("s0", set_copy_count).value();
+      } else {
+        cluster.get_machine("s1").cut_power(std::nullopt);
+      }
+      cluster.root.sleep_for(10s);
+      cluster.insert_key("shop", "last commit").value();
+      Machine& owner = cluster.get_machine("s0");
+      owner.cut_power(100ms);
+      ASSERT_TRUE(damage_marker(*owner.get_disk().get_root(), "last commit"));
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").needs_recovery; }))
+          << seed;
+    };
+    ScriptedCluster::run(make_scripted_scenario(2, 2), script, seed);
+  }
+}
+
 TEST(DamageTest, CopiesThatBothHaveADamagedLogKeepTheirRoles) {
   ScriptedCluster::run(make_uncached_scenario(3), [](ScriptedCluster& cluster) {
     create_flushed_account(cluster);

@@ -1,6 +1,5 @@
 // A witness's log is limited to `max_witness_bytes` only as far as the archive has its commits.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/tests/witness_scripts.h"
@@ -169,7 +168,6 @@ TEST(FullWitnessTest, LogThatFilledItsDiskIsReleasedAfterTheOutageOfTheArchive) 
   }
 }
 
-// The last check is expected to fail: journal/bugs/restarted_owner_keeps_full_witness_log.md.
 TEST(FullWitnessTest, LogThatFilledItsDiskIsReleasedAfterARestartOfTheOwner) {
   const Scenario scenario = make_small_disk_scenario(/*allows_commits_alone=*/true);
   ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
@@ -180,9 +178,27 @@ TEST(FullWitnessTest, LogThatFilledItsDiskIsReleasedAfterARestartOfTheOwner) {
     cluster.get_machine("s0").kill(100ms);
     cluster.objects.set_fault("s0", ObjectService::HostFault::kNone);
     ASSERT_TRUE(wait_until_writable(cluster));
-    const bool is_released = cluster.wait_until(
-        [&] { return cluster.get_record("shop").former_witnesses.empty(); }, 60s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_released), "is_released");
+    EXPECT_TRUE(cluster.wait_until(
+        [&] { return cluster.get_record("shop").former_witnesses.empty(); }, 60s));
+  });
+}
+
+// No log reaches the limit by itself, and each is too long for its successor to inherit.
+TEST(FullWitnessTest, LogsThatExceedTheLimitOnlyTogetherAreReleased) {
+  ScriptedCluster::run(make_small_disk_scenario(true), [](ScriptedCluster& cluster) {
+    create_shop(cluster).cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    const auto replace_log = [&](const std::string& key) {
+      cluster.insert_key("shop", key, kMaxLogBytes * 3 / 4).value();
+      replace_witness(cluster, [&] { witness.kill(3s); });
+      cluster.root.sleep_for(30s);
+      return cluster.get_record("shop").former_witnesses.size();
+    };
+    EXPECT_EQ(replace_log("first"), 1);
+    EXPECT_EQ(replace_log("second"), 0);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    ASSERT_TRUE(wait_until_writable(cluster));
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"first", "second"}), 0);
   });
 }
 

@@ -90,6 +90,108 @@ TEST(ReplacementTest, IdenticalCloneNeverServesBesideItsOriginal) {
   }
 }
 
+// Creates "shop" on s0 with one copy, whatever the servers' default.
+AccountId create_single_copy_account(ScriptedCluster& cluster) {
+  cluster.create_account("shop", "s0");
+  cluster
+      .call_node("s0", [](cluster::Node& node,
+                          TimePoint deadline) { return node.set_copy_count("shop", 1, deadline); })
+      .value();
+  cluster.root.sleep_for(10s);
+  EXPECT_TRUE(cluster.get_record("shop").standbys.empty());
+  return cluster.get_record("shop").id;
+}
+
+// Each seed ends the clone's first process at another moment of its wait.
+TEST(ReplacementTest, SingleCopyAccountNeverServesOnACloneAndItsOriginal) {
+  for (std::uint64_t seed = 0; seed < 18; ++seed) {
+    const auto script = [&](ScriptedCluster& cluster) {
+      const AccountId id = create_single_copy_account(cluster);
+      cluster.fabric.block_link("s0", kDirectoryHost);
+      if (seed % 2 == 1) {
+        cluster.isolate_host("s0");
+      }
+      Machine& clone = start_identical_clone(cluster);
+      cluster.root.sleep_for(100us * (1 << seed));
+      if (seed % 3 == 0 && clone.is_ready()) {
+        clone.stop(/*hands_over_accounts=*/false);
+        clone.start();
+      } else {
+        clone.kill(1ms);
+      }
+      ASSERT_TRUE(cluster.wait_until([&] { return can_read(cluster, "clone"); })) << seed;
+      EXPECT_FALSE(cluster.insert_key_locally("s0", id, "key").ok()) << seed;
+      EXPECT_FALSE(can_read(cluster, "s0")) << seed;
+    };
+    ScriptedCluster::run(make_scripted_scenario(2 + seed % 3, 2), script, seed);
+  }
+}
+
+TEST(ReplacementTest, LeaseOfASingleCopyAccountDelaysNothingElse) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    create_single_copy_account(cluster);
+    cluster.create_account("blog", "s0");
+    const auto wait_until_writable = [&](const std::string& account) {
+      const TimePoint start_time = cluster.root.now();
+      EXPECT_TRUE(cluster.wait_until(
+          [&] { return cluster.insert_key(account, cluster.generate_bytes(8)).ok(); }));
+      return cluster.root.now() - start_time;
+    };
+    Machine& owner = cluster.get_machine("s0");
+    owner.cut_power(1ms);
+    EXPECT_LT(wait_until_writable("blog"), 3s);
+    EXPECT_LT(wait_until_writable("shop"), 12s);
+    cluster.root.sleep_for(1s);
+    owner.kill(1ms);
+    EXPECT_LT(wait_until_writable("shop"), 3s);
+    Writer writer(cluster, "shop", 100ms);
+    cluster.cut_off_directory();
+    cluster.root.sleep_for(60s);
+    EXPECT_LT(writer.get_longest_stall(), 1s);
+  });
+}
+
+// The original cannot learn of its clone, since no process reaches the directory afterwards.
+TEST(ReplacementTest, SuspendedOriginalDoesNotServeBesideItsClone) {
+  ScriptedCluster::run(make_scripted_scenario(2, 1), [](ScriptedCluster& cluster) {
+    const AccountId id = create_single_copy_account(cluster);
+    cluster.get_machine("s0").suspend(20s);
+    const TimePoint resume_time = cluster.root.now() + 20s;
+    start_identical_clone(cluster);
+    ASSERT_TRUE(cluster.wait_until([&] { return can_read(cluster, "clone"); }, 19s));
+    cluster.cut_off_directory();
+    cluster.root.sleep_until(resume_time);
+    EXPECT_FALSE(cluster.insert_key_locally("s0", id, "key").ok());
+    EXPECT_FALSE(can_read(cluster, "s0"));
+  });
+}
+
+// The commit is later than the position in the server's state, and no pack has it.
+TEST(ReplacementTest, ArchivedSegmentRevealsAnOldImage) {
+  Scenario scenario = make_scripted_scenario(1, 1);
+  scenario.has_object_store = true;
+  scenario.archive.store.url = "simulated";
+  scenario.archive.segment_bytes = 16 << 10;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.root.sleep_for(70s);
+    // The state is published at once, and then not for 30 s.
+    cluster.insert_key("shop", "before the image").value();
+    cluster.root.sleep_for(6s);
+    Machine& owner = cluster.get_machine("s0");
+    cluster.directory.set_full(true);  // No watermark reveals the image.
+    std::unique_ptr<Disk> image = owner.get_disk().take_image();
+    cluster.insert_key("shop", "after the image", 1 << 20).value();
+    cluster.root.sleep_for(5s);
+    owner.cut_power(100ms);
+    owner.replace_disk(std::move(image));
+    std::erase_if(cluster.objects.get_objects(),
+                  [](const auto& object) { return object.first.starts_with("packs/"); });
+    cluster.directory.set_full(false);
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").needs_recovery; }));
+  });
+}
+
 std::size_t count_head_reports(ScriptedCluster& cluster) {
   return cluster::Registry(cluster.directory.get_contents())
       .list_entries(cluster::kHeadReportPrefix, kNoDeadline)

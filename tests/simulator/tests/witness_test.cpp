@@ -500,6 +500,72 @@ TEST(WitnessTest, NoCommitIsAcknowledgedAfterAGapThatFollowsAReleasedLog) {
   });
 }
 
+// Removes the commits that only s0 has from its change logs.
+void discard_owner_history(ScriptedCluster& cluster) {
+  cluster.get_machine("s0").call("discard", [](Server& server) {
+    server.store->run_checkpoint().value();
+    server.store->list_copies().at(0)->discard_history().value();
+  });
+}
+
+TEST(WitnessTest, NoCommitIsAcknowledgedAfterAGapThatTheOwnerCannotRead) {
+  Scenario scenario = make_waiting_commit_scenario(8 << 20);
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Machine& third = restart_owner_with_waiting_commit(cluster, standby, 200 << 10);
+    discard_owner_history(cluster);
+    third.start();
+    Writer writer(cluster, "shop", 500ms);
+    ASSERT_TRUE(wait_until_writable(cluster, 90s));
+    cluster.root.sleep_for(1s);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    standby.start();
+    const bool is_writable = wait_until_writable(cluster);
+    writer.stop();
+    ASSERT_TRUE(is_writable);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(WitnessTest, ArchiveClosesAGapThatTheOwnerCannotRead) {
+  Scenario scenario = make_waiting_commit_scenario(8 << 20);
+  scenario.cluster.rebuild_delay = 600s;
+  scenario.has_object_store = true;
+  scenario.archive.store.url = "simulated";
+  scenario.archive.upload_interval = 500ms;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Machine& third = restart_owner_with_waiting_commit(cluster, standby, 200 << 10);
+    cluster.root.sleep_for(10s);
+    discard_owner_history(cluster);
+    third.start();
+    ASSERT_TRUE(wait_until_writable(cluster));
+    cluster.insert_key("shop", "after the gap").value();
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    standby.start();
+    ASSERT_TRUE(wait_until_writable(cluster));
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"after the gap"}), 0);
+  });
+}
+
+TEST(WitnessTest, WitnessesThatFailWhileTheyInheritAGapDoNotGrowTheRecord) {
+  Scenario scenario = make_waiting_commit_scenario(8 << 20);
+  scenario.cluster.rebuild_delay = 600s;
+  scenario.network.bytes_per_second = 256 << 10;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    restart_owner_with_waiting_commit(cluster, standby, 200 << 10).start();
+    Machine& witness = wait_for_witness(cluster);
+    for (int index = 0; index < 20; ++index) {
+      replace_witness(cluster, [&] { witness.kill(3s); });
+    }
+    EXPECT_LE(cluster.get_record("shop").former_witnesses.size(), 16);
+    Writer writer(cluster, "shop", 50ms);
+    cluster.root.sleep_for(10s);
+    expect_takeover(cluster, standby, writer);
+  });
+}
+
 TEST(WitnessTest, ServerThatHasReturnedIsEligibleAtOnce) {
   // After a minute, its registration is out of date too.
   for (const Duration downtime :

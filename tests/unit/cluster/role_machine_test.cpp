@@ -19,6 +19,7 @@ constexpr std::array<std::string_view, std::variant_size_v<Action>> kActionNames
     "choose_witness",
     "fetch_witness_log",
     "review_standby",
+    "measure_former_logs",
     "check_archive",
     "send_record",
     "avoid_server",

@@ -1,0 +1,107 @@
+// Commits complete through a member while the write that replaces it with a witness is delayed. The
+// writer then starts from an image of its disk that lacks them.
+
+#include <gtest/gtest.h>
+
+#include "simulator/tests/witness_scripts.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+using namespace witness_scripts;
+
+enum class ReplacedMember : std::uint8_t { kStandby, kOwner, kWitness };
+
+constexpr Duration kWriteDelay = 1900ms;
+constexpr Duration kPauseDuration = 1s;
+// The new witness takes 100 ms to receive it.
+constexpr std::size_t kValueBytes = 200 << 10;
+
+struct Parameters {
+  ReplacedMember member = ReplacedMember::kStandby;
+  Duration crash_delay{};  // From the write.
+  bool is_member_silent = false;
+};
+
+void restart_from_image(ScriptedCluster& cluster, const Parameters& parameters) {
+  Machine* writer = &cluster.get_machine("s0");
+  Machine* member = &create_shop(cluster);
+  if (parameters.member == ReplacedMember::kOwner) {
+    std::swap(writer, member);
+  } else if (parameters.member == ReplacedMember::kWitness) {
+    member->cut_power(std::nullopt);
+    member = &wait_for_witness(cluster);
+  }
+  // Afterwards, no watermark is due for several seconds.
+  cluster.root.sleep_for(10s);
+  cluster.insert_key("shop", "before the image").value();
+  cluster.root.sleep_for(1s);
+  const cluster::AccountRecord record = cluster.get_record("shop");
+
+  cluster.directory.delay_next_account_write(kWriteDelay);
+  member->pause(kPauseDuration);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.directory.has_sent_delayed_write(); }));
+  std::unique_ptr<Disk> image = writer->get_disk().take_image();
+  cluster.insert_key("shop", "after the image", kValueBytes).value();
+  ASSERT_EQ(cluster.get_record("shop"), record);
+
+  Event applied;
+  cluster.directory.on_account_write = [&](const auto&, const auto&, const auto&) {
+    applied.set();
+  };
+  ASSERT_TRUE(applied.wait_until(cluster.root.now() + kWriteDelay));
+  cluster.directory.on_account_write = nullptr;
+  ASSERT_NE(cluster.get_record("shop").witness, record.witness);
+  cluster.root.sleep_for(parameters.crash_delay);
+  writer->cut_power(100ms);
+  writer->replace_disk(std::move(image));
+  if (parameters.is_member_silent) {
+    member->cut_power(20s);
+  }
+  ASSERT_TRUE(wait_until_writable(cluster));
+  EXPECT_EQ(cluster.count_missing_keys("shop", {"before the image", "after the image"}), 0);
+}
+
+class DelayedWriteTest : public testing::TestWithParam<ReplacedMember> {};
+
+TEST_P(DelayedWriteTest, ImageOfTheWriterLosesNoCommit) {
+  Scenario scenario = make_scenario(4);
+  scenario.cluster.directory_timeout = 2 * kWriteDelay;
+  scenario.network.bytes_per_second = 2 << 20;
+  for (const Duration crash_delay : {0ms, 50ms}) {
+    for (const bool is_member_silent : {false, true}) {
+      SCOPED_TRACE(fmt::format("crash_delay_ms={} is_member_silent={}",
+                               to_milliseconds(crash_delay), is_member_silent));
+      ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+        restart_from_image(cluster, {GetParam(), crash_delay, is_member_silent});
+      });
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, DelayedWriteTest,
+                         testing::Values(ReplacedMember::kStandby, ReplacedMember::kOwner,
+                                         ReplacedMember::kWitness));
+
+// Without an image, the owner needs the lost standby only until the witness has stored its log.
+TEST(ReplacedMemberTest, RebootOfTheOwnerAndTheWitnessNeedsNoOtherServer) {
+  for (const bool erases_witness : {false, true}) {
+    ScriptedCluster::run(make_scenario(3), [&](ScriptedCluster& cluster) {
+      Machine& standby = create_shop(cluster);
+      Writer writer(cluster, "shop", 20ms);
+      standby.cut_power(std::nullopt);
+      Machine& witness = wait_for_witness(cluster);
+      cluster.get_machine("s0").cut_power(100ms);
+      witness.cut_power(100ms);
+      if (erases_witness) {
+        witness.replace_disk(std::make_unique<Disk>(cluster.scheduler, cluster.scenario.disk));
+      }
+      ASSERT_TRUE(wait_until_writable(cluster));
+      writer.stop();
+      EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator
