@@ -11,6 +11,19 @@ The independent storage check listed these without reproducers.
 | One transaction over 13,000 databases takes 1.5 GB of disk | Each record lists all databases of its commit. Disk admission ignored those lists, and now counts them (`DiskFaultTest.DiskAdmissionCountsTheDatabaseListOfEachRecord`). The size stays quadratic, since a shorter list needs a new record format. |
 | `no_standby` lasts 100 s after a write error | True, and not changed. Write errors alone removed no standby of two servers. One that was also paused for 2 s was removed, and came back after 101 s, when its disk had had the 100 samples without an error that a recovery needs. Commits continued, and `status` showed both problems. |
 
+## Leads of the check of `c7f2cd31`
+
+| Suspicion | Result |
+|---|---|
+| Writes are torn or reordered below the file system | Not run on a real device, because the test machine's kernel has no device mapper. The simulator keeps or loses each unsynced sector and directory change by itself, and `WalTest` tears and damages groups. A disk that ignores `fdatasync`, or damages synced sectors, is outside the documented assumptions. |
+| A `file:` archive below `shared/` is deleted at a start | True, and [fixed](bugs/wal_directory_inside_shared_deletes_wal.md). |
+| A witness's backlog files are read only at a takeover | True, and [not changed](replication-leads.md): the damage is then reported, and never served. |
+| A quarantined copy keeps whole shared files | True, and [fixed](bugs/quarantined_copy_keeps_shared_file.md), also for witnesses' logs. |
+| Closed copies' pending files are not counted against the inodes | True. A flush at a tail's expiry now [reserves blocks and inodes](bugs/flush_of_small_tails_fills_the_disk.md), or waits. |
+| After a crash, all tails expire in one checkpoint | True: with 25,000 copies it lasted five minutes. [Fixed](bugs/stop_waits_for_expired_tails.md). |
+| A standby that was never opened cannot serve on a completely full disk | True, and [fixed](bugs/copy_without_directory_cannot_open_on_full_disk.md). |
+| A `DELETE` after many kills [once got error 1021](bugs/kill_fails_without_wal_space.md) | Not reproduced in 10 more runs at a load average of about 100. Kills can no longer cause it: the limit of deletions excludes their allowance, and the WAL creates no spare from the margin. |
+
 ## Suspected bugs in operation
 
 | Suspicion | Result |

@@ -13,6 +13,7 @@
 #include "engine/pending_ingestion.h"
 #include "engine/prepared_files.h"
 #include "engine/rocksdb/instance.h"
+#include "engine/rocksdb/replaced_snapshots.h"
 #include "engine/rocksdb/sst_builder.h"
 
 namespace tenantdb::engine {
@@ -225,11 +226,36 @@ class LayeredEngine final : public Engine {
     if (instance_ == nullptr) {
       return;
     }
-    const auto reclaim = [&] { instance_->reclaim_space(live_bytes); };
-    resources_.runtime.run_blocking(reclaim);
-    // The next flush repeats and reports a failure.
-    if (instance_->is_compaction_retry_due() && replace_instance().ok()) {
-      resources_.runtime.run_blocking(reclaim);
+    resources_.runtime.run_blocking([&] { instance_->reclaim_space(live_bytes); });
+    if (instance_->is_compaction_retry_due()) {
+      repeat_compaction();
+    }
+  }
+
+  std::uint64_t get_old_snapshot_bytes(TimePoint flush_time) const override {
+    if (!replaced_snapshots_.has_old_snapshot(flush_time) && !has_expired_snapshots_) {
+      return 0;
+    }
+    std::unique_lock lock(generation_lock_);
+    const std::shared_ptr<Instance> instance = generation_->layers.disk->share_instance();
+    lock.unlock();
+    if (!replaced_snapshots_.has_old_snapshot(flush_time)) {
+      return instance->is_compaction_cancelled() ? instance->get_reclaimable_bytes() : 0;
+    }
+    return instance->get_reclaimable_bytes() + resources_.runtime.run_blocking([&] {
+      return replaced_snapshots_.count_deleted_bytes(flush_time, *instance);
+    });
+  }
+
+  void expire_old_snapshots(TimePoint flush_time) override {
+    if (resources_.runtime.run_blocking(
+            [&] { return replaced_snapshots_.expire_snapshots(flush_time); })) {
+      has_expired_snapshots_ = true;
+    }
+    // A compaction that had to keep their versions may have run out of space, or may yet do so.
+    const std::lock_guard guard(flush_mutex_);
+    if (instance_->is_compaction_cancelled() && has_expired_snapshots_.exchange(false)) {
+      repeat_compaction();
     }
   }
 
@@ -324,6 +350,10 @@ class LayeredEngine final : public Engine {
       if (pending_ != nullptr && pending_->get_sequence() <= flushed_sequence_) {
         pending_.reset();
       }
+    }
+    if (const auto& disk = generation->layers.disk;
+        disk != nullptr && disk != generation_->layers.disk) {
+      replaced_snapshots_.add_snapshot(disk, resources_.runtime.now());
     }
     update_unflushed_bytes();
     retire_memtables(generation->layers, generation_->layers);
@@ -476,6 +506,14 @@ class LayeredEngine final : public Engine {
     return replace_instance();
   }
 
+  // The next flush repeats and reports a failure.
+  void repeat_compaction() {
+    const std::uint64_t live_bytes = instance_->get_live_bytes();
+    if (replace_instance().ok()) {
+      resources_.runtime.run_blocking([&] { instance_->reclaim_space(live_bytes); });
+    }
+  }
+
   // Also moves reads to the new instance, because the old one keeps replaced files open.
   Result<void> replace_instance() {
     instance_->retire();
@@ -519,6 +557,9 @@ class LayeredEngine final : public Engine {
   const std::string directory_;
   const std::shared_ptr<ManifestCache> manifest_ = std::make_shared<ManifestCache>();
   const std::shared_ptr<ReadRecorder> read_recorder_ = std::make_shared<ReadRecorder>();
+
+  ReplacedSnapshots replaced_snapshots_;
+  std::atomic<bool> has_expired_snapshots_ = false;  // Since the last repeat of a compaction.
 
   // Lock order: `flush_mutex_`, `write_lock_`, `generation_lock_`. Replacing `generation_` takes
   // all three, so any one of them suffices to read it.

@@ -114,6 +114,11 @@ class Engine {
   // Starts to compact erased keys away, if the files hold much more than `live_bytes`, the size of
   // the flushed keys and values. That waits for the snapshots which can still read them.
   virtual void reclaim_space(std::uint64_t live_bytes) = 0;
+  // A snapshot is *old* if a flush before `flush_time` has followed it. Returns an estimate of the
+  // disk space that old snapshots keep from reclaim_space(). Suspends, as does the next one.
+  virtual std::uint64_t get_old_snapshot_bytes(TimePoint flush_time) const = 0;
+  // Gives that space up. The old snapshots' further reads may fail with kAborted.
+  virtual void expire_old_snapshots(TimePoint flush_time) = 0;
 
   // Creates `output_directory` with the flushed state: hard links to the SST files and unsynced
   // copies of the small files. The directory, or a copy of it, opens as an Engine.

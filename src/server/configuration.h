@@ -37,7 +37,7 @@ struct Configuration {
   // Polling spares a request the wake-ups of event loops. It is off because it burns idle CPU time;
   // turn it on where the process has its CPUs to itself. See journal/request-path.md.
   Duration busy_poll_time{};
-  Duration handover_timeout = 30s;
+  Duration handover_timeout = 45s;
   std::optional<std::uint64_t> server_memory_bytes;  // By default, most of the available memory.
 
   Endpoint sql_endpoint{"127.0.0.1:3306"};

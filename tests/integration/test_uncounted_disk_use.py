@@ -6,9 +6,10 @@ from contextlib import ExitStack, contextmanager, suppress
 
 import pymysql
 import pytest
+from pymysql.constants import COMMAND
 
 from harness import NO_ARCHIVE, query_rows, wait_until
-from harness.shop import wait_for_standby
+from harness.shop import ROLLED_BACK, wait_for_standby
 from harness.sql import get_error_number
 from test_disk_budget import MIB, mount_small_file_system
 
@@ -74,8 +75,8 @@ def require_rows(connection, row_count):
         raise RuntimeError(f"the disk is full before the test has begun: {row_count=}")
 
 
-@mark_open_bug("open_snapshots_fill_disk_beyond_storage_limit")
-def test_open_snapshots_leave_space_for_a_neighbour(make_cluster):
+@pytest.mark.parametrize("is_statement_running", [False, True])
+def test_open_snapshots_leave_space_for_a_neighbour(make_cluster, is_statement_running):
     cluster = make_cluster(start=False, server_count=1, settings=SETTINGS | NO_ARCHIVE | {
         "storage.min_staged_size": "1MiB", "change_log.budget": "8MiB"})
     with start_with_small_disk(cluster, cluster.servers[0]), ExitStack() as stack:
@@ -83,13 +84,21 @@ def test_open_snapshots_leave_space_for_a_neighbour(make_cluster):
         _, neighbour = create_writer(cluster)
         cluster.run("account", "limits", account.name, "--storage", "4MiB")
         require_rows(writer, 20)
+        readers = []
         for _ in range(DISK_BYTES // (20 * ROW_BYTES)):
             reader = stack.enter_context(account.connect("d", autocommit=False))
+            readers.append(reader)
             with suppress(pymysql.OperationalError):  # This account's statements may be refused.
                 query_rows(reader, "SELECT version FROM files WHERE id = 1")
+            if is_statement_running:
+                reader._execute_command(COMMAND.COM_QUERY, "SELECT SLEEP(600) FROM files LIMIT 1")
             if not try_commit(writer, "UPDATE files SET version = version + 1"):
                 break
         assert try_insert_rows(neighbour, DISK_BYTES // 4 // ROW_BYTES)
+        if not is_statement_running:
+            statement = "SELECT SUM(version + LENGTH(body)) FROM files"
+            assert get_error_number(readers[1], statement) == ROLLED_BACK
+            assert get_error_number(readers[1], statement) is None
 
 
 @mark_open_bug("witness_logs_fill_disk_of_other_tenants")

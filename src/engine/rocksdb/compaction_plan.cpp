@@ -25,6 +25,14 @@ int find_next_level(std::span<const SstSummary> files, int level) {
   return next_level;
 }
 
+std::uint64_t sum_bytes(std::span<const SstSummary> files, std::uint64_t SstSummary::*member) {
+  std::uint64_t byte_count = 0;
+  for (const SstSummary& file : files) {
+    byte_count += file.*member;
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> files,
@@ -66,13 +74,21 @@ bool has_obsolete_entries_in_last_level(std::span<const SstSummary> files) {
 
 bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes,
                            std::uint64_t sst_file_bytes) {
-  std::uint64_t entry_bytes = 0;
-  for (const SstSummary& file : files) {
-    entry_bytes += file.entry_bytes;
-  }
+  const std::uint64_t entry_bytes = sum_bytes(files, &SstSummary::entry_bytes);
   return entry_bytes - std::min(entry_bytes, live_bytes) >
          std::max(sst_file_bytes / kMinReclaimableSizeDivisor,
                   live_bytes / kReclaimableSpaceDivisor);
+}
+
+std::uint64_t estimate_obsolete_bytes(std::span<const SstSummary> files, std::uint64_t live_bytes) {
+  const std::uint64_t entry_bytes = sum_bytes(files, &SstSummary::entry_bytes);
+  if (entry_bytes <= live_bytes) {
+    return 0;
+  }
+  const double fraction =
+      static_cast<double>(entry_bytes - live_bytes) / static_cast<double>(entry_bytes);
+  return static_cast<std::uint64_t>(fraction *
+                                    static_cast<double>(sum_bytes(files, &SstSummary::file_bytes)));
 }
 
 std::optional<CompactionPlan> plan_reclamation(std::span<const SstSummary> files,

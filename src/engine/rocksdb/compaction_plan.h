@@ -40,6 +40,9 @@ bool has_obsolete_entries_in_last_level(std::span<const SstSummary> files);
 bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes,
                            std::uint64_t sst_file_bytes);
 
+// The part of the files' size that is not due to `live_bytes`, if all entries compress alike.
+std::uint64_t estimate_obsolete_bytes(std::span<const SstSummary> files, std::uint64_t live_bytes);
+
 // Moves tombstones and new values into the next level, where they meet what they replace. It skips
 // those that a snapshot at `oldest_snapshot_sequence` does not see.
 std::optional<CompactionPlan> plan_reclamation(std::span<const SstSummary> files,

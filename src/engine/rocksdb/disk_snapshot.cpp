@@ -124,17 +124,36 @@ SessionMeter* find_charged_meter() {
 }  // namespace
 
 DiskSnapshot::DiskSnapshot(std::shared_ptr<Instance> instance)
-    : instance_(std::move(instance)),
-      snapshot_(instance_->get_db().GetSnapshot()),
-      pages_(instance_->get_resources().range_cache) {}
+    : instance_(instance.get()),
+      pages_(instance_->get_resources().range_cache),
+      handle_(instance_->get_db().GetSnapshot(),
+              [owner = std::move(instance)](const rocksdb::Snapshot* snapshot) {
+                owner->release_snapshot(snapshot);
+              }) {}
 
-DiskSnapshot::~DiskSnapshot() {
-  instance_->release_snapshot(snapshot_);
+std::shared_ptr<Instance> DiskSnapshot::share_instance() const {
+  const std::lock_guard guard(lock_);
+  return {handle_, handle_ != nullptr ? instance_ : nullptr};
+}
+
+void DiskSnapshot::expire() const {
+  Handle handle;  // Released outside the lock.
+  const std::lock_guard guard(lock_);
+  handle.swap(handle_);
+}
+
+Result<DiskSnapshot::Handle> DiskSnapshot::acquire_handle() const {
+  if (const std::lock_guard guard(lock_); handle_ != nullptr) [[likely]] {
+    return handle_;
+  }
+  return Error{ErrorCode::kAborted,
+               "the snapshot is too old: the server needed the disk space of its row versions"};
 }
 
 Result<bool> DiskSnapshot::get(std::string_view key, std::string& value) const {
+  TDB_ASSIGN(const Handle handle, acquire_handle());
   rocksdb::ReadOptions options;
-  options.snapshot = snapshot_;
+  options.snapshot = handle.get();
   if (instance_->get_level0_file_count() <= kMaxLevel0FilesOnEventLoop) {
     const NonBlockingReadScope scope;
     const UnchargedScope uncharged;
@@ -155,23 +174,28 @@ Result<bool> DiskSnapshot::get(std::string_view key, std::string& value) const {
 std::uint64_t DiskSnapshot::estimate_bytes(KeyRange range) const {
   const rocksdb::Range bounds(range.lower, range.upper);
   std::uint64_t byte_count = 0;
-  return instance_->get_db().GetApproximateSizes(&bounds, 1, &byte_count).ok() ? byte_count : 0;
+  const std::shared_ptr<Instance> instance = share_instance();
+  return instance != nullptr && instance->get_db().GetApproximateSizes(&bounds, 1, &byte_count).ok()
+             ? byte_count
+             : 0;
 }
 
 Result<std::shared_ptr<const Page>> DiskSnapshot::read_page(PageRequest request,
                                                             ScanKind kind) const {
   SessionMeter* const meter = find_charged_meter();
   const UnchargedScope uncharged;
+  TDB_ASSIGN(const Handle handle, acquire_handle());
   if (kind == ScanKind::kInteractive &&
       instance_->get_level0_file_count() <= kMaxLevel0FilesOnEventLoop) {
-    if (auto page = read_page_from_cache({request.range, request.direction,
+    if (auto page =
+            read_page_from_cache(handle, {request.range, request.direction,
                                           std::min(request.max_bytes, kMaxPageBytesOnEventLoop)})) {
       return page;
     }
   }
   TDB_ASSIGN(auto page,
              read_from_disk(instance_->get_resources(), meter, [&](ValueFilter may_copy) {
-               return read_page_from_disk(request, kind, may_copy);
+               return read_page_from_disk(handle, request, kind, may_copy);
              }));
   // Even freeing a large value takes long.
   if (page->bytes.size() > kMaxSharedValueBytes) {
@@ -180,8 +204,9 @@ Result<std::shared_ptr<const Page>> DiskSnapshot::read_page(PageRequest request,
   return page;
 }
 
-std::shared_ptr<const Page> DiskSnapshot::read_page_from_cache(const PageRequest& request) const {
-  std::unique_ptr<CachedIterator> cached = instance_->acquire_iterator(this, snapshot_);
+std::shared_ptr<const Page> DiskSnapshot::read_page_from_cache(const Handle& handle,
+                                                               const PageRequest& request) const {
+  std::unique_ptr<CachedIterator> cached = instance_->acquire_iterator(this, handle.get());
   cached->lower_bound = request.range.lower;
   cached->upper_bound = request.range.upper;
   std::shared_ptr<const Page> page =
@@ -196,11 +221,12 @@ std::shared_ptr<const Page> DiskSnapshot::read_page_from_cache(const PageRequest
 
 // With range tombstones enabled, RocksDB 7.8 can lose a block's checksum error and skip keys. So a
 // bulk scan first reads without them, and then applies them to the range that proved readable.
-Result<std::shared_ptr<const Page>> DiskSnapshot::read_page_from_disk(const PageRequest& request,
+Result<std::shared_ptr<const Page>> DiskSnapshot::read_page_from_disk(const Handle& handle,
+                                                                      const PageRequest& request,
                                                                       ScanKind kind,
                                                                       ValueFilter may_copy) const {
   rocksdb::ReadOptions options;
-  options.snapshot = snapshot_;
+  options.snapshot = handle.get();
   options.fill_cache = kind == ScanKind::kInteractive;
   options.ignore_range_deletions = true;
   if (kind == ScanKind::kInteractive) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/sync.h"
 #include "engine/key_range.h"
 #include "engine/range_cache.h"
 #include "engine/rocksdb/value_filter.h"
@@ -37,27 +38,38 @@ struct PageRequest {
 class DiskSnapshot {
  public:
   explicit DiskSnapshot(std::shared_ptr<Instance> instance);
-  ~DiskSnapshot();
 
+  // Lets compactions drop its versions. Later reads fail with kAborted, unless a cache has them.
+  void expire() const;
   // Returns whether the key exists.
   Result<bool> get(std::string_view key, std::string& value) const;
   // Requires: an upper bound, unless `kind` is kBulk.
   Result<std::shared_ptr<const Page>> read_page(PageRequest request, ScanKind kind) const;
   // Requires: `range` has an upper bound. Blocks.
   std::uint64_t estimate_bytes(KeyRange range) const;
+  // Null once it has expired.
+  std::shared_ptr<Instance> share_instance() const;
+  // Requires: it cannot expire.
   Instance& get_instance() const { return *instance_; }
   RangeCache::Index& get_pages() const { return pages_; }
 
  private:
+  using Handle = std::shared_ptr<const rocksdb::Snapshot>;
+
+  // Each read holds one, so that expire() does not affect it.
+  Result<Handle> acquire_handle() const;
   // Returns null if a block is not cached.
-  std::shared_ptr<const Page> read_page_from_cache(const PageRequest& request) const;
+  std::shared_ptr<const Page> read_page_from_cache(const Handle& handle,
+                                                   const PageRequest& request) const;
   // Blocks.
-  Result<std::shared_ptr<const Page>> read_page_from_disk(const PageRequest& request, ScanKind kind,
+  Result<std::shared_ptr<const Page>> read_page_from_disk(const Handle& handle,
+                                                          const PageRequest& request, ScanKind kind,
                                                           ValueFilter may_copy) const;
 
-  const std::shared_ptr<Instance> instance_;
-  const rocksdb::Snapshot* const snapshot_;
+  Instance* const instance_;  // A Handle keeps it, and so its files, open.
   mutable RangeCache::Index pages_;
+  mutable SpinLock lock_;
+  mutable Handle handle_ TDB_GUARDED_BY(lock_);  // Null once it has expired.
 };
 
 }  // namespace tenantdb::engine

@@ -4,9 +4,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -82,12 +82,17 @@ class Instance {
   Result<void> verify_file(const std::string& name);
   // Blocks.
   Result<void> verify_files(FileFilter is_verified);
+  // The sizes of the SST files, by name. Blocks.
+  std::map<std::string, std::uint64_t> list_live_files();
+  std::uint64_t get_live_bytes() const { return live_bytes_; }
   std::uint64_t get_disk_bytes() const { return disk_bytes_; }
   std::size_t get_file_count() const { return file_count_; }
   std::size_t get_level0_file_count() const { return level0_file_count_; }
   std::size_t get_backlog_file_count() const {
     return is_writable() ? backlog_file_count_.load() : 0;
   }
+  // What reclaim_space() would free without any old snapshot.
+  std::uint64_t get_reclaimable_bytes() const { return reclaimable_bytes_; }
   bool is_compacting() { return jobs_.has_jobs(); }
 
   // See Engine::reclaim_space(). Blocks.
@@ -95,6 +100,7 @@ class Instance {
   // After a compaction has run out of disk space, the instance starts no other. Returns whether
   // enough has changed since then for a new instance to try again.
   bool is_compaction_retry_due();
+  bool is_compaction_cancelled();
   // Whether the directory has SST or staging files that the MANIFEST does not list. Blocks.
   Result<bool> has_unlisted_files();
   void release_snapshot(const rocksdb::Snapshot* snapshot);
@@ -125,7 +131,6 @@ class Instance {
   // For a reader that takes every block from disk.
   rocksdb::Options make_uncached_options() const;
   Result<void> read_boundary_keys(const std::string& path);
-  std::set<std::string> list_live_names();
   Result<void> open_read_only();
   Result<void> open_writable();
   Result<void> link_live_files(const std::string& output_directory,
@@ -152,6 +157,7 @@ class Instance {
   std::atomic<std::size_t> backlog_file_count_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = std::numeric_limits<std::uint64_t>::max();
   std::atomic<bool> is_reclamation_due_ = false;
+  std::atomic<std::uint64_t> reclaimable_bytes_ = 0;
   CompactionAttempt attempt_;  // Used by the running compaction only.
   JobQueue jobs_;
   rocksdb::Options options_;

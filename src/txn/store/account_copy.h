@@ -30,6 +30,9 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   AccountLog& get_log() { return log_; }
   CopyCheckpointer& get_checkpointer() { return checkpointer_; }
   const std::string& get_directory() const { return storage_manager_.get_directory(); }
+  std::shared_ptr<AccountStorage> get_storage_if_open() const {
+    return storage_manager_.get_if_open();
+  }
   // Reports damage that compactions have found, and ends an expired prepare_ownership(). Suspends.
   void check_background_work();
   // Returns whether the copy has been used since the last call.

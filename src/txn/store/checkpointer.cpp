@@ -81,12 +81,13 @@ Result<void> Checkpointer::run_now(TimePoint flush_deadline) {
 bool Checkpointer::flush_tails(TimePoint deadline) {
   const CopyTable::Copies copies = copies_.list();
   std::atomic<std::size_t> skipped_count = 0;
+  std::atomic<std::int64_t> remaining_tail_count = SharedCheckpoint::kMaxOptionalFlushCount;
   run_in_parallel(
       context_.runtime, copies.size(), kFullSpeedConcurrency,
       [&](std::size_t index) {
         if (context_.runtime.now() >= deadline ||
             (!context_.is_stopping && !copies[index]->get_log().is_deleted() &&
-             !copies[index]->get_checkpointer().try_flush_applied())) {
+             !copies[index]->get_checkpointer().try_flush_applied(remaining_tail_count))) {
           ++skipped_count;
         }
       },

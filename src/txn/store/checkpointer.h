@@ -22,7 +22,8 @@ class Checkpointer {
 
   // Runs a paced checkpoint if the WAL's size, the time or the disk calls for one. Suspends.
   void run_if_due();
-  // Runs one at full speed that also flushes small tails, until `flush_deadline`. Suspends.
+  // Runs one at full speed that also flushes small tails: with a `flush_deadline`, a limited number
+  // of them until then. Suspends.
   Result<void> run_now(TimePoint flush_deadline);
   std::uint64_t get_checkpoint_count() const { return checkpoint_count_; }
   std::uint64_t get_shared_bytes() const { return shared_.get_used_bytes(); }
@@ -36,7 +37,7 @@ class Checkpointer {
 
   bool is_due() TDB_REQUIRES(mutex_);
   Result<void> run(bool shares_tails) TDB_REQUIRES(mutex_);
-  // Returns whether it has reached every copy by `deadline`, and had disk space for it.
+  // Returns whether it has flushed every copy.
   bool flush_tails(TimePoint deadline) TDB_REQUIRES(mutex_);
   Result<void> flush_copies(const CopyTable::Copies& copies, bool tolerates_full_disk,
                             Checkpoint& checkpoint) TDB_REQUIRES(mutex_);

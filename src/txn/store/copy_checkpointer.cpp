@@ -142,11 +142,11 @@ Result<void> CopyCheckpointer::flush_applied() {
   return result;
 }
 
-bool CopyCheckpointer::try_flush_applied() {
+bool CopyCheckpointer::try_flush_applied(std::atomic<std::int64_t>& remaining_tail_count) {
   std::unique_ptr<DiskReservation> reservation;
   if (const auto tail = capture_small_tail(); tail && tail->applied > tail->start) {
     reservation = context_.disk_budget.reserve_for_optional_flush(tail->image.chunks);
-    if (reservation == nullptr) {
+    if (reservation == nullptr || --remaining_tail_count < 0) {
       return false;
     }
   }

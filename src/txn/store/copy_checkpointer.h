@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <optional>
 
 #include "txn/store/account_log.h"
@@ -31,9 +33,9 @@ class CopyCheckpointer {
   Result<CopyImage> run(bool tolerates_full_disk);
   // The first step of run(). It leaves a closed copy closed. Suspends.
   Result<void> flush_applied();
-  // As flush_applied(), but returns false for a small tail for whose files the disk lacks room. The
-  // next checkpoint repeats a flush that has failed, and reports its error.
-  bool try_flush_applied();
+  // As flush_applied(), but a small tail takes one of `remaining_tail_count`, and needs room for
+  // its files. Returns false otherwise. The next checkpoint repeats a flush that has failed.
+  bool try_flush_applied(std::atomic<std::int64_t>& remaining_tail_count);
 
  private:
   bool is_backlog_image_current() const;

@@ -15,9 +15,6 @@ namespace {
 constexpr std::uint64_t kMergeRatio = 2;
 // The parts of flushed and deleted copies leave the disk after this time.
 constexpr Duration kMaxUnusedPartAge = std::chrono::minutes(10);
-// After a start, all tails expire at once. Each checkpoint flushes this many, so that neither the
-// WAL nor a stop waits for the rest.
-constexpr std::size_t kMaxExpiredTailCount = 256;
 
 }  // namespace
 
@@ -85,7 +82,7 @@ std::vector<SharedCheckpoint::Tail> SharedCheckpoint::capture_tails(
     CopyCheckpointer& checkpointer = copy->get_checkpointer();
     std::optional<AccountLog::Capture> capture = checkpointer.capture_small_tail();
     if (auto reservation = capture ? checkpointer.reserve_for_expired_tail(*capture) : nullptr;
-        reservation != nullptr && reservations.size() < kMaxExpiredTailCount) {
+        reservation != nullptr && reservations.size() < kMaxOptionalFlushCount) {
       reservations.push_back(std::move(reservation));
       capture.reset();
     }

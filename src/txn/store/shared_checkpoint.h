@@ -16,6 +16,10 @@ namespace tenantdb::txn {
 // journal/shared-checkpoint.md has the invariant. Used by one task at a time.
 class SharedCheckpoint {
  public:
+  // A checkpoint flushes at most this many tails that it could share, so that neither the WAL nor a
+  // stop waits for thousands. After a start, all of them expire at once.
+  static constexpr std::size_t kMaxOptionalFlushCount = 256;
+
   using Reservations = std::vector<std::unique_ptr<DiskReservation>>;
 
   // Adopts the shared files of the durable `checkpoint`. Blocks.

@@ -18,12 +18,14 @@
 #include "txn/store/recovery.h"
 #include "txn/store/reserve_file.h"
 #include "txn/store/scratch_replay.h"
+#include "txn/store/snapshot_expiry.h"
 #include "txn/store/wal_location.h"
 
 namespace tenantdb::txn {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
+constexpr Duration kSnapshotExpiryInterval = 250ms;
 
 Result<void> check_options(const StoreOptions& options) {
   if (options.wal_segment_bytes == 0 || options.wal_segment_bytes % kBlockBytes != 0) {
@@ -366,6 +368,12 @@ class LocalStore final : public Store {
     repeat("limit-memtables", kMaintenanceInterval, Placement::kBulkLoop, [this] {
       flush_largest_memtables(*context_, copies_);
       detach_largest_snapshots(*context_, copies_);
+    });
+    repeat("expire-snapshots", kSnapshotExpiryInterval, Placement::kBulkLoop, [this] {
+      // With half of the disk usable, the row versions cannot exceed that.
+      if (std::cmp_less(disk_budget_->get_usable_bytes(), disk_budget_->get_total_bytes() / 2)) {
+        expire_largest_snapshots(*context_, evictor_->list_copies());
+      }
     });
     repeat("remove-files", kMaintenanceInterval, Placement::kBulkLoop, [this] {
       copies_.release_deleted(scratch_);

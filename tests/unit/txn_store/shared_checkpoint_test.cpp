@@ -180,6 +180,16 @@ TEST_F(SharedCheckpointTest, AFullCheckpointSharesTheTailsThatItCannotFlushByIts
   }
 }
 
+TEST_F(SharedCheckpointTest, ACheckpointWithADeadlineFlushesALimitedNumberOfTails) {
+  TestServer server(runtime_);
+  for (std::uint64_t number = 1; number <= 260; ++number) {
+    commit_row(server.create_owner(make_key(number)), "key").value();
+  }
+  server.get_store().run_checkpoint(runtime_.now() + 1h).value();
+  EXPECT_THAT(server.find_files(".sst"), SizeIs(256));
+  EXPECT_EQ(server.get_store().get_statistics().wal_bytes_since_checkpoint, 0);
+}
+
 TEST_F(SharedCheckpointTest, ASnapshotAndAFullCheckpointWriteTheAccountsOwnFiles) {
   TestServer server(runtime_, enable_checkpoints);
   commit_row(server.create_owner(), "key", "own value").value();
