@@ -94,4 +94,14 @@ Result<std::string> mark_damaged_objects(Repository& repository, AccountId accou
   return damage;
 }
 
+Result<bool> mark_damaged_snapshot(Repository& repository, const Snapshot& snapshot,
+                                   const CancellationCheck& check_cancelled) {
+  if (!read_snapshot(repository, snapshot, check_cancelled).has_error(ErrorCode::kCorruption)) {
+    return false;
+  }
+  TDB_TRY(repository.check_marker());
+  TDB_TRY(repository.put_marker(make_damage_key(snapshot.origin.account, snapshot.get_key())));
+  return true;
+}
+
 }  // namespace tenantdb::archive

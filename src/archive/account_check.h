@@ -11,5 +11,8 @@ namespace tenantdb::archive {
 Result<std::string> mark_damaged_objects(Repository& repository, AccountId account,
                                          std::uint64_t check_number,
                                          const CancellationCheck& check_cancelled);
+// Returns whether `snapshot` is damaged and now has a marker, which makes all readers skip it.
+Result<bool> mark_damaged_snapshot(Repository& repository, const Snapshot& snapshot,
+                                   const CancellationCheck& check_cancelled);
 
 }  // namespace tenantdb::archive

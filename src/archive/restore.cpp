@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
+#include "archive/account_check.h"
 #include "archive/login_changes.h"
 #include "archive/name_records.h"
 #include "archive/pack_search.h"
@@ -11,6 +12,7 @@
 #include "archive/restore_evidence.h"
 #include "archive/segments.h"
 #include "archive/server_state.h"
+#include "base/log.h"
 
 namespace tenantdb::archive {
 namespace {
@@ -461,12 +463,24 @@ Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, c
 Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,
                                        txn::Store& store, txn::Account& copy,
                                        const CancellationCheck& check_cancelled) {
-  TDB_ASSIGN(const SnapshotManifest manifest, read_manifest(repository, snapshot));
-  TDB_ASSIGN(const auto reservation,
-             store.reserve_disk(manifest.get_total_bytes(), manifest.files.size()));
-  TDB_TRY(download_snapshot(
-      repository, snapshot, [&](const std::string& name) { return copy.open_snapshot_file(name); },
-      check_cancelled));
+  std::unique_ptr<txn::DiskReservation> reservation;
+  const auto download_files = [&]() -> Result<void> {
+    TDB_ASSIGN(const SnapshotManifest manifest, read_manifest(repository, snapshot));
+    TDB_ASSIGN(reservation, store.reserve_disk(manifest.get_total_bytes(), manifest.files.size()));
+    return download_snapshot(
+        repository, snapshot,
+        [&](const std::string& name) { return copy.open_snapshot_file(name); }, check_cancelled);
+  };
+  const Result<void> result = download_files();
+  if (result.has_error(ErrorCode::kCorruption) && !repository.get_cluster_id().empty()) {
+    if (const auto is_marked = mark_damaged_snapshot(repository, snapshot, check_cancelled);
+        is_marked.ok() && *is_marked) {
+      log_warning("marked an archived snapshot as damaged: error={}", result.error().message);
+      return make_error(ErrorCode::kUnavailable, "{}; the next attempt skips that snapshot",
+                        result.error().message);
+    }
+  }
+  TDB_TRY(result);
   // The snapshot lists change log files that it does not have.
   return copy.install_snapshot(/*tolerates_log_damage=*/false, {},
                                {Sequence{0}, snapshot.head.sequence});

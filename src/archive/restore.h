@@ -6,7 +6,7 @@
 #include "archive/snapshots.h"
 #include "txn/store.h"
 
-// Rebuilds accounts from an archive alone, which it only reads.
+// Rebuilds accounts from an archive alone.
 namespace tenantdb::archive {
 
 // What has become of the accounts that replaced a lost one. The last one that applies counts.
@@ -62,7 +62,8 @@ Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& 
 Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, const Chain& chain,
                                                        Sequence after,
                                                        changelog::RecordVisitor visitor);
-// Requires: `copy` is a new replica that starts at the snapshot's head.
+// Requires: `copy` is a new replica that starts at the snapshot's head. In an archive that the
+// server has joined, it marks a damaged snapshot and returns kUnavailable.
 Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,
                                        txn::Store& store, txn::Account& copy,
                                        const CancellationCheck& check_cancelled);

@@ -51,6 +51,22 @@ def test_restore_falls_back_from_damaged_snapshots(make_cluster, kind):
     assert read_ids(restore_into_new_cluster(make_cluster, cluster), "acme") == [1, 2]
 
 
+@pytest.mark.parametrize("kind", ["part", "snapshot"])
+def test_restore_from_an_account_falls_back_from_damaged_snapshots(make_cluster, kind):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    for command in ("drop", "undrop"):
+        cluster.run("account", command, "acme")
+        wait_until_archived(cluster)
+    insert_row(account, 2)
+    sequence = account.get_status()["sequence"]
+    cluster.run("log", "discard", "acme", "--accept-history-loss")
+    for path in list_objects(cluster, f"accounts/*/{kind}-*"):
+        damage_object(path)
+    cluster.run("restore", "copy", "--from-account", "acme", "--to-sequence", sequence)
+    assert read_ids(cluster, "copy") == [1, 2]
+
+
 @pytest.mark.parametrize("has_index", [False, True])
 def test_new_owner_replaces_a_damaged_pack_of_its_predecessor(make_cluster, has_index):
     cluster = make_cluster(server_count=2, settings=SETTINGS)

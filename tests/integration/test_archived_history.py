@@ -253,9 +253,9 @@ def test_history_expires_up_to_the_newest_snapshot(make_source, make_cluster, di
     assert read_ids(target, "acme") == [1]
 
 
-def contains_secret(directory, secret):
-    """Whether a block of a segment or pack has `secret`."""
-    for path in [*directory.glob("accounts/*/commits-*"), *directory.glob("packs/*/*")]:
+def contains_secret(directory, secret, patterns=("accounts/*/commits-*", "packs/*/*")):
+    """Whether a block of the matching objects has `secret`."""
+    for path in [path for pattern in patterns for path in directory.glob(pattern)]:
         for frame in path.read_bytes().split(ZSTD_MAGIC)[1:]:
             # The next block's header follows the frame, which the program reports after its output.
             if secret.encode() in subprocess.run(["zstd", "-dcf"], input=ZSTD_MAGIC + frame,
@@ -387,3 +387,18 @@ def test_purge_during_an_outage_is_completed_after_a_crash(make_source, director
     wait_until_archived(cluster)
     assert [path.name for path in directory.glob("accounts/*/*")] == ["purged"]
     assert not any(directory.glob("packs/*/*"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/erasure_snapshot_keeps_deleted_rows.md")
+def test_snapshot_of_an_erasure_has_no_deleted_row(make_source, directory):
+    cluster = make_source(1)
+    account = create_shop(cluster, "acme")
+    secret = secrets.token_hex(16)
+    erase = ("log", "discard", "acme", "--archive", "--accept-history-loss")
+    account.execute(f"INSERT INTO shop.t VALUES (1, '{secret}')")
+    cluster.run(*erase)  # Its snapshot flushes the row to a table file.
+    account.execute("DELETE FROM shop.t")
+    cluster.run(*erase)
+    wait_until_archived(cluster)
+    assert not contains_secret(directory, secret, ["accounts/*/part-*"])
