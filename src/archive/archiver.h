@@ -134,7 +134,10 @@ class Archiver final : private GarbageCollector::Host {
 
   // archiver_updates.cpp
   void start_updates();
-  // Requires: the caller has set `is_updating`.
+  // Returns false while an update of the account runs, also under an earlier ownership. That one
+  // could otherwise archive its name last.
+  bool try_begin_update(Ownership& ownership) TDB_REQUIRES(mutex_);
+  // Requires: try_begin_update() has succeeded.
   Result<void> update_account(Ownership& ownership, UpdateKind kind,
                               const CancellationCheck& check_request);
   void record_outcome(Ownership& ownership, const AccountWriter::Outcome& outcome,
@@ -170,6 +173,7 @@ class Archiver final : private GarbageCollector::Host {
       std::make_shared<Ownerships>();
   Ownerships active_ownerships_ TDB_GUARDED_BY(mutex_);
   TimePoint idle_time_ TDB_GUARDED_BY(mutex_);  // No idle account had committed by then.
+  std::set<AccountId> updating_accounts_ TDB_GUARDED_BY(mutex_);
   std::size_t update_task_count_ TDB_GUARDED_BY(mutex_) = 0;
   std::size_t check_count_ TDB_GUARDED_BY(mutex_) = 0;  // Queued or running.
   std::deque<std::pair<std::shared_ptr<Ownership>, UpdateKind>> update_queue_

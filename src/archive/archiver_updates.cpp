@@ -35,8 +35,7 @@ void Archiver::start_updates() {
   for (const auto& [id, ownership] : active_ownerships_) {
     const bool is_full =
         ownership->packed_bytes >= options_.segment_bytes && ownership->failure_count == 0;
-    if (!ownership->has_read_states || ownership->is_updating ||
-        (ownership->update_time > now && !is_full)) {
+    if ((ownership->update_time > now && !is_full) || !try_begin_update(*ownership)) {
       continue;
     }
     UpdateKind kind = ownership->last_outcome && now < ownership->listing_time ? UpdateKind::kAppend
@@ -45,7 +44,6 @@ void Archiver::start_updates() {
       kind = UpdateKind::kCheck;
       ++check_count_;
     }
-    ownership->is_updating = true;
     update_queue_.insert(ownership->origin ? update_queue_.end() : update_queue_.begin(),
                          {ownership, kind});
   }
@@ -53,6 +51,14 @@ void Archiver::start_updates() {
        count > 0 && update_task_count_ < kMaxConcurrentUpdates; --count, ++update_task_count_) {
     tasks_.spawn("archive-update", run_updates, Placement::kBulkLoop);
   }
+}
+
+bool Archiver::try_begin_update(Ownership& ownership) {
+  if (!ownership.has_read_states || !updating_accounts_.insert(ownership.key.account).second) {
+    return false;
+  }
+  ownership.is_updating = true;
+  return true;
 }
 
 bool Archiver::request_segments(AccountId account) {
@@ -79,7 +85,7 @@ Result<void> Archiver::erase_history(AccountId account, const CancellationCheck&
     const auto entry = ownerships_->find(account);
     const std::shared_ptr<Ownership> ownership =
         entry == ownerships_->end() ? nullptr : entry->second;
-    if (ownership && ownership->has_read_states && !std::exchange(ownership->is_updating, true)) {
+    if (ownership && try_begin_update(*ownership)) {
       activate_ownership(ownership);
       lock.unlock();
       return update_account(*ownership, UpdateKind::kErase, check_cancelled);
@@ -99,7 +105,10 @@ Result<void> Archiver::update_account(Ownership& ownership, UpdateKind kind,
   lock.unlock();
 
   const auto check_cancelled = [&]() -> Result<void> {
-    if (stopped_.is_set() || !find_owned_copy(state)) {
+    const auto ownerships = get_ownerships();
+    const auto entry = ownerships->find(id);
+    if (stopped_.is_set() || !find_owned_copy(state) || entry == ownerships->end() ||
+        entry->second.get() != &ownership) {
       return Error{ErrorCode::kNotOwner, "the server no longer owns the account"};
     }
     return check_request();
@@ -143,6 +152,7 @@ Result<void> Archiver::update_account(Ownership& ownership, UpdateKind kind,
 
   lock.lock();
   ownership.is_updating = false;
+  updating_accounts_.erase(id);
   ownership.damage = damage;
   if (!outcome.ok()) {
     ownership.problem = outcome.has_error(ErrorCode::kNotOwner) ? "" : outcome.error().message;

@@ -119,6 +119,24 @@ def test_erasure_gets_segments_from_the_next_owner(make_cluster):
     assert read_ids(restore_into_new_cluster(make_cluster, cluster), "acme") == [1]
 
 
+def test_check_that_spans_a_drop_does_not_archive_the_former_name(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS | {
+        "archive.check_interval": "500ms", "archive.pack_age": "100ms"})
+    create_packed_shop(cluster)
+    wait_until(lambda: not list_objects(cluster, "packs/*/*"))
+    with open(list_objects(cluster, "accounts/*/commits-*")[-1]) as file:
+        # The lease suspends the next check when it opens the segment.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0,
+                   ignored=(BlockingIOError,))
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        cluster.run("account", "drop", "acme")
+        time.sleep(1)  # An update under the new name could end meanwhile.
+    wait_until_archived(cluster)
+    time.sleep(1)  # So could the suspended one now.
+    assert len(list_objects(cluster, "accounts/*/snapshot-*")) == 1
+
+
 def test_verify_starts_again_if_objects_are_replaced_under_it(make_cluster):
     cluster = make_cluster(server_count=1, settings=SETTINGS | {"archive.pack_age": "100ms"})
     account = create_packed_shop(cluster)

@@ -251,7 +251,8 @@ class History:
                 result.rows[name] = dict(
                     Account(target, login, password).execute("SELECT id, v FROM shop.t"))
         self.counts.update(restored=len(result.rows), refused=len(result.problems))
-        assert self.model.find_violations(checkpoint, result, is_expired) == []
+        violations = self.model.find_violations(checkpoint, result, is_expired)
+        assert not violations, violations
         return result
 
     def _is_expired(self, checkpoint):
