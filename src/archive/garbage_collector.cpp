@@ -154,7 +154,18 @@ void GarbageCollector::forget_pack(const std::string& key) {
 
 Result<void> GarbageCollector::purge_account(AccountId account) {
   const Erasure erasure = Erasure::make_purge(account);
-  TDB_TRY(repository_.check_marker());
+  TDB_ASSIGN(const AccountListing listing, repository_.list_checked_account(account));
+  // A restore to a time before the loss then refuses the successor, instead of omitting it.
+  for (const auto& [time, successor] : listing.supersessions) {
+    if (successor == AccountId{}) {
+      continue;
+    }
+    TDB_ASSIGN(const AccountListing later, repository_.list_account(successor));
+    if (!later.is_purged) {
+      TDB_TRY(repository_.put_marker(make_purged_predecessor_key(
+          successor, std::min(listing.creation_time, listing.purged_predecessor_time))));
+    }
+  }
   TDB_TRY(repository_.put_marker(make_tombstone_key(account)));
   TDB_TRY(repository_.put_marker(erasure.get_key()));
   add_erasure(erasure);

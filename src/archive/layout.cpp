@@ -113,6 +113,9 @@ AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects)
     } else if (const auto supersession = parse_name(key, "superseded", 2)) {
       listing.supersessions.push_back(
           {decode_time(supersession->front()), AccountId{supersession->back()}});
+    } else if (const auto predecessor = parse_name(key, "predecessor", 1)) {
+      listing.purged_predecessor_time =
+          std::min(listing.purged_predecessor_time, decode_time(predecessor->front()));
     } else if (const auto logins = parse_name(key, "logins", 3)) {
       listing.login_changes.push_back(
           {Timeline{(*logins)[0]}, Sequence{(*logins)[1]}, Sequence{(*logins)[2]}, key});
@@ -208,6 +211,10 @@ std::string make_damage_key(AccountId account, std::string_view damaged_key) {
 
 std::string make_creation_key(AccountId account, WallTime time) {
   return get_account_prefix(account) + format_name("created", {encode_time(time)});
+}
+
+std::string make_purged_predecessor_key(AccountId account, WallTime creation_time) {
+  return get_account_prefix(account) + format_name("predecessor", {encode_time(creation_time)});
 }
 
 std::string make_login_changes_key(AccountId account, const LoginChanges& changes) {

@@ -110,6 +110,8 @@ struct AccountListing {
   bool is_purged = false;
   // Known only for an account that a restore has created. Its commits can be older.
   WallTime creation_time = WallTime::min();
+  // The account that it has replaced after a loss had existed since then, and has been purged.
+  WallTime purged_predecessor_time = WallTime::max();
   // These three are ascending.
   std::vector<Supersession> supersessions;
   std::vector<LoginChanges> login_changes;
@@ -158,6 +160,7 @@ std::string make_segment_key(const Extent& extent, std::uint64_t nonce);
 std::string make_floor_key(AccountId account, Timeline timeline, Sequence floor);
 std::string make_damage_key(AccountId account, std::string_view damaged_key);
 std::string make_creation_key(AccountId account, WallTime time);
+std::string make_purged_predecessor_key(AccountId account, WallTime creation_time);
 std::string make_login_changes_key(AccountId account, const LoginChanges& changes);
 std::string make_name_record_key(AccountId account, const NameRecord& record);
 // Asks the account's owner for segments of its packed commits. It is among the erasures, which

@@ -166,8 +166,15 @@ std::string describe_name(Repository& repository, const AccountListing& listing,
 Result<void> add_account(Repository& repository, AccountId id, AccountListing listing,
                          const std::vector<PackEntry>& packed, const RestoreEvidence& evidence,
                          WallTime time, RestorePlan& plan) {
-  if (listing.is_purged || listing.creation_time > time) {
+  if (listing.is_purged ||
+      std::min(listing.creation_time, listing.purged_predecessor_time) > time) {
     return {};
+  }
+  if (listing.creation_time > time) {
+    return make_error(ErrorCode::kNotFound,
+                      "the archived history begins later, since the account from before its loss "
+                      "has been purged; its earliest state can be restored with {}",
+                      format_time_option(listing.creation_time));
   }
   for (const PackEntry& entry : packed) {
     listing.extents.push_back(entry.extent);
@@ -240,6 +247,32 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
   // The drop of a name's earlier holder may be within the archive's lag.
   if (account.name_time >= plan.accounts[name].name_time) {
     plan.accounts[name] = std::move(account);
+  }
+  return {};
+}
+
+// `excluded` is the first record after `time`, and the last that `reader` has returned. Fails if a
+// later one of its link, or the first one of a later link, shows that its clock was wrong.
+Result<void> check_commit_order(const Chain& chain, changelog::Reader& reader,
+                                const changelog::RecordHeader& excluded, WallTime time) {
+  constexpr Duration kMaxClockSkew = 1s;
+  const auto link =
+      std::ranges::lower_bound(chain.links, excluded.sequence, {}, &Chain::Link::through);
+  WallTime earliest_time = excluded.time;
+  for (Sequence sequence = excluded.sequence; sequence < link->through;) {
+    TDB_ASSIGN(const std::optional<changelog::Record> record, reader.read_next());
+    sequence = record.value().header.sequence;
+    earliest_time = std::min(earliest_time, record.value().header.time);
+  }
+  for (auto later = std::next(link); later != chain.links.end(); ++later) {
+    earliest_time = std::min(earliest_time, later->extent.first_time);
+  }
+  if (earliest_time <= time && earliest_time + kMaxClockSkew < excluded.time) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a server's clock was wrong: sequence={} has a time after the target, and a "
+                      "later commit has one before it; restore the latest state, and then use "
+                      "`restore --in-place --to-sequence`",
+                      to_number(excluded.sequence));
   }
   return {};
 }
@@ -401,7 +434,11 @@ Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& 
                         record.error().message, format_time_option(latest_time));
     }
     TDB_TRY(record);
-    if (!*record || (*record)->header.time > time) {
+    if (!*record) {
+      return target;
+    }
+    if ((*record)->header.time > time) {
+      TDB_TRY(check_commit_order(source.chain, *reader, (*record)->header, time));
       return target;
     }
     if (const changelog::RecordHeader& header = (*record)->header; header.ends_commit()) {

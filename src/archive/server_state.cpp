@@ -112,12 +112,19 @@ Result<void> write_server_state(Repository& repository, const std::string& serve
 
 // Any of several states will do: an older one only makes the reader repeat some work.
 Result<PublishedState> read_server_state(Repository& repository, const std::string& server) {
-  TDB_ASSIGN(const auto objects, repository.list_objects(get_state_prefix(server)));
-  if (objects.empty()) {
-    return PublishedState();
+  const auto read_listed_state = [&]() -> Result<PublishedState> {
+    TDB_ASSIGN(const auto objects, repository.list_objects(get_state_prefix(server)));
+    if (objects.empty()) {
+      return Error{ErrorCode::kNotFound};
+    }
+    Result<PublishedState> listed = read_state_object(repository, objects.front().key);
+    return listed.has_error(ErrorCode::kNotFound) ? Error{ErrorCode::kAborted} : std::move(listed);
+  };
+  Result<PublishedState> state = read_listed_state();
+  if (state.has_error(ErrorCode::kAborted)) {  // The server has replaced it since the listing.
+    state = read_listed_state();
   }
-  Result<PublishedState> state = read_state_object(repository, objects.front().key);
-  if (is_object_lost(state)) {
+  if (is_object_lost(state) || state.has_error(ErrorCode::kAborted)) {
     return PublishedState();
   }
   TDB_TRY(state);

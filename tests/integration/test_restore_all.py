@@ -5,10 +5,12 @@ from datetime import datetime, timedelta, timezone
 import pymysql
 import pytest
 
-from harness import CommandError
-from harness.archive import (create_packed_shop, create_shop, read_ids, restore_all,
+from harness import Account, CommandError, query_rows, wait_until
+from harness.archive import (create_packed_shop, create_shop, insert_row, read_ids, restore_all,
                              wait_until_archived)
-from test_archived_accounts import SETTINGS, format_current_time, get_url
+from harness.commands import get_build_directory
+from test_archived_accounts import SETTINGS, format_current_time, get_url, restore_lost_account
+from test_restored_events import wait_for_due_events
 
 
 def test_draining_server_gets_no_account(make_cluster):
@@ -70,3 +72,76 @@ def test_idle_account_without_its_only_manifest_is_refused(make_cluster):
             path.unlink()
     with pytest.raises(CommandError, match="account_id=.*its snapshot is missing"):
         restore_all(make_cluster(server_count=1), get_url(source))
+
+
+@pytest.mark.parametrize("is_dropped_then", [False, True])
+def test_earlier_time_leaves_an_undropped_account_alone(make_cluster, is_dropped_then):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    live_time = format_current_time()
+    cluster.run("account", "drop", "acme")
+    wait_until_archived(cluster)
+    target_time = format_current_time() if is_dropped_then else live_time
+    cluster.run("account", "undrop", "acme", "--as", "renamed")
+    wait_until_archived(cluster)
+    assert restore_all(cluster, get_url(cluster), "--to-time", target_time) == {
+        "renamed": "already_restored"}
+    assert not any(cluster.directory.glob("archive/accounts/*/superseded-*"))
+
+
+def test_time_before_a_purged_lost_account_is_refused(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    target_time = format_current_time()
+    restore_lost_account(cluster, account)
+    (lost,) = cluster.run_json("account", "dropped")["accounts"]
+    cluster.run("account", "drop", lost["name"], "--purge")
+    wait_until_archived(cluster)
+    target = make_cluster(server_count=1)
+    with pytest.raises(CommandError, match="account=acme.*from before its loss has been purged"):
+        restore_all(target, get_url(cluster), "--to-time", target_time)
+    assert restore_all(target, get_url(cluster)) == {"acme": "restored"}
+
+
+def test_time_that_a_wrong_clock_makes_ambiguous_is_refused(make_cluster, monkeypatch):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(get_build_directory() / "libtenantdb-clock-offset.so"))
+        cluster.servers[0].restart()
+    insert_row(account, 2)
+    cluster.servers[0].restart()
+    insert_row(account, 3)
+    target_time = format_current_time()
+    wait_until_archived(cluster)
+    with pytest.raises(CommandError, match="account=acme: a server's clock was wrong"):
+        restore_all(make_cluster(server_count=1), get_url(cluster), "--to-time", target_time)
+
+
+def test_uncommitted_fragments_do_not_end_an_event(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS | {
+        "storage.min_staged_size": "1MiB", "archive.segment_size": "4KiB",
+        "archive.pack_age": "100ms"})
+    account = create_packed_shop(cluster)
+    with account.connect() as connection:
+        # The lock keeps the run from committing, so it is due in the restored account.
+        query_rows(connection, "DO GET_LOCK('gate', 0)")
+        query_rows(connection, "CREATE EVENT shop.e ON SCHEDULE AT NOW() + INTERVAL 1 SECOND"
+                   " DO BEGIN DO GET_LOCK('gate', 600); INSERT INTO t (id) VALUES (2); END")
+        wait_for_due_events(account)
+        sequence = account.get_status()["sequence"]
+        account.execute("INSERT INTO shop.t VALUES "
+                        + ", ".join(f"({index}, REPEAT('x', 500000))" for index in range(10, 30)))
+        wait_until_archived(cluster)
+        wait_until(lambda: not any(cluster.directory.glob("archive/packs/*/*")))
+        cluster.stop(force=True)
+    # What remains is an archive whose lag includes the transaction's commit.
+    *earlier_paths, last_path = sorted(cluster.directory.glob("archive/accounts/*/commits-*"))
+    assert int(earlier_paths[-1].name.split("-")[1], 16) > sequence
+    for path in [last_path, *cluster.directory.glob("archive/states/*/*")]:
+        path.unlink()
+
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster))
+    wait_for_due_events(Account(target, "acme", account.password))
+    wait_until(lambda: read_ids(target, "acme") == [1, 2], "the event has run", timeout=30)

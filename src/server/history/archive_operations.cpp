@@ -24,8 +24,8 @@ constexpr int kMaxPlanCount = 5;
 
 Result<void> create_archived_account(const ServerParts& server, const Request& request,
                                      archive::Repository& repository, const std::string& name,
-                                     const archive::ArchivedAccount& source,
-                                     changelog::Head target) {
+                                     const archive::ArchivedAccount& source, changelog::Head target,
+                                     WallTime time) {
   cluster::AccountSeed seed{.fill = [&](txn::Account& copy) {
     return archive::fill_copy(repository, source, target.sequence, server.store, copy,
                               [&] { return request.check_connected(); });
@@ -46,7 +46,9 @@ Result<void> create_archived_account(const ServerParts& server, const Request& r
     TDB_TRY(sql::begin_successor_account(
         *transactions,
         {source.id, archive::remove_drop_suffix(name), target.sequence, contents.time}, later));
-    return target == source.chain.end
+    // The chain can end with the fragments of a transaction that never committed.
+    return target == source.chain.end || (!source.chain.links.empty() &&
+                                          source.chain.links.back().extent.last_time <= time)
                ? Result<void>()
                : sql::skip_past_event_times(*account, server.runtime.get_wall_time());
   };
@@ -97,7 +99,12 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
     return json::object();
   }
   TDB_TRY(request.check_connected());
-  // The --to-time that one account needs must not undo the later drop of another.
+  // The --to-time that one account needs must not undo the later drop or undrop of another.
+  TDB_ASSIGN(const auto renamed, find_renamed_live_account(server, planned.id));
+  if (renamed && renamed->name != name) {
+    return make_report_row(renamed->name, renamed->owner.server, planned.chain.end,
+                           "already_restored");
+  }
   if (!planned.later_dropped_name.empty()) {
     const auto dropped = get_record(planned.later_dropped_name);
     if (!dropped.has_error(ErrorCode::kNotFound)) {
@@ -118,11 +125,11 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
   } else {
     archive::ArchivedAccount source = planned;
     Result<void> result =
-        create_archived_account(server, request, repository, name, source, target);
+        create_archived_account(server, request, repository, name, source, target, time);
     // The log has been read already, so the damage is in the snapshot.
     while (archive::is_object_lost(result) && source.choose_earlier_base()) {
       TDB_ASSIGN(target, archive::find_restore_target(repository, source, time));
-      result = create_archived_account(server, request, repository, name, source, target);
+      result = create_archived_account(server, request, repository, name, source, target, time);
     }
     TDB_TRY(result);
   }

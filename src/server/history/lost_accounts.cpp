@@ -13,6 +13,19 @@ constexpr Duration kUploadTimeout = 60s;
 
 }  // namespace
 
+Result<std::optional<cluster::AccountRecord>> find_renamed_live_account(const ServerParts& server,
+                                                                        AccountId id) {
+  const TimePoint deadline = server.runtime.now() + kOperationTimeout;
+  TDB_ASSIGN(const auto entries,
+             server.directory->get_entries({cluster::make_name_key(id)}, deadline));
+  if (entries.front().revision == cluster::kAbsent) {
+    return std::nullopt;
+  }
+  TDB_ASSIGN(cluster::AccountRecord record,
+             cluster::Registry(*server.directory).get_account(entries.front().value, deadline));
+  return record.drop ? std::nullopt : std::optional(std::move(record));
+}
+
 bool is_own_archive(const ServerParts& server, archive::Repository& repository) {
   return server.archiver != nullptr &&
          repository.check_marker(server.archive->get_cluster_id()).ok();
@@ -56,27 +69,15 @@ Result<void> erase_lost_accounts(const ServerParts& server, txn::Account& succes
   TDB_ASSIGN(const sql::stored::RestoreOrigin origin, sql::read_restore_origin(successor));
   const AccountId id = successor.get_key().account;
   std::vector<AccountId> lineage{id};  // Newest first.
-  WallTime creation_time = WallTime::max();
   for (auto entry = origin.ancestors().rbegin(); entry != origin.ancestors().rend(); ++entry) {
     const AccountId ancestor{entry->account_id()};
     TDB_ASSIGN(const auto listing, repository.list_checked_account(ancestor));
-    if (std::ranges::any_of(lineage, [&](AccountId later) {
-          return listing.find_supersession(later) != nullptr;
-        })) {
+    const bool is_superseded = std::ranges::any_of(
+        lineage, [&](AccountId later) { return listing.find_supersession(later) != nullptr; });
+    TDB_ASSIGN(const auto live_record, find_renamed_live_account(server, ancestor));
+    if (is_superseded && !live_record) {
       lineage.push_back(ancestor);
-      creation_time = listing.creation_time;
     }
-  }
-  if (lineage.size() == 1) {
-    return {};
-  }
-  // A restore to an erased time then refuses the successor, instead of omitting it.
-  TDB_ASSIGN(const auto listing, repository.list_checked_account(id));
-  if (creation_time < listing.creation_time) {
-    if (creation_time != WallTime::min()) {
-      TDB_TRY(repository.put_marker(archive::make_creation_key(id, creation_time)));
-    }
-    TDB_TRY(repository.delete_object(archive::make_creation_key(id, listing.creation_time)));
   }
   // Oldest first, so that a repetition still finds the others.
   for (; lineage.size() > 1; lineage.pop_back()) {

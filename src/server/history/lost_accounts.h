@@ -7,6 +7,9 @@
 // the cluster's own archive. The lost account's objects hold their earlier history.
 namespace tenantdb::server {
 
+// The record of the account `id`, if an undrop has given it its present name.
+Result<std::optional<cluster::AccountRecord>> find_renamed_live_account(const ServerParts& server,
+                                                                        AccountId id);
 bool is_own_archive(const ServerParts& server, archive::Repository& repository);
 // Marks the accounts of `plan` that the owned account `name` has been restored from.
 Result<void> supersede_lost_accounts(const ServerParts& server, archive::Repository& repository,
