@@ -24,6 +24,11 @@ SCENARIOS = {
     "snapshot starts at the first read": """
         b UPDATE t SET v = 1 WHERE id = 10; b COMMIT; a SELECT v FROM t
         b UPDATE t SET v = 2 WHERE id = 10; a SELECT v FROM t; a COMMIT; a SELECT v FROM t""",
+    "session characteristics replace those of the next transaction": """
+        a COMMIT; a SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY
+        a SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ WRITE; a BEGIN
+        a SELECT v FROM t WHERE id = 10; b! UPDATE t SET v = 1 WHERE id = 10
+        a UPDATE t SET v = 2 WHERE id = 20; a COMMIT""",
     "uncommitted writes are invisible": """
         a UPDATE t SET v = 1; a INSERT INTO t VALUES (5, 5, 5, 5); b SELECT * FROM t
         a ROLLBACK; b SELECT * FROM t""",

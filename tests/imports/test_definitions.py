@@ -145,6 +145,12 @@ def test_default_that_the_greeting_cannot_announce_is_a_blocker(customer, cluste
     assert cluster.run("account", "show", customer.name, check=False).returncode == 1
 
 
+def test_week_format_of_the_source_is_a_blocker(customer, cluster, source):
+    with override_globals(source, default_week_format=3):
+        assert "default_week_format" in read_import_result(customer.start_import(cluster), 1)
+    assert cluster.run("account", "show", customer.name, check=False).returncode == 1
+
+
 def test_reserved_account_name_is_a_blocker(customer, cluster):
     customer.name = "root"
     assert "account name root is reserved" in read_import_result(customer.start_import(cluster), 1)

@@ -23,7 +23,9 @@ SCHEMA = [
     (["SELECT JSON_VALID('- ')"], [(0,)]),
     (["SELECT DISTINCT age / 2, COUNT(*) FROM users GROUP BY age WITH ROLLUP"],
      [(0.5, 1), (None, 1)]),
-], ids=["new collation", "replaced input", "floor", "json", "rollup"])
+    (["CREATE TABLE wide SELECT 123456789012345679.5 AS n",
+      "SELECT n = '123456789012345678.5', n IN ('123456789012345678.5', 1) FROM wide"], [(0, 0)]),
+], ids=["new collation", "replaced input", "floor", "json", "rollup", "wide decimal in list"])
 def test_result_follows_its_definition(
     account: Account, mariadb: MariaDb, statements: list[str], expected: list[Any]
 ) -> None:

@@ -288,6 +288,34 @@ def test_reset_link_keeps_locks_and_temporary_tables(make_cluster):
         assert account.execute("SELECT SUM(amount) FROM shop.stock") == [(20,)]
 
 
+def test_lost_reply_of_a_schema_change_keeps_locks_and_temporary_tables(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with closing(ReplyProxy(cluster.servers[0])) as proxy, ThreadPoolExecutor(1) as executor:
+        cluster.start()
+        account = create_shop(cluster)
+        connection = open_session(
+            account, "DO GET_LOCK('job', 0)", "CREATE TEMPORARY TABLE drafts SELECT 1 AS id")
+        observer = open_session(account, member="s0")
+        proxy.drop_replies()
+        change = executor.submit(query_rows, connection, "ALTER TABLE stock ADD note TEXT")
+        wait_until(lambda: get_error_number(observer, "SELECT note FROM stock") is None)
+        proxy.reset_connections()
+        change.result()
+        assert query_value(observer, "SELECT GET_LOCK('job', 0)") == 0
+        assert query_rows(connection, "SELECT id, RELEASE_LOCK('job') FROM drafts") == [(1, 1)]
+
+
+@pytest.mark.parametrize("value", ["DEFAULT", "@@global.time_zone"])
+@pytest.mark.parametrize("zone, expected", [("SYSTEM", None), ("+05:00", ROLLED_BACK)])
+def test_replay_does_not_assign_a_changed_default(shop, value, zone, expected):
+    connection = open_session(
+        shop, "BEGIN", "INSERT INTO orders VALUES ()", f"SET time_zone = {value}")
+    shop.execute(f"SET GLOBAL time_zone = '{zone}'")
+    kill_owner(shop)
+    assert get_error_number(connection, "COMMIT") == expected
+    assert query_value(connection, "SELECT @@time_zone") == "SYSTEM"
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_locks_of_a_lost_gateway_are_freed_within_five_seconds(make_cluster, fault):
     cluster = make_cluster(server_count=1, gateway_count=1)

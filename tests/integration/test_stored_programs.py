@@ -80,6 +80,12 @@ def test_only_a_table_privilege_shows_tables(account, connection, privilege, can
         assert bool(query_rows(restricted, statement)) == can_see_tables
 
 
+def test_view_definition_needs_select_too(account, connection):
+    query_rows(connection, "CREATE VIEW v AS SELECT n FROM t")
+    _, restricted = create_login(account, "restricted", "SHOW VIEW")
+    assert get_error_number(restricted, "SHOW CREATE VIEW v") == 1142
+
+
 @pytest.mark.parametrize("statement", ["CALL p()", "SELECT f()", "BEGIN NOT ATOMIC {} END"])
 def test_type_of_needs_a_readable_base_table(account, connection, statement):
     declaration = "DECLARE v TYPE OF t.n;"

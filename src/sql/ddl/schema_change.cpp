@@ -364,6 +364,9 @@ void SchemaChange::commit(const ExecutionResult& result) {
     }
     context_.get_transactions().note_base_table_write();
   }
+  if (changes_session_) {
+    context_.get_transactions().note_session_table_change();
+  }
   const ScopedValue describe_result(context_.get_commit_description().result, &result);
   context_.get_transactions().finish_statement();
   if (changes_session_) {

@@ -63,7 +63,8 @@ std::string encode_outcome(SessionContext& context, ResultSink& sink,
   for (const std::string& name : description.dropped_login_names) {
     outcome.add_dropped_login_names(name);
   }
-  outcome.set_has_session_state(context.get_transactions().may_have_changed_session());
+  outcome.set_has_session_state(context.get_transactions().may_have_changed_session(
+      !context.get_settings().table_locks.empty()));
   if (context.has_assigned_last_insert_id()) {
     outcome.set_last_insert_id(context.get_progress().counts.last_insert_id);
   }

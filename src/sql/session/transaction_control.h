@@ -80,6 +80,8 @@ class TransactionControl {
   bool is_writing_statement() const { return statement_.writes_main || statement_.writes_session; }
   void note_base_table_write() { statement_.writes_main = true; }
   void note_session_change() { statement_.writes_session = true; }
+  // Notes that it changes the list of temporary tables or of table locks.
+  void note_session_table_change() { statement_.changes_session_tables = true; }
   // Notes an effect that the loss of the main transaction does not undo, and so rules out a replay.
   void note_external_effect() { statement_.has_external_effect = true; }
   bool has_external_effect() const { return statement_.has_external_effect; }
@@ -120,9 +122,10 @@ class TransactionControl {
   txn::Transaction& get_catalog_transaction();
   bool has_session_transaction() const { return session_.transaction != nullptr; }
   // Whether the statement may have changed the session's locks or temporary tables.
-  bool may_have_changed_session() const {
+  bool may_have_changed_session(bool has_table_locks) const {
     return has_session_transaction() &&
-           (statement_.has_external_effect || statement_.commits_at_end);
+           (statement_.has_external_effect || statement_.changes_session_tables ||
+            (statement_.commits_at_end && has_table_locks));
   }
   // Ends the session transaction unless it holds a named lock. Requires: outside a statement.
   void release_session_transaction();
@@ -178,6 +181,7 @@ class TransactionControl {
     bool is_abandoned = false;
     bool writes_main = false;
     bool writes_session = false;
+    bool changes_session_tables = false;
     bool has_external_effect = false;
     bool has_own_temporary_savepoint = false;  // It ends with the statement if that is undone.
   };

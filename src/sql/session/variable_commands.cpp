@@ -215,6 +215,12 @@ class VariableChange {
                   "Access denied; only the main login can set '{}'", definition.name);
     }
     std::string text = compute_text(definition, assignment);
+    // A replay could compute another value, as from changed defaults. It checks user variables.
+    if (assignment.value == nullptr ||
+        (assignment.value->kind != ast::ExpressionKind::kLiteral &&
+         assignment.value->kind != ast::ExpressionKind::kUserVariable)) {
+      context_.get_inputs().record_effect(text);
+    }
     assigned_variables_.push_back(&definition);
     if (definition.name == "last_insert_id" || definition.name == "identity") {
       last_insert_id_ = std::stoull(text);
@@ -228,6 +234,19 @@ class VariableChange {
       const bool was_autocommit = get_variables().is_autocommit;
       assign_variable(*variables_, definition, std::move(text));
       enables_autocommit_ |= variables_->is_autocommit && !was_autocommit;
+      cancel_override(definition);
+    }
+  }
+
+  // As in MariaDB, the session's new value replaces one for the next transaction.
+  void cancel_override(const VariableDefinition& definition) {
+    if (context_.get_transactions().is_in_transaction()) {
+      return;
+    }
+    if (definition.flag == &SystemVariables::is_read_only) {
+      has_overrides_ |= std::exchange(overrides_.is_read_only, std::nullopt).has_value();
+    } else if (definition.name == "tx_isolation" || definition.name == "transaction_isolation") {
+      has_overrides_ |= std::exchange(overrides_.isolation, std::nullopt).has_value();
     }
   }
 
@@ -254,6 +273,9 @@ class VariableChange {
         assignment.name.empty() ? get_defaults().client_charset : get_charset(assignment.name);
     const Collation& collation =
         resolve_collation(assignment.name, assignment.collation, get_default_collation(charset));
+    if (assignment.name.empty()) {
+      context_.get_inputs().record_effect(collation.name);  // A replay may find other defaults.
+    }
     assign("character_set_client", get_charset_name(collation.charset));
     assign("character_set_results", get_charset_name(collation.charset));
     assign("character_set_connection", get_charset_name(collation.charset));

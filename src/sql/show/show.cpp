@@ -223,7 +223,7 @@ class ShowRunner {
     const std::string& name = table.definition->name;
     if (table.definition->kind == TableKind::kView) {
       context_.get_session_login().require_table_privileges(table.database_name, name,
-                                                            kShowViewPrivilege);
+                                                            kSelectPrivilege | kShowViewPrivilege);
       ResultTable result(
           parse_columns("View,Create View*,character_set_client,collation_connection"));
       result.add_row({name, apply_session_quoting(format_create_view(context_, table)), "utf8mb4",
