@@ -44,8 +44,8 @@ update and delete other rows than the named ones, so the result stays. The manua
 
 ## Histories of concurrent calls
 
-`tests/integration/test_call_histories.py` has three clients for each of five or six ways to draw the next number of a counter: a function, a trigger,
-a loop of commits, a locking read, `SERIALIZABLE`, and a subquery (InnoDB). Its checker requires each number once, replies that equal
+`tests/integration/test_call_histories.py` has three clients for each of six ways to draw the next number of a counter: a function, a trigger,
+a loop of commits, a locking read, `SERIALIZABLE`, and a subquery (InnoDB) or an InnoDB row as a mutex (MyISAM). Its checker requires each number once, replies that equal
 the stored rows, the order of real time, and only the errors that a failover or the workload allows.
 
 | Code | Engine | Faults | Calls | Result |

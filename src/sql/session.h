@@ -131,7 +131,7 @@ struct PreparedStatement {
 struct ProgramDefinition;
 
 // `outcome` is for Session::set_recovered_outcome().
-using CommitHook = std::function<void(txn::Transaction& transaction, std::string_view outcome)>;
+using CommitHook = std::function<void(txn::Transaction& transaction, std::string outcome)>;
 
 // The SQL state of one client connection on the server that owns its account. One task at a time
 // may use it, except for cancel(). No call throws. The destructor rolls back and releases locks.
@@ -164,6 +164,9 @@ class Session {
   // Each later commit with changes first calls `hook`, whose writes become part of it. An SqlError
   // from the hook fails the statement.
   virtual void set_commit_hook(CommitHook hook) = 0;
+  // For the hook. Changes `progress`, which was exported before the request, and `outcome`, so that
+  // an import resumes the temporary tables and named locks as the commit leaves them.
+  virtual void apply_committing_statement(std::string& progress, std::string& outcome) const = 0;
   // Ends a CALL that cannot continue. Returns whether it may have committed anything.
   virtual bool abandon_call() = 0;
 

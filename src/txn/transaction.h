@@ -64,6 +64,9 @@ struct ReadOptions {
   bool precedes_insert = false;
   // For a locking cursor that must not miss a key which moves behind it, under kReadCommitted too.
   bool always_locks_gaps = false;
+  // For a plain read: it sees the commits before the statement, and not the transaction's snapshot.
+  // A repeated statement takes a new snapshot, so its caller must compare the results.
+  bool uses_statement_snapshot = false;
 };
 
 // Each key lock implies kIntentionShared or kIntentionExclusive on its space.
@@ -225,6 +228,8 @@ class Transaction {
   virtual bool has_writes() const = 0;
   // Changes with each effect that keeps a statement from running again. A move preserves it.
   virtual std::uint64_t get_version() const = 0;
+  // The version after end_statement(), which one release_savepoint() may precede.
+  virtual std::uint64_t predict_version(bool releases_savepoint) const = 0;
   // After a successful commit() with changes; otherwise 0.
   virtual Sequence get_commit_sequence() const = 0;
   // Whether it has a snapshot that later statements will read too.
@@ -276,6 +281,8 @@ class Transaction {
   virtual Result<Sequence> acquire_snapshot() = 0;
   // As acquire_snapshot(), but a new snapshot outlasts the statement only if a read has used it.
   virtual Result<Sequence> prepare_snapshot() = 0;
+  // Takes the one for ReadOptions::uses_statement_snapshot, unless the statement has it.
+  virtual Result<void> acquire_statement_snapshot() = 0;
   // The value is valid until `buffer` changes, the snapshot is released or the statement ends. A
   // locking read locks the key even if it is absent: use it for uniqueness checks.
   virtual Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,

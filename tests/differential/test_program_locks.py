@@ -186,8 +186,6 @@ def test_procedure_keeps_no_lock_on_a_myisam_row(
             assert not is_blocked(writer, "UPDATE t SET v = 2 WHERE id = 1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/procedure_reads_stale_myisam_counter.md")
 @pytest.mark.parametrize("read", [f"SET x = ({ROW_QUERY})", f"{ROW_QUERY} INTO x"],
                          ids=["subquery", "query"])
 def test_transaction_reads_the_newest_myisam_row(
@@ -204,8 +202,6 @@ def test_transaction_reads_the_newest_myisam_row(
     assert results[1] == results[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/serializable_read_keeps_myisam_lock.md")
 def test_serializable_read_keeps_no_lock_on_a_myisam_row(
     oracle: Endpoint, subject: Endpoint
 ) -> None:
@@ -218,3 +214,35 @@ def test_serializable_read_keeps_no_lock_on_a_myisam_row(
             writer.query("SET innodb_lock_wait_timeout = 0")
             results.append(is_blocked(writer, "UPDATE t SET v = 2 WHERE id = 1"))
     assert results[1] == results[0]
+
+
+@pytest.mark.parametrize("first_table", ["t", "m"])
+def test_only_innodb_tables_start_and_read_the_snapshot(
+    oracle: Endpoint, subject: Endpoint, first_table: str
+) -> None:
+    queries = ["SELECT * FROM m ORDER BY id", "SELECT COUNT(*) FROM m", "SELECT MAX(n) FROM m",
+               "SELECT note FROM m WHERE n = 5", "SELECT n FROM m WHERE id = 1", ROW_QUERY]
+    results = []
+    for endpoint in (oracle, subject):
+        with open_sessions(
+            endpoint, *SCHEMA,
+            "CREATE TABLE m (id INT PRIMARY KEY, n INT, note TEXT, KEY (n)) ENGINE=MyISAM",
+            "INSERT INTO m VALUES (1, 1, 'first')",
+        ) as (reader, writer):
+            reader.query("SET autocommit = 0")
+            reader.query(f"SELECT * FROM {first_table}")
+            writer.query("UPDATE m SET n = 5")
+            writer.query("UPDATE t SET v = 2 WHERE id = 1")
+            rows = [query_rows(reader, query) for query in queries]
+            reader.query("INSERT INTO m VALUES (2, 2, 'own')")
+            writer.query("INSERT INTO m VALUES (3, 7, 'later')")
+            results.append(rows + [query_rows(reader, query) for query in queries])
+    assert results[1] == results[0]
+
+
+def test_explicit_snapshot_covers_the_queries_of_myisam_tables(subject: Endpoint) -> None:
+    with open_sessions(subject, *SCHEMA, "ALTER TABLE t ENGINE=MyISAM") as (reader, writer):
+        reader.query("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+        rows = query_rows(reader, ROW_QUERY)
+        writer.query("UPDATE t SET v = 2 WHERE id = 1")
+        assert query_rows(reader, ROW_QUERY) == rows

@@ -14,6 +14,9 @@ from histories.record import CONNECTION_LOST, GATEWAY, ROLLED_BACK
 
 READ_BY_SUBQUERY = "SET number = (SELECT value + 1 FROM counter WHERE id = 1)"
 READ_BY_QUERY = "SELECT value + 1 INTO number FROM counter WHERE id = 1"
+# Its first query takes the transaction's snapshot.
+READ_UNDER_MUTEX = ("SELECT id INTO number FROM mutex; SELECT id INTO number FROM mutex FOR UPDATE;"
+                    f" {READ_BY_QUERY}")
 STORE_NUMBER = ("DO SLEEP(0.002); UPDATE counter SET value = number WHERE id = 1;"
                 " INSERT INTO ledger VALUES (token, number)")
 
@@ -63,6 +66,8 @@ def list_workloads(engine: str) -> list[Workload]:
     ]
     if is_innodb:
         workloads.append(Workload("by_subquery", engine, read, "CALL draw(%s)", may_deadlock=True))
+    else:
+        workloads.append(Workload("by_mutex", engine, READ_UNDER_MUTEX, "CALL draw(%s)"))
     return workloads
 
 
@@ -72,6 +77,7 @@ def create_workload(account: Account, workload: Workload) -> None:
         f"CREATE TABLE counter (id INT PRIMARY KEY, value INT) ENGINE {workload.engine}",
         f"CREATE TABLE ledger (token TEXT, number INT) ENGINE {workload.engine}",
         f"CREATE TABLE requests (token TEXT, number INT) ENGINE {workload.engine}",
+        "CREATE TABLE mutex (id INT PRIMARY KEY) SELECT 1 AS id",
         "INSERT INTO counter VALUES (1, 0)",
         "CREATE FUNCTION draw(token TEXT) RETURNS INT BEGIN DECLARE number INT;"
         f" {workload.read}; {STORE_NUMBER}; RETURN number; END",

@@ -13,6 +13,7 @@ from pymysql.constants import CLIENT
 from harness import query_rows, query_value, wait_until
 from harness.background import run_in_background
 from harness.reply_proxy import ReplyProxy
+from harness.shop import create_shop, kill_owner, open_session
 from harness.sql import get_error_number, read_replies
 
 TRANSACTION_LOST = 1213
@@ -459,3 +460,57 @@ def test_call_that_changes_its_typing_survives_a_failover(make_cluster, setting)
         replace_owner(account)
     cursor.nextset()
     assert account.execute("SELECT n FROM shop.audit ORDER BY n") == [(0,), (1,), (2,)]
+
+
+def run_event_across_move(cluster, step, later_step=None):
+    """Runs never overlap, so the second note shows whether the first run was finished."""
+    shop = create_shop(cluster)
+    with shop.connect("shop") as connection:
+        query_rows(connection, "CREATE FUNCTION add_pending() RETURNS TEXT"
+                   " BEGIN INSERT INTO pending VALUES (2); RETURN 'start'; END")
+        query_rows(
+            connection, "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND DO BEGIN"
+            " CREATE TEMPORARY TABLE pending (n INT); INSERT INTO pending VALUES (1);"
+            f" {step}; {later_step or 'DO 0'};"
+            " WHILE EXISTS (SELECT * FROM stock) DO DO SLEEP(0.02); END WHILE;"
+            " INSERT INTO orders (note) SELECT CONCAT_WS(',', SUM(n), RELEASE_ALL_LOCKS())"
+            " FROM pending; END")
+        wait_until(lambda: query_rows(connection, "SELECT * FROM orders"), "the run has committed")
+        if later_step:
+            wait_until(lambda: query_value(connection, "SELECT IS_USED_LOCK('later')"))
+        for server in ("s1", "s0"):
+            shop.move_to(server)
+        query_rows(connection, "DELETE FROM stock")
+        wait_until(lambda: query_value(connection, "SELECT COUNT(*) FROM orders") >= 2)
+        query_rows(connection, "DROP EVENT e")
+        return query_value(connection, "SELECT note FROM orders ORDER BY id LIMIT 1, 1")
+
+
+@pytest.mark.parametrize("step, expected", [
+    ("INSERT INTO orders (note) SELECT 'start' FROM DUAL", "1,0"),
+    ("INSERT INTO orders (note) SELECT 'start' FROM pending", "1,0"),
+    ("INSERT INTO orders (note) VALUES (add_pending())", "3,0"),
+    ("INSERT INTO orders (note) VALUES (IF(GET_LOCK('a', 0), 'start', ''))", "1,1"),
+    ("START TRANSACTION; INSERT INTO orders (note) VALUES (add_pending()); COMMIT", "3,0"),
+    ("INSERT INTO orders (note) VALUES ('start'); CREATE OR REPLACE TABLE copy (n INT)", "1,0"),
+], ids=["unused", "read", "written", "named_lock", "transaction", "schema_change"])
+def test_moved_event_keeps_the_session_state_of_its_last_commit(cluster, step, expected):
+    assert run_event_across_move(cluster, step) == expected
+
+
+def test_move_abandons_event_that_has_changed_its_session_since_its_last_commit(cluster):
+    """A continuation would repeat the change."""
+    assert run_event_across_move(
+        cluster, "INSERT INTO orders (note) VALUES (add_pending())",
+        "DO add_pending(), GET_LOCK('later', 0)") == "start"
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_replay_compares_a_read_of_the_newest_myisam_row(make_cluster, is_changed):
+    shop = create_shop(make_cluster(gateway_count=1))
+    shop.execute("ALTER TABLE shop.stock ENGINE MyISAM")
+    session = open_session(
+        shop, "BEGIN", "INSERT INTO orders VALUES ()", "SELECT amount FROM stock WHERE id = 1")
+    shop.execute(f"UPDATE shop.stock SET amount = 1 WHERE id = {1 if is_changed else 2}")
+    kill_owner(shop)
+    assert get_error_number(session, "COMMIT") == (TRANSACTION_LOST if is_changed else None)

@@ -94,7 +94,8 @@ txn::ReadOptions Execution::get_read_options(std::uint32_t reference) const {
   const ProgramAccess& programs = get_program_access();
   return {.lock = get_lock_mode(plan_.tables[reference], table, statement_, programs),
           .wait = plan_.tables[reference].wait,
-          .always_locks_gaps = always_locks_gaps_ || emulates_table_lock(table, programs)};
+          .always_locks_gaps = always_locks_gaps_ || emulates_table_lock(table, programs),
+          .uses_statement_snapshot = uses_statement_snapshot(table, statement_)};
 }
 
 void Execution::read_for_reuse(absl::FunctionRef<void()> read) {

@@ -190,7 +190,9 @@ class Grouping {
     if (!block_.counts_table_rows) return std::nullopt;
     const Source& source = block_.join.sources.front();
     const Table& table = execution_.get_table(source.table);
-    if (table.is_temporary() || execution_.locks_rows(source)) return std::nullopt;
+    if (table.is_temporary() || execution_.locks_rows(source) ||
+        uses_statement_snapshot(table, execution_.statement()))
+      return std::nullopt;
     txn::Transaction& transaction = execution_.get_transaction(table);
     open_snapshot(table, table.get_row_space(), transaction, execution_.resolver());
     return get_or_throw(transaction.find_snapshot_key_count(table.get_row_space()));

@@ -233,6 +233,11 @@ bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
   if (!lock_program_uses(uses) || !resolver_.is_current()) return false;
   if (statement_locks.is_needed()) statement_locks.acquire_locks(*transaction_);
   if (has_base_table && !locks_rows) get_or_throw(transaction_->prepare_snapshot());
+  const auto needs_statement_snapshot = [this](const Table* table) {
+    return uses_statement_snapshot(*table, context_);
+  };
+  if (!locks_rows && std::ranges::any_of(tables, needs_statement_snapshot))
+    get_or_throw(transaction_->acquire_statement_snapshot());
   return true;
 }
 

@@ -9,6 +9,11 @@ bool emulates_table_lock(const Table& table, const ProgramAccess& programs) {
          table.definition->engine != TableEngine::kInnoDb && !table.is_temporary();
 }
 
+bool uses_statement_snapshot(const Table& table, const StatementContext& statement) {
+  return statement.bypasses_snapshot && table.definition->kind == TableKind::kBase &&
+         table.definition->engine != TableEngine::kInnoDb && !table.is_temporary();
+}
+
 txn::LockMode get_lock_mode(const TableReference& reference, const Table& table,
                             const StatementContext& statement, const ProgramAccess& programs) {
   using enum txn::LockMode;
@@ -33,7 +38,8 @@ txn::LockMode get_lock_mode(const TableReference& reference, const Table& table,
   }
   const bool takes_row_locks =
       reference.lock == ReadLock::kExpressionInput ? is_innodb : reference.lock != ReadLock::kNone;
-  return takes_row_locks || statement.locks_plain_reads ? kShared : kNone;
+  return takes_row_locks || (statement.locks_plain_reads && (is_innodb || is_nested)) ? kShared
+                                                                                      : kNone;
 }
 
 }  // namespace tenantdb::sql

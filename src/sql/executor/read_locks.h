@@ -19,6 +19,7 @@ struct ProgramAccess {
 
 // Whether reads of `table` lock rows and gaps in place of MariaDB's lock on the whole table.
 bool emulates_table_lock(const Table& table, const ProgramAccess& programs);
+bool uses_statement_snapshot(const Table& table, const StatementContext& statement);
 txn::LockMode get_lock_mode(const TableReference& reference, const Table& table,
                             const StatementContext& statement, const ProgramAccess& programs);
 

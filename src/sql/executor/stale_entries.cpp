@@ -117,8 +117,8 @@ std::unique_ptr<txn::Cursor> open_corrected_cursor(const Table& table, std::uint
                                                    txn::ReadOptions options, Execution& execution) {
   txn::Transaction& transaction = execution.get_transaction(table);
   const TableDefinition& definition = *table.definition;
-  if (options.lock != txn::LockMode::kNone || !transaction.has_writes() ||
-      definition.indexes[index].kind == IndexKind::kPrimary ||
+  if (options.lock != txn::LockMode::kNone || options.uses_statement_snapshot ||
+      !transaction.has_writes() || definition.indexes[index].kind == IndexKind::kPrimary ||
       !can_have_stale_rows(transaction, table)) {
     return nullptr;
   }

@@ -110,6 +110,8 @@ struct StatementContext {
   txn::Isolation isolation = txn::Isolation::kRepeatableRead;
   bool locks_plain_reads = false;  // SERIALIZABLE outside autocommit.
   bool is_serializable = false;
+  // The transaction's snapshot does not apply to the tables of other engines than InnoDB.
+  bool bypasses_snapshot = false;
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
   bool checks_foreign_keys = true;
   bool runs_triggers = true;

@@ -85,7 +85,8 @@ bool TableReader::look_up_rows(Continuation consume) {
   if (!build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_)) {
     // MariaDB searches a unique index even for a computed NULL, which starts the snapshot.
     if (path_.method == AccessPath::Method::kUniqueLookup && is_snapshot_open_ &&
-        !table_.is_temporary() && std::ranges::any_of(path_.equalities, has_computed_operand)) {
+        !table_.is_temporary() && !options_.uses_statement_snapshot &&
+        std::ranges::any_of(path_.equalities, has_computed_operand)) {
       get_or_throw(transaction_.acquire_snapshot());
     }
     return true;
@@ -307,7 +308,7 @@ txn::Transaction::OptionalValue TableReader::read_value(txn::Space space, std::s
                                                         std::string& buffer) {
   return execution_.has_locking_reads()
              ? read_into_buffer(transaction_, space, key, buffer, options_)
-             : get_or_throw(transaction_.get(space, key, buffer));
+             : get_or_throw(transaction_.get(space, key, buffer, options_));
 }
 
 bool TableReader::load_entry(std::string_view key, std::string_view value) {

@@ -44,7 +44,8 @@ const Table* find_snapshot_table(const QueryBlock& block, Execution& execution) 
   for (const Source& source : block.join.sources) {
     if (source.kind != Source::Kind::kTable || execution.locks_rows(source)) continue;
     const Table& table = execution.get_table(source.table);
-    if (!table.is_temporary()) return &table;
+    if (!table.is_temporary() && !uses_statement_snapshot(table, execution.statement()))
+      return &table;
   }
   return nullptr;
 }

@@ -22,7 +22,7 @@ struct PendingEvent {
 };
 
 // Returns the unfinished runs and the enabled events by due time; none while the account is
-// suspended.
+// suspended or may not commit.
 Result<std::vector<PendingEvent>> list_pending_events(txn::TransactionManager& transactions);
 
 // One task at a time may run an event of one TransactionManager.
@@ -53,7 +53,8 @@ class EventRunner {
   }
   void start_run(txn::Transaction& transaction, std::uint64_t revocation_count);
   void end_schedule(txn::Transaction& transaction, ProgramDefinition event, std::int64_t now);
-  void store_checkpoint(txn::Transaction& transaction, std::string_view outcome);
+  void store_checkpoint(txn::Transaction& transaction, std::string_view progress,
+                        std::string_view outcome);
 
   Runtime& runtime_;
   txn::TransactionManager& transactions_;

@@ -57,6 +57,22 @@ class LocalSession final : public Session {
   void set_commit_hook(CommitHook hook) override {
     context_.get_transactions().set_commit_hook(std::move(hook));
   }
+
+  void apply_committing_statement(std::string& progress, std::string& outcome) const override {
+    const TransactionControl& transactions = context_.get_transactions();
+    const SessionSettings& settings = context_.get_settings();
+    // Without an outcome, the statement runs again.
+    if (!transactions.has_session_transaction() || !settings.table_locks.empty() ||
+        !transactions.can_export_committed_session(/*is_repeated=*/outcome.empty())) {
+      return;
+    }
+    auto progress_message = parse_exported<exported::Progress>(progress);
+    transactions.export_committed_session(progress_message, !settings.temporary_tables.empty());
+    progress = progress_message.SerializeAsString();
+    auto outcome_message = parse_exported<exported::StatementOutcome>(outcome);
+    outcome_message.clear_has_session_state();
+    outcome = outcome_message.SerializeAsString();
+  }
   bool abandon_call() override { return calls_.abandon_call(); }
 
   void set_local_file(std::string_view contents) override {

@@ -270,6 +270,11 @@ StatementContext SessionContext::make_statement_context(Diagnostics& diagnostics
           frame_->is_part_of_write ||
           (isolation == IsolationLevel::kSerializable && transactions_.is_multi_statement()),
       .is_serializable = isolation == IsolationLevel::kSerializable,
+      // MariaDB has no snapshot of them. The queries of a dump keep the one that it has requested.
+      .bypasses_snapshot = isolation >= IsolationLevel::kRepeatableRead &&
+                           transactions_.is_multi_statement() &&
+                           (!transactions_.has_explicit_snapshot() || frame_->program != nullptr ||
+                            isolation == IsolationLevel::kSerializable),
       .reports_found_rows = identity_.reports_found_rows,
       .checks_foreign_keys = variables.checks_foreign_keys,
       .runs_triggers = variables.runs_triggers,

@@ -114,6 +114,7 @@ void begin_transaction(SessionContext& context, const ast::Begin& statement) {
   }
   try {
     get_or_throw(transactions.get_main_transaction().acquire_snapshot());
+    transactions.note_explicit_snapshot();
     transactions.finish_statement();
   } catch (const SqlError&) {
     // Otherwise a second attempt would commit this transaction, and so end SET TRANSACTION.

@@ -241,7 +241,7 @@ void TransactionControl::abandon_statement() {
 void TransactionControl::discard_transaction() {
   main_ = {};
   opening_savepoints_.clear();
-  is_open_ = false;
+  is_open_ = has_explicit_snapshot_ = false;
   overrides_ = {};
 }
 
@@ -414,6 +414,7 @@ void TransactionControl::park_transactions() {
 
 void TransactionControl::export_state(exported::Progress& output) const {
   output.set_is_in_transaction(is_open_);
+  output.set_has_explicit_snapshot(has_explicit_snapshot_);
   output.set_has_temporary_savepoint(has_temporary_savepoint_);
   output.mutable_opening_savepoints()->Add(opening_savepoints_.begin(), opening_savepoints_.end());
   output.set_named_lock_count(named_lock_count_);
@@ -436,6 +437,20 @@ void TransactionControl::export_state(exported::Progress& output) const {
   }
 }
 
+void TransactionControl::export_committed_session(exported::Progress& output,
+                                                  bool has_temporary_tables) const {
+  output.set_has_temporary_savepoint(false);
+  output.set_named_lock_count(named_lock_count_);
+  if (!has_temporary_tables && named_lock_count_ <= 0) {
+    output.clear_session_transaction_id();  // It ends with the statement.
+    return;
+  }
+  output.set_session_transaction_id(to_number(session_.transaction->get_id()));
+  output.set_has_session_history(true);
+  output.set_session_version(session_.transaction->predict_version(
+      /*releases_savepoint=*/has_temporary_savepoint_));
+}
+
 // A transaction without history may have begun after the move's export, and so be missing here.
 // If it was carried it is resumed all the same, because it may hold locks.
 Result<bool> TransactionControl::resume_slot(Slot& slot, TransactionId id, bool has_history,
@@ -456,6 +471,7 @@ Result<TransactionControl::Losses> TransactionControl::import_state(const export
     return may_be_outdated ? std::optional(version) : std::nullopt;
   };
   is_open_ = input.is_in_transaction();
+  has_explicit_snapshot_ = input.has_explicit_snapshot();
   if (input.has_isolation()) {
     overrides_.isolation = static_cast<IsolationLevel>(
         std::min(input.isolation(), static_cast<std::uint32_t>(IsolationLevel::kSerializable)));

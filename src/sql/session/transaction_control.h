@@ -135,6 +135,9 @@ class TransactionControl {
 
   void begin(std::optional<bool> is_read_only);
   // Both also end the effect of SET TRANSACTION.
+  // Whether START TRANSACTION WITH CONSISTENT SNAPSHOT has begun the transaction.
+  bool has_explicit_snapshot() const { return has_explicit_snapshot_; }
+  void note_explicit_snapshot() { has_explicit_snapshot_ = true; }
   void commit();
   void roll_back();
   // As commit(), but does nothing outside a transaction.
@@ -157,6 +160,12 @@ class TransactionControl {
   }
   void cancel_lock_reservations() { manager_->cancel_lock_reservations(session_id_); }
   void export_state(exported::Progress& output) const;
+  // For the commit hook: the session transaction as the commit will leave it. That does not suffice
+  // if the statement changes the exported settings, or would repeat its changes.
+  bool can_export_committed_session(bool is_repeated) const {
+    return !statement_.changes_session_tables && !(is_repeated && statement_.writes_session);
+  }
+  void export_committed_session(exported::Progress& output, bool has_temporary_tables) const;
   // Resumes the transactions that a move has carried here. After any loss, a transaction that was
   // open stays open, and is empty.
   Result<Losses> import_state(const exported::Progress& input, bool may_be_outdated);
@@ -220,6 +229,7 @@ class TransactionControl {
   // They apply to the open transaction, or else to the next one.
   Overrides overrides_;
   bool is_open_ = false;
+  bool has_explicit_snapshot_ = false;
   bool is_nested_ = false;
   // The savepoints that precede every use of the main transaction, oldest first.
   std::vector<std::string> opening_savepoints_;

@@ -45,7 +45,8 @@ class SpaceCursor : public Cursor {
 
 class SnapshotCursor final : public SpaceCursor {
  public:
-  using SpaceCursor::SpaceCursor;
+  SnapshotCursor(LocalTransaction& transaction, Space space, ReadOptions options)
+      : SpaceCursor(transaction, space), options_(options) {}
 
   Result<bool> next() override {
     if (source_ == nullptr) [[unlikely]] {
@@ -64,10 +65,12 @@ class SnapshotCursor final : public SpaceCursor {
       open_source(nullptr);
       return {};
     }
-    TDB_ASSIGN(const ReadView* view, transaction_.prepare_read_view(space_));
+    TDB_ASSIGN(const ReadView* view, transaction_.prepare_read_view(space_, options_));
     open_source(view->open_cursor());
     return {};
   }
+
+  const ReadOptions options_;
 };
 
 // Reads the next key from the latest data, locks it and the gap before it, and then checks that no
@@ -158,8 +161,9 @@ void assign_engine_range(engine::OwnedKeyRange& output, Space space, KeyRange ra
   append_engine_key(output.upper, range.upper.empty() ? next_space : space, range.upper);
 }
 
-std::unique_ptr<Cursor> make_snapshot_cursor(LocalTransaction& transaction, Space space) {
-  return std::make_unique<SnapshotCursor>(transaction, space);
+std::unique_ptr<Cursor> make_snapshot_cursor(LocalTransaction& transaction, Space space,
+                                             ReadOptions options) {
+  return std::make_unique<SnapshotCursor>(transaction, space, options);
 }
 
 std::unique_ptr<Cursor> make_locking_cursor(LocalTransaction& transaction, Space space,

@@ -12,7 +12,8 @@ class LocalTransaction;
 void assign_engine_range(engine::OwnedKeyRange& output, Space space, KeyRange range);
 
 // Call reset() on the result before next().
-std::unique_ptr<Cursor> make_snapshot_cursor(LocalTransaction& transaction, Space space);
+std::unique_ptr<Cursor> make_snapshot_cursor(LocalTransaction& transaction, Space space,
+                                             ReadOptions options);
 std::unique_ptr<Cursor> make_locking_cursor(LocalTransaction& transaction, Space space,
                                             ReadOptions options);
 

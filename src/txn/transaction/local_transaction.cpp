@@ -101,6 +101,7 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
     shared_.export_throttle.wait_for_credit(options.deadline);
   }
   set_idle(false);
+  release_statement_view();  // That of an abandoned statement.
   statement_ = options;
   initial_grant_count_ = locks_.grant_count;
   initial_key_count_ = locks_.keys.size();
@@ -145,6 +146,7 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
   }
   set_view_in_use(false);
   view_pin_.set_ids({});
+  release_statement_view();
   if (options_.isolation == Isolation::kReadCommitted) {
     read_view_.reset();
   }
@@ -344,7 +346,33 @@ Result<void> LocalTransaction::create_read_view() {
   return {};
 }
 
-Result<const ReadView*> LocalTransaction::prepare_read_view(Space space) {
+Result<void> LocalTransaction::acquire_statement_snapshot() {
+  if (statement_view_) {
+    return {};
+  }
+  require_confirmation();
+  TDB_TRY(confirm_reads());
+  TDB_TRY(wait_for_dependencies());
+  engine::Snapshot snapshot = shared_.engine.get_snapshot();
+  const Sequence sequence = snapshot.get_sequence();
+  statement_view_pin_.set_ids(snapshot.get_memtable_ids());
+  statement_view_.emplace(std::move(snapshot), sequence,
+                          shared_.catalog_versions.get_version(sequence));
+  return {};
+}
+
+void LocalTransaction::release_statement_view() {
+  if (statement_view_) [[unlikely]] {
+    statement_view_.reset();
+    statement_view_pin_.set_ids({});
+  }
+}
+
+Result<const ReadView*> LocalTransaction::prepare_read_view(Space space, ReadOptions options) {
+  if (options.uses_statement_snapshot) [[unlikely]] {
+    TDB_TRY(acquire_statement_snapshot());
+    return &*statement_view_;
+  }
   TDB_TRY(acquire_snapshot());
   TDB_TRY(read_view_->prepare(space, shared_, statement_));
   // A detached view has got another snapshot.
@@ -357,7 +385,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get(Space space, std::strin
   const std::string_view engine_key = make_engine_key(space, key);
   TDB_ASSIGN(const auto written, writes_.find(engine_key, buffer));
   if (written || is_temporary(space)) {
-    is_view_unused_ &= is_temporary(space);
+    is_view_unused_ &= is_temporary(space) || options.uses_statement_snapshot;
     return written.value_or(std::nullopt);
   }
   if (options.precedes_insert) {
@@ -366,7 +394,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get(Space space, std::strin
   if (options.lock != LockMode::kNone) {
     return get_locked(space, key, buffer, options);
   }
-  TDB_ASSIGN(const ReadView* view, prepare_read_view(space));
+  TDB_ASSIGN(const ReadView* view, prepare_read_view(space, options));
   return check_read(view->get(engine_key, buffer));
 }
 
@@ -431,7 +459,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get_before_insert(Space spa
 std::unique_ptr<Cursor> LocalTransaction::open_cursor(Space space, KeyRange range,
                                                       Direction direction, ReadOptions options) {
   std::unique_ptr<Cursor> cursor = options.lock == LockMode::kNone || is_temporary(space)
-                                       ? make_snapshot_cursor(*this, space)
+                                       ? make_snapshot_cursor(*this, space, options)
                                        : make_locking_cursor(*this, space, options);
   cursor->reset(range, direction);
   return cursor;

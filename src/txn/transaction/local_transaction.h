@@ -76,6 +76,11 @@ class LocalTransaction final : public Transaction {
   bool has_used_snapshot() const override { return read_view_ && !is_view_unused_; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
   std::uint64_t get_version() const override { return version_; }
+  std::uint64_t predict_version(bool releases_savepoint) const override {
+    return version_ + (releases_savepoint ? 1 : 0) +
+           (writes_.get_mark() > completed_writes_.end ? 1 : 0) +
+           (named_locks_.has_statement_calls() ? 1 : 0);
+  }
   Sequence get_commit_sequence() const override { return commit_sequence_; }
   bool has_lasting_snapshot() const override { return read_view_ && keeps_snapshot(); }
   std::uint64_t get_write_mark() const override { return writes_.get_mark(); }
@@ -94,6 +99,7 @@ class LocalTransaction final : public Transaction {
 
   Result<Sequence> acquire_snapshot() override;
   Result<Sequence> prepare_snapshot() override;
+  Result<void> acquire_statement_snapshot() override;
   Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
                             ReadOptions options) override;
   std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range, Direction direction,
@@ -146,7 +152,7 @@ class LocalTransaction final : public Transaction {
 
   const WriteSet::View& get_writes() const { return writes_.get_view(); }
   engine::Snapshot get_latest() const { return shared_.engine.get_latest(); }
-  Result<const ReadView*> prepare_read_view(Space space);
+  Result<const ReadView*> prepare_read_view(Space space, ReadOptions options);
   Result<LockOutcome> lock_scan_step(Space space, KeyRange passed,
                                      std::optional<std::string_view> key, ReadOptions options);
   Result<void> record_locked_entry(Space space, std::string_view key, std::string_view value);
@@ -204,6 +210,7 @@ class LocalTransaction final : public Transaction {
   Result<void> wait_for_dependencies();
   Result<void> create_read_view();
   void discard_unused_view();
+  void release_statement_view();
   void set_view_in_use(bool is_in_use);
   void set_idle(bool is_idle);
   // Notes that the current statement depends on state that a newer owner could have changed.
@@ -276,7 +283,9 @@ class LocalTransaction final : public Transaction {
   WriteSet writes_;
   std::size_t imported_bytes_ = 0;  // Until adopt_imported_memory().
   std::optional<AdoptedMemory> adopted_memory_;
-  MemoryPin view_pin_;  // While a statement uses `read_view_`.
+  MemoryPin view_pin_;                      // While a statement uses `read_view_`.
+  std::optional<ReadView> statement_view_;  // See ReadOptions::uses_statement_snapshot.
+  MemoryPin statement_view_pin_;
 
   // The exported members.
   std::uint64_t version_ = to_number(id_);

@@ -75,7 +75,8 @@ double WordIndex::count_table_rows() {
     // A locking read must not take the transaction's snapshot.
     const bool may_scan = table_.is_temporary() || options_.lock == txn::LockMode::kNone;
     if (may_scan && *row_count_ < kMinReliableRowCount) {
-      const auto cursor = transaction_.open_cursor(table_.get_row_space(), {});
+      const auto cursor =
+          transaction_.open_cursor(table_.get_row_space(), {}, txn::Direction::kForward, options_);
       for (row_count_ = 0; get_or_throw(cursor->next()); ++*row_count_) execution_.poll();
     }
   }
