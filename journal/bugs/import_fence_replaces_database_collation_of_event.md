@@ -1,11 +1,11 @@
 # An import's fence replaces an event's database collation
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
 - Reproducer: the test
 - Found by: the independent check of `066b1e09` and its successors
 - Symptom: If `ALTER DATABASE` has changed the collation since `CREATE EVENT`, the event has the new one after `--cancel` or an interrupted switch. It is the default of the event's string variables.
 - Cause: MariaDB's `ALTER EVENT` stores the database's current collation, whatever the session's settings are.
-- Fix: None. Keeping it needs `ALTER DATABASE` around the statement, or an update of `mysql.event`, and the import's login may do neither. Declare such variables with `CHARACTER SET` and `COLLATE`.
-- Test: `tests/imports/test_events.py::test_cancelled_import_keeps_the_database_collation_of_an_event`
-- Cost: None.
+- Fix: An enabled event with an outdated collation and a string variable without a character set is a blocker. Restoring the collation would need `ALTER DATABASE` or an update of `mysql.event`. The import's login may do neither, and the event could run between `ENABLE` and that update.
+- Test: `tests/imports/test_events.py::test_event_whose_variables_the_fence_would_change_is_a_blocker`. It replaces an expected failure that required an unchanged `database_collation` of an event without variables.
+- Cost: The operator must declare those variables' character set. Any other event still shows the new `database_collation` after `--cancel`.

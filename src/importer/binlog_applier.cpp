@@ -24,10 +24,12 @@ std::string format_foreign_key_setting(bool checks_foreign_keys) {
   return fmt::format("SET foreign_key_checks = {:d}", checks_foreign_keys);
 }
 
-// The empty ENUM value and a generated column's expression can warn although the row is exact.
+// The empty ENUM value, the largest FLOAT(M,D) value and a generated column's expression can warn
+// although the row is exact.
 bool may_warn(const Table& table) {
   return std::ranges::any_of(table.columns, [](const Column& column) {
-    return column.is_generated || column.format == ValueFormat::kOrdinal;
+    return column.is_generated || column.format == ValueFormat::kOrdinal ||
+           !column.max_value.empty();
   });
 }
 

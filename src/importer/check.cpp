@@ -57,7 +57,7 @@ Result<ServerCheck> check_source(Runtime& runtime, const ImportOptions& options,
   TDB_ASSIGN(ConnectionPool source, open_pool(options.source, kSourceSettings,
                                               is_whole_server ? options.connection_count : 1));
   ServerCheck check;
-  TDB_ASSIGN(check.findings, check_server(source.front()));
+  TDB_ASSIGN(check.findings, check_server(options.source, source.front()));
   TDB_ASSIGN(const GrantTables grants, GrantTables::read(source.front()));
   const std::vector<AccountScope> scopes = is_whole_server
                                                ? grants.list_accounts(options.scope.skipped_logins)

@@ -93,7 +93,7 @@ Result<void> Connection::log_in(const Endpoint& endpoint) {
   mysql_options(handle, MYSQL_OPT_READ_TIMEOUT, &kSilenceTimeoutSeconds);
   mysql_options(handle, MYSQL_OPT_WRITE_TIMEOUT, &kSilenceTimeoutSeconds);
   mysql_options(handle, MYSQL_OPT_LOCAL_INFILE, &kDisabled);
-  mysql_options(handle, MYSQL_SET_CHARSET_NAME, "utf8mb4");
+  mysql_options(handle, MYSQL_SET_CHARSET_NAME, endpoint.handshake_charset);
   if (endpoint.tls_mode != TlsMode::kDisabled) {
     mysql_options(handle, MYSQL_OPT_SSL_ENFORCE, &kEnabled);
   }

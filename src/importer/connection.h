@@ -31,6 +31,7 @@ struct Endpoint {
   std::string password;
   TlsMode tls_mode = TlsMode::kVerifyIdentity;
   std::string authority_file;  // If empty, the system's authorities are trusted.
+  const char* handshake_charset = "utf8mb4";
 };
 
 // Reads mysql://USER@HOST[:PORT].

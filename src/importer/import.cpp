@@ -136,6 +136,10 @@ class Import {
     return {};
   }
 
+  std::string format_source_address() const {
+    return fmt::format("{}:{}", options_.source.host, options_.source.port);
+  }
+
   // Excludes other imports of the same databases, and then loads the record.
   Result<void> connect_to_source() {
     control_ = {};
@@ -153,12 +157,14 @@ class Import {
     }
     TDB_ASSIGN(const Row identity, control_.query_row("SELECT CONCAT(@@hostname, ':', @@datadir)"));
     TDB_TRY(load_record());
-    if (record_.revision != 0 && record_.source_identity != identity[0]) {
+    is_other_source_ = record_.revision != 0 && record_.source_identity != identity[0];
+    if (is_other_source_) {
       return make_error(ErrorCode::kAlreadyExists,
                         "account={} has an import from another server: expected={} actual={}",
                         options_.scope.name, record_.source_identity, identity[0]);
     }
     record_.source_identity = identity[0];
+    record_.source_address = format_source_address();
     record_.databases = databases_;
     return {};
   }
@@ -166,11 +172,14 @@ class Import {
   // Follows the table at `Phase`. Restoring service on one side comes before all else.
   Result<void> run_attempt() {
     TDB_TRY(load_record());
-    if (record_.phase == Phase::kSealing) {
-      start_switch_command();
-    }
     if (record_.phase != Phase::kSwitched) {
-      TDB_TRY(connect_to_source());
+      const Result<void> connected = connect_to_source();
+      // The application need not wait for a source that is down or that a dead command has locked.
+      if (!connected && !is_other_source_ && record_.phase == Phase::kSealing &&
+          record_.source_address == format_source_address()) {
+        start_switch_command();
+      }
+      TDB_TRY(connected);
     }
     switch (record_.phase) {
       case Phase::kFencing:
@@ -321,6 +330,7 @@ class Import {
   ImportRecord& record_;
   Connection control_;
   std::shared_future<int> switch_command_status_;
+  bool is_other_source_ = false;
   int round_count_ = 0;
   CopyTotals totals_;
   std::vector<std::string> warnings_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "importer/destination/definitions.h"
+#include "importer/destination/program_check.h"
 #include "importer/source/session_defaults.h"
 #include "importer/switchover.h"
 #include "importer/table_comparison.h"
@@ -91,8 +92,9 @@ Result<bool> run_round(const ImportOptions& options, ImportContext& context, Imp
   TDB_ASSIGN(const BinlogContinuity continuity, BinlogContinuity::start(control));
   TDB_ASSIGN(const BinlogPosition schema_position, read_snapshot_position(control));
   TDB_ASSIGN(const GrantTables grants, GrantTables::read(control));
-  TDB_ASSIGN(const SourceAccount account,
+  TDB_ASSIGN(SourceAccount account,
              read_account(control, grants, options.scope, options.max_locked_bytes));
+  check_program_bodies(account);  // A program can be newer than the import's check.
   TDB_TRY(account.findings.require_no_blockers());
   TDB_TRY(replace_logins(target, destination, account.logins.other_logins));
   TDB_TRY(drop_outdated_objects(context, account.schema, schema_position));

@@ -115,6 +115,21 @@ def test_init_connect_is_a_blocker(customer, cluster, source):
     assert cluster.run("account", "show", customer.name, check=False).returncode == 1
 
 
+def test_ignored_handshake_charset_is_a_blocker(cluster, tmp_path):
+    options = [*BINLOG_OPTIONS, "--skip-character-set-client-handshake"]
+    with closing(MariaDb(tmp_path, *options)) as source:
+        message = read_import_result(HostedAccount(source).start_import(cluster), 1)
+    assert "--skip-character-set-client-handshake" in message
+
+
+def test_program_created_during_the_import_is_checked(customer, cluster, proxy):
+    customer.execute("CREATE TABLE t SELECT 1 AS n")
+    proxy.intercept_statement(
+        "` WRITE", lambda: customer.execute("CREATE PROCEDURE p() SELECT * FROM seq_1_to_2"))
+    assert "seq_1_to_2" in read_import_result(customer.start_import(cluster, port=proxy.port), 1)
+    assert customer.execute("CALL p()") == [(1,), (2,)]
+
+
 def test_logins_without_access_at_the_source_get_none(customer, cluster, source):
     name, port = customer.name, cluster.servers[0].sql_port
     customer.execute_as_administrator(
@@ -164,7 +179,8 @@ def test_missing_and_system_databases_are_refused(customer, cluster):
 def test_shared_login_blocks_until_it_is_skipped(customer, cluster, source):
     neighbour = HostedAccount(source)
     customer.execute_as_administrator(
-        "CREATE TABLE t (n INT)", f"GRANT ALL ON {customer.databases[0]}.* TO {neighbour.login}")
+        "CREATE TABLE t SELECT 7 AS n",
+        f"GRANT ALL ON {customer.databases[0]}.* TO {neighbour.login}")
     assert neighbour.databases[0] in read_import_result(customer.start_import(cluster), 1)
     command = customer.start_import(cluster, "--skip-logins", neighbour.login)
     assert "cannot stop TRUNCATE" in read_import_result(command, 1)
@@ -175,6 +191,8 @@ def test_shared_login_blocks_until_it_is_skipped(customer, cluster, source):
         assert get_error_number(connection, "CREATE TABLE t SELECT 1") is None
         assert get_error_number(connection, f"INSERT {customer.databases[0]}.t VALUES (1)") == 1290
         assert get_error_number(connection, f"TRUNCATE {customer.databases[0]}.t") == 1142
+    assert customer.execute_as_administrator("SELECT * FROM t") == [(7,)]
+    assert_same_contents(customer, cluster)
 
 
 def test_check_of_a_whole_server(cluster, tmp_path):
@@ -200,6 +218,15 @@ def test_check_of_a_whole_server(cluster, tmp_path):
             "CREATE TABLE t (n INT)", "CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW "
             "INSERT audit.log SELECT * FROM {0}_1.u, information_schema.tables"],
         "database `shared`": ["CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO CALL shared.p()"],
+        "seq_1_to_3 of the Sequence engine": [
+            "CREATE PROCEDURE p() SELECT COUNT(*) FROM seq_1_to_3, seq_1_to_4"],
+        "seq_9_to_1_step_2": [
+            "CREATE PROCEDURE p() CREATE TEMPORARY TABLE t SELECT * FROM {0}_1.seq_9_to_1_step_2"],
+        "innodb_sys_tables": [
+            "CREATE PROCEDURE p() SELECT * FROM information_schema.innodb_sys_tables"],
+        "character_set_client=latin1 lacks": [
+            "SET character_set_client = latin1", "CREATE PROCEDURE p() DO 1", "SET NAMES utf8mb4",
+            "ALTER PROCEDURE p COMMENT 'отчёт'"],
         "privileges on tables": ["CREATE TABLE t (n INT)", "GRANT SELECT ON t TO {0}_web"],
         "has a role": ["CREATE ROLE r", "GRANT SELECT ON {0}_0.* TO r", "GRANT r TO {0}_web"],
         "plugin unix_socket": ["ALTER USER {0}_web IDENTIFIED VIA unix_socket"],
@@ -248,6 +275,54 @@ def test_float_defaults_keep_all_digits(customer, cluster):
         "e FLOAT DEFAULT 1.2345678e-20 COMMENT 'exponent')", *statements)
     customer.run_import(cluster)
     assert customer.execute(*statements, port=cluster.servers[0].sql_port) == expected * 2
+
+
+def test_float_values_that_round_beyond_their_precision(customer, cluster):
+    statements = ["INSERT t (n) VALUES (3)", "SELECT a + 0e0, b + 0e0, c + 0e0, d + 0e0 FROM t"]
+    customer.execute(
+        "CREATE TABLE t (id SERIAL, n INT, a FLOAT(10,2) DEFAULT 99999999.99, "
+        "b FLOAT(10,2) DEFAULT -99999999.99, c FLOAT(8,8) DEFAULT 0.99999999, "
+        "d DOUBLE(20,2) DEFAULT 999999999999999999.99)", "INSERT t (n) VALUES (1)")
+    customer.run_import(cluster, "--no-switch")
+    expected = customer.execute(*statements)
+    assert customer.run_import(cluster)["retries"] == []
+    assert_same_contents(customer, cluster)
+    assert customer.execute(*statements, port=cluster.servers[0].sql_port) == expected[:1] * 3
+
+
+@pytest.mark.parametrize("charset, word", [
+    ("utf8mb4", "fällig"), ("latin1", "fällig"), ("cp1251", "отчёт"), ("sjis", "予定表")])
+def test_non_ascii_parts_of_definitions(customer, cluster, source, charset, word):
+    login, database = f"{customer.name}_{word}", customer.databases[0]
+    definer, comment = f"DEFINER = `{login}`", f"COMMENT '{word} \\\\ '' {word}'"
+    customer.execute_as_administrator(
+        f"GRANT ALL ON {database}.* TO `{login}` IDENTIFIED BY 'x'", "CREATE TABLE t (s TEXT)")
+    with source.connect(database, charset=charset) as connection:
+        for definition in [
+            f"EVENT `{word}` ON SCHEDULE EVERY 1 DAY STARTS '2036-01-01' {comment} "
+            f"DO SET @s = '{word}'",
+            f"EVENT `{word}2` ON SCHEDULE EVERY 1 DAY ON COMPLETION PRESERVE DISABLE DO DO 1",
+            f"PROCEDURE `{word}`(s ENUM('{word}')) {comment} INSERT t VALUES (s)",
+            f"FUNCTION f() RETURNS ENUM('{word}') DETERMINISTIC {comment} RETURN '{word}'",
+            f"TRIGGER `{word}` BEFORE INSERT ON t FOR EACH ROW SET NEW.s = CONCAT(NEW.s, '{word}')",
+            f"VIEW v AS SELECT s, f() AS `{word}` FROM t",
+        ]:
+            query_rows(connection, f"CREATE {definer} {definition}")
+    query = " UNION ALL ".join(
+        f"SELECT {columns}, definer FROM information_schema.{table} = DATABASE()"
+        for columns, table in [
+            ("event_name, CONCAT(event_comment, status)", "events WHERE event_schema"),
+            ("routine_name, routine_comment", "routines WHERE routine_schema"),
+            ("trigger_name, ''", "triggers WHERE trigger_schema"),
+            ("table_name, ''", "views WHERE table_schema")])
+    expected = sorted(customer.execute_as_administrator(query))
+    customer.run_import(cluster)
+    port = cluster.servers[0].sql_port
+    assert sorted(customer.execute(query, port=port)) == expected
+    assert customer.execute(f"CALL `{word}`('{word}')", "SELECT * FROM v", port=port) == [
+        (word * 2, word)]
+    customer.run_import(cluster, "--cancel", "--accept-data-loss")
+    assert sorted(customer.execute_as_administrator(query)) == expected
 
 
 @pytest.mark.parametrize("zone, arguments", [

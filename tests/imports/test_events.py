@@ -127,16 +127,37 @@ def test_interrupted_fence_keeps_the_character_set_of_an_event(customer, cluster
     assert customer.execute("SELECT DISTINCT s FROM notes", port=port) == [("fällig",)]
 
 
-@pytest.mark.xfail(strict=True, reason="ALTER EVENT stores the database's current collation")
-def test_cancelled_import_keeps_the_database_collation_of_an_event(customer, cluster):
-    query = ("SELECT database_collation FROM information_schema.events "
-             "WHERE event_schema = DATABASE()")
+def test_event_whose_variables_the_fence_would_change_is_a_blocker(customer, cluster):
+    query = ("SELECT event_name, status, database_collation FROM information_schema.events "
+             "WHERE event_schema = DATABASE() ORDER BY 1")
+    body = "BEGIN DECLARE s TEXT {}; DECLARE n INT; REPLACE t VALUES (COLLATION(s)); END"
     expected = customer.execute(
-        "ALTER DATABASE COLLATE latin1_bin", "CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1",
+        "CREATE TABLE t (s CHAR(30) PRIMARY KEY)", "ALTER DATABASE COLLATE latin1_bin",
+        f"CREATE EVENT active ON SCHEDULE {FUTURE_SCHEDULE} DO {body.format('')}",
+        f"CREATE EVENT idle ON SCHEDULE EVERY 1 SECOND DISABLE DO {body.format('')}",
+        f"CREATE EVENT typed ON SCHEDULE {FUTURE_SCHEDULE} DO {body.format('CHARSET ascii')}",
         "ALTER DATABASE COLLATE utf8mb4_general_ci", query)
-    customer.run_import(cluster)
-    customer.run_import(cluster, "--cancel", "--accept-data-loss")
+    message = read_import_result(customer.start_import(cluster), 1)
+    assert "`active` have the collation latin1_bin" in message and "|" not in message
     assert customer.execute(query) == expected
+    customer.execute("DROP EVENT active")
+    customer.run_import(cluster)
+    port = cluster.servers[0].sql_port
+    assert customer.execute(query, port=port) == expected[1:]
+    customer.execute("ALTER EVENT idle ENABLE", port=port)
+    assert wait_until(lambda: customer.execute("SELECT * FROM t", port=port)) == [("latin1_bin",)]
+
+
+def test_running_event_ends_at_the_switch(customer, cluster):
+    customer.execute(
+        "CREATE TABLE t (n INT)", "CREATE EVENT e ON SCHEDULE AT NOW() DO BEGIN "
+        "INSERT t VALUES (1); DO SLEEP(60); CREATE TABLE late SELECT 2 AS n; END")
+    wait_until(lambda: customer.execute("SELECT * FROM t"), "the event runs")
+    customer.run_import(cluster)
+    assert customer.execute_as_administrator(
+        f"SELECT id FROM information_schema.processlist WHERE user = '{customer.login}'") == []
+    assert "ENABLED" not in str(customer.execute(STATUS_QUERY, port=cluster.servers[0].sql_port))
+    assert_same_contents(customer, cluster)
 
 
 def test_switched_record_of_the_previous_release_resumes(customer, proxies):
@@ -146,7 +167,7 @@ def test_switched_record_of_the_previous_release_resumes(customer, proxies):
     request = {"account": customer.name}
     record = json.loads(
         call_admin_api(cluster, "/v1/account/import", json.dumps(request))[1])["record"]
-    del record["contents"]["switch_time"]
+    del record["contents"]["switch_time"], record["contents"]["source_address"]
     record["revision"] = record["contents"]["revision"] = record["revision"] + 1
     record["contents"]["opening_statements"] += (
         f"; SET sql_mode = ''; ALTER DEFINER = CURRENT_USER EVENT {customer.databases[0]}.`a;b` "

@@ -3,8 +3,8 @@
 import pytest
 
 from harness import query_rows
-from harness.hosted_account import HostedAccount
-from harness.sql import get_error_number
+from harness.hosted_account import HostedAccount, read_import_result
+from harness.sql import get_error_number, open_connection
 
 
 @pytest.mark.parametrize("remedy, is_skipped, uses_database", [
@@ -38,3 +38,13 @@ def test_table_or_alias_named_like_a_database_of_the_account(customer, cluster, 
         "SET binlog_format = STATEMENT", "INSERT visits VALUES (1)"))
     assert customer.run_import(cluster, port=proxy.port)["retries"] == []
     assert not proxy.has_pending_callbacks()
+
+
+def test_login_of_the_same_name_at_another_host_is_not_closed(customer, cluster, source):
+    neighbour = HostedAccount(source)
+    customer.execute_as_administrator(
+        f"GRANT ALL ON {neighbour.databases[0]}.* TO {customer.login}@'127.0.0.1' "
+        "IDENTIFIED BY 'other'")
+    with open_connection(source.port, customer.login, "other") as connection:
+        assert "also has privileges" in read_import_result(customer.start_import(cluster), 1)
+        assert get_error_number(connection, "DO 1") is None

@@ -1,6 +1,7 @@
 """No acknowledged write is lost at the switch, whichever process dies."""
 
 import copy
+import os
 import shutil
 import signal
 import threading
@@ -124,12 +125,14 @@ def test_session_in_a_routine_of_another_definer_is_closed(customer, cluster, so
     assert_same_contents(customer, cluster)
 
 
-def test_other_server_of_the_same_identity_is_left_unchanged(cluster, tmp_path):
+@pytest.mark.parametrize("exit_code", [0, 1], ids=["completed", "sealing"])
+def test_other_server_of_the_same_identity_is_left_unchanged(cluster, tmp_path, exit_code):
     with closing(MariaDb(tmp_path / "source", *BINLOG_OPTIONS)) as first_source:
         customer = HostedAccount(first_source)
         customer.execute("CREATE TABLE t SELECT 1 AS n")
         for _ in range(2):  # The repetition waits for the seal.
-            customer.run_import(cluster)
+            read_import_result(
+                customer.start_import(cluster, f"--on-switch=exit {exit_code}"), exit_code)
     shutil.rmtree(tmp_path / "source")
     with closing(MariaDb(tmp_path / "source", *BINLOG_OPTIONS)) as customer.source:
         customer.create_login_and_databases()
@@ -188,6 +191,29 @@ def test_failed_switch_command_runs_again(customer, cluster, tmp_path):
     assert "exit_code=3" in read_import_result(command, 1)
     customer.run_import(cluster, f"--on-switch=echo done$MYSQL_PWD | tee {tmp_path}/output")
     assert (tmp_path / "output").read_text() == "done\n"
+
+
+def test_switch_command_runs_again_while_the_source_is_down(customer, cluster, proxy, tmp_path):
+    read_import_result(customer.start_import(cluster, "--on-switch=exit 3", port=proxy.port), 1)
+    proxy.close()
+    command = customer.start_import(
+        cluster, f"--on-switch=touch {tmp_path}/switched", "--retry-timeout=0s", port=proxy.port)
+    assert "served by tenantdb" in read_import_result(command, 1)
+    assert (tmp_path / "switched").exists()
+
+
+def test_power_loss_that_truncates_the_binlog(customer, cluster, source):
+    customer.execute("CREATE TABLE t (n INT)", "INSERT t VALUES (1)")
+    [(name, synced_bytes, *_)] = customer.execute_as_administrator("SHOW MASTER STATUS")
+    customer.execute("INSERT t VALUES (2)")
+    customer.run_import(cluster, "--no-switch")
+    customer.execute("INSERT t VALUES (3)")
+    source.kill()
+    os.truncate(source.directory / "data" / name, synced_bytes)
+    source.start()
+    customer.execute("INSERT t VALUES (4)")
+    customer.run_import(cluster)
+    assert_same_contents(customer, cluster)
 
 
 def test_cancellation_keeps_the_fence_of_another_import(customer, cluster):

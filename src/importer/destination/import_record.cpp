@@ -12,8 +12,8 @@
 namespace tenantdb::importer {
 
 BOOST_DESCRIBE_STRUCT(ImportRecord, (),
-                      (revision, phase, source_identity, databases, created_logins, fenced_logins,
-                       main_password_hash, main_requires_tls, is_main_password_known,
+                      (revision, phase, source_identity, source_address, databases, created_logins,
+                       fenced_logins, main_password_hash, main_requires_tls, is_main_password_known,
                        opening_statements, event_disabling_statements, event_enabling_statements,
                        switch_position, switch_time, write_pause_ms))
 
@@ -55,6 +55,7 @@ Result<void> ImportTarget::load_record() {
   } else if (stored.at("format_version") == kFormatVersion) {
     json::value contents = stored.at("contents");
     contents.as_object().emplace("switch_time", 0);
+    contents.as_object().emplace("source_address", "");
     record_ = json::value_to<ImportRecord>(contents);
   } else {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -28,6 +28,7 @@ struct ImportRecord {
   std::uint64_t revision = 0;  // It is 0 if no record is stored.
   Phase phase = Phase::kCopying;
   std::string source_identity;
+  std::string source_address;  // HOST:PORT of the last run. Release 0.4.0 has none.
   std::vector<std::string> databases;
   // Quoted. They may exist at the destination.
   std::vector<std::string> created_logins;

@@ -4,11 +4,14 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <regex>
 
+#include "importer/source/definition_charset.h"
 #include "sql/binder/scope.h"
 #include "sql/expression/factory.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
+#include "sql/show/information_schema.h"
 
 namespace tenantdb::importer {
 namespace {
@@ -17,12 +20,20 @@ namespace ast = sql::ast;
 
 const ast::Program& parse_body(const StoredObject& object, sql::Arena& arena) {
   const sql::Dialect dialect =
-      sql::make_dialect(sql::parse_sql_mode(object.sql_mode),
-                        sql::find_charset(object.client_charset).value_or(sql::Charset::kUtf8mb4));
+      sql::make_dialect(sql::parse_sql_mode(object.sql_mode), get_client_charset(object));
   const auto& statement =
       sql::parse_statement(object.definition, dialect, arena).as<ast::DefineProgram>();
   return sql::parse_program(
       {statement.program_kind, statement.parameters, statement.body.value_or("")}, dialect, arena);
+}
+
+bool has_default_charset(const ast::VariableDeclaration& variable) {
+  using enum ast::TypeName;
+  constexpr ast::TypeName kStringTypes[] = {kChar,       kVarChar,  kTinyText, kText,
+                                            kMediumText, kLongText, kEnum,     kSet};
+  return variable.anchor == nullptr && variable.type.character_set.empty() &&
+         variable.type.collation.empty() &&
+         std::ranges::count(kStringTypes, variable.type.name) > 0;
 }
 
 class BodyCheck {
@@ -35,6 +46,10 @@ class BodyCheck {
   void check_program(const ast::Program& program) {
     for (const ast::TableUse& table : program.tables) {
       check_database(table.name.database);
+      check_sequence_table(table.name);
+      if (sql::is_information_schema(table.name.database)) {
+        sql::get_information_table(table.name.name);  // It throws for a table that tenantdb lacks.
+      }
     }
     for (const ast::Instruction& instruction : program.instructions) {
       check_database(instruction.procedure.database);
@@ -49,11 +64,44 @@ class BodyCheck {
         check_function(*call);
       }
     }
+    if (object_.is_disabled_by_fence) {
+      check_event_collation(program);
+    }
   }
 
  private:
+  // The fence's ALTER EVENT replaces the stored collation with the database's current one, and the
+  // import's login cannot restore it.
+  void check_event_collation(const ast::Program& program) {
+    const Database& database =
+        *std::ranges::find(account_.schema.databases, object_.name.database, &Database::name);
+    if (object_.database_collation != database.collation &&
+        std::ranges::any_of(program.variables, has_default_charset)) {
+      account_.findings.add_blocker(
+          "the string variables of {} have the collation {}, which disabling it at the source "
+          "would "
+          "change to {}; declare them with CHARACTER SET and COLLATE",
+          description_, object_.database_collation, database.collation);
+    }
+  }
+
+  // MariaDB's Sequence engine provides these tables in every database.
+  void check_sequence_table(const ast::TableName& table) {
+    static const std::regex kPattern(R"(seq_\d{1,20}_to_\d{1,20}(_step_\d{1,20})?)");
+    const ObjectName name{
+        table.database.empty() ? object_.name.database : std::string(table.database),
+        std::string(table.name)};
+    if (std::regex_match(name.name, kPattern) && !account_.schema.tables.contains(name) &&
+        !std::exchange(has_sequence_table_, true)) {
+      account_.findings.add_blocker(
+          "{} reads the table {} of the Sequence engine, which is not supported; use a recursive "
+          "common table expression",
+          description_, name.name);
+    }
+  }
+
   void check_database(std::string_view name) {
-    if (!name.empty() && !absl::EqualsIgnoreCase(std::string(name), "information_schema") &&
+    if (!name.empty() && !sql::is_information_schema(name) &&
         std::ranges::count(account_.schema.databases, name, &Database::name) == 0 &&
         reported_databases_.emplace(name).second) {
       account_.findings.add_blocker("{} uses database {}, which is outside the account",
@@ -90,6 +138,7 @@ class BodyCheck {
   const std::string description_;
   std::set<std::string> reported_databases_;
   std::set<std::string> reported_functions_;
+  bool has_sequence_table_ = false;
 };
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace tenantdb::importer {
 
 // A program's functions and tables are resolved only when it runs. This adds a finding for each
-// that tenantdb would lack. Requires: all programs can be created.
+// that tenantdb would lack, and for each event whose variables the fence would change.
 void check_program_bodies(SourceAccount& account);
 
 }  // namespace tenantdb::importer

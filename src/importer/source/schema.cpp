@@ -37,6 +37,16 @@ ValueFormat select_format(const std::string& type, const std::string& charset) {
                                  : ValueFormat::kText;
 }
 
+std::string format_max_value(const std::string& type, const std::string& column_type) {
+  const std::size_t comma = column_type.find(',');
+  if ((type != "float" && type != "double") || comma == std::string::npos) {
+    return {};
+  }
+  const std::uint64_t precision = parse_count(column_type.substr(type.size() + 1));
+  const std::uint64_t scale = parse_count(column_type.substr(comma + 1));
+  return fmt::format("0{}.{}0", std::string(precision - scale, '9'), std::string(scale, '9'));
+}
+
 std::uint64_t hash_definition(std::string definition) {
   const std::size_t start = definition.find(" AUTO_INCREMENT=", definition.rfind("\n) ENGINE="));
   if (start != std::string::npos) {
@@ -128,6 +138,7 @@ class SchemaReader {
       table->columns.push_back({.quoted_name = quote_identifier(row[2]),
                                 .format = select_format(row[3], row[4]),
                                 .charset = row[4],
+                                .max_value = format_max_value(row[3], column_type),
                                 .is_unsigned = absl::StrContains(column_type, " unsigned"),
                                 .is_key = row[6] == "PRI",
                                 .is_generated = absl::StrContains(extra, " GENERATED"),

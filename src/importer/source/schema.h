@@ -36,6 +36,8 @@ struct Column {
   std::string quoted_name;
   ValueFormat format = ValueFormat::kBinary;
   std::string charset;
+  // Of FLOAT(M,D) or DOUBLE(M,D), such as 99.9. The stored value that is nearest can be larger.
+  std::string max_value;
   bool is_unsigned = false;
   bool is_key = false;  // It is part of the primary key, or of the unique key that serves as one.
   bool is_generated = false;

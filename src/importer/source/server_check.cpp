@@ -68,9 +68,18 @@ Result<void> check_privileges(Connection& source) {
                     fmt::join(missing, ", "));
 }
 
+// No variable shows --skip-character-set-client-handshake, so this requests a character set that is
+// no server's default.
+Result<bool> is_handshake_charset_used(Endpoint endpoint) {
+  endpoint.handshake_charset = "swe7";
+  TDB_ASSIGN(Connection connection, Connection::open(endpoint, "SET sql_select_limit = 1"));
+  TDB_ASSIGN(const Row row, connection.query_row("SELECT @@character_set_client"));
+  return row[0] == endpoint.handshake_charset;
+}
+
 }  // namespace
 
-Result<Findings> check_server(Connection& source) {
+Result<Findings> check_server(const Endpoint& endpoint, Connection& source) {
   if (mariadb_connection(source.get_handle()) == 0 ||
       mysql_get_server_version(source.get_handle()) < kMinimumVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -98,6 +107,13 @@ Result<Findings> check_server(Connection& source) {
       findings.add_warning("the source has {}={}, and tenantdb always has {}", fixed.name,
                            entry->second, fixed.value);
     }
+  }
+  TDB_ASSIGN(const bool uses_handshake_charset, is_handshake_charset_used(endpoint));
+  if (!uses_handshake_charset) {
+    findings.add_blocker(
+        "the source ignores the character set of a client's handshake, and tenantdb uses it; let "
+        "the applications run SET NAMES, and restart it without "
+        "--skip-character-set-client-handshake");
   }
   if (settings["log_bin_compress"] == "ON" && settings["binlog_checksum"] == "NONE") {
     findings.add_blocker(

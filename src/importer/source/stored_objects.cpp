@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "importer/source/definers.h"
+#include "importer/source/definition_charset.h"
 #include "importer/source/events.h"
 #include "importer/source/logins.h"
 #include "sql/parser/lexer.h"
@@ -30,8 +31,9 @@ constexpr std::string_view kInvalidViewError = "1356";
 constexpr sql::Dialect kHeaderDialect{.ansi_quotes = true};
 
 // Returns a lexer that continues after the first `keyword`, or at the end.
-sql::Lexer skip_past(std::string_view text, std::string_view keyword) {
-  sql::Lexer lexer(text, kHeaderDialect);
+sql::Lexer skip_past(std::string_view text, std::string_view keyword,
+                     sql::Dialect dialect = kHeaderDialect) {
+  sql::Lexer lexer(text, dialect);
   sql::Token token;
   do {
     token = lexer.read_token();
@@ -45,7 +47,9 @@ void replace_part(std::string& text, std::string_view part, std::string_view rep
 
 void assign_definer(StoredObject& object, const std::set<std::string>& imported_logins,
                     const DefinerResolver& definers, Findings& findings) {
-  sql::Lexer lexer = skip_past(object.definition, "DEFINER");
+  sql::Dialect dialect = kHeaderDialect;
+  dialect.charset = get_definer_charset(object);
+  sql::Lexer lexer = skip_past(object.definition, "DEFINER", dialect);
   if (!lexer.read_token().matches("=")) {
     return;
   }
@@ -54,16 +58,22 @@ void assign_definer(StoredObject& object, const std::set<std::string>& imported_
   const bool has_host = next.type == sql::TokenType::kUserVariable;  // A role has none.
   const std::string_view definer(user.text.begin(), (has_host ? next : user).text.end());
   sql::Arena arena;
-  const std::string name(sql::decode_token(user, kHeaderDialect, arena));
+  const auto decode_name = [&](const sql::Token& token) {
+    return std::string(sql::convert_code_page_to_utf8(sql::decode_token(token, dialect, arena),
+                                                      dialect.charset, arena));
+  };
+  const std::string name = decode_name(user);
   object.definer_name = name;
-  const std::string host(has_host ? sql::decode_token(next, kHeaderDialect, arena) : "");
+  const std::string host = has_host ? decode_name(next) : "";
   object.source_definer = has_host ? quote_login(name, host) : sql::quote_identifier(name);
   if (imported_logins.contains(name)) {
     // The destination finds a definer only by its exact host.
     const std::string login_host = definers.find_login_host(name, host).value_or(host);
     object.destination_definer =
         login_host == host ? object.source_definer : quote_login(name, login_host);
-    replace_part(object.definition, definer, object.destination_definer);
+    const std::optional<std::string> encoded =
+        encode_text(object.destination_definer, dialect.charset);
+    replace_part(object.definition, definer, encoded.value_or(object.destination_definer));
     return;
   }
   object.destination_definer = "CURRENT_USER";
@@ -136,6 +146,7 @@ Result<void> read_definition(Connection& source, StoredObject& object, Findings&
 }
 
 void assign_event_status(StoredObject& event, const EventState& state, Findings& findings) {
+  event.is_disabled_by_fence = state.is_enabled;
   event.is_enabled_event = state.is_enabled && !state.is_dormant;
   if (state.is_enabled && state.is_dormant) {
     findings.add_warning(
@@ -181,6 +192,7 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
     }
     TDB_TRY(read_definition(source, object, findings));
     assign_definer(object, imported_logins, definers, findings);
+    TDB_TRY(encode_definition(source, object, findings));
     if (object.kind == "EVENT") {
       assign_event_status(object, event_states[object.name], findings);
     }

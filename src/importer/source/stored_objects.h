@@ -28,8 +28,9 @@ struct StoredObject {
   // imported.
   std::string source_definer;
   std::string destination_definer;
-  std::string definer_name;       // Of `source_definer`, unquoted and without the host.
-  bool is_enabled_event = false;  // It is enabled, and the source runs it.
+  std::string definer_name;           // Of `source_definer`, unquoted and without the host.
+  bool is_enabled_event = false;      // It is enabled, and the source runs it.
+  bool is_disabled_by_fence = false;  // It is an enabled event, whether or not it runs.
   bool is_dropped_on_completion = false;
 
   bool is_fence_trigger() const {

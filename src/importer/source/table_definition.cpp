@@ -23,11 +23,15 @@ std::string format_member_query(const Table& table, const Column& column, std::u
 // DEFAULT() needs a row, which the outer join supplies also for an empty table.
 // A number's sign is a token of its own, and remains.
 std::string format_default_query(const Table& table, const Column& column) {
-  const std::string value = fmt::format("DEFAULT(typed.{})", column.quoted_name);
+  std::string value = fmt::format("DEFAULT(typed.{})", column.quoted_name);
+  if (column.format == ValueFormat::kFloating) {
+    value = fmt::format("ABS(CAST({} AS DOUBLE))", value);
+  }
+  if (!column.max_value.empty()) {
+    value = fmt::format("CAST(LEAST({}, {}e0) AS DOUBLE)", value, column.max_value);
+  }
   return fmt::format(
-      "SELECT {} FROM (SELECT 1) one LEFT JOIN (SELECT {} FROM {} LIMIT 0) typed ON TRUE",
-      column.format == ValueFormat::kFloating ? fmt::format("ABS(CAST({} AS DOUBLE))", value)
-                                              : value,
+      "SELECT {} FROM (SELECT 1) one LEFT JOIN (SELECT {} FROM {} LIMIT 0) typed ON TRUE", value,
       column.quoted_name, table.quoted_name);
 }
 
