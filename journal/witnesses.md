@@ -81,12 +81,14 @@ no commit is on one disk while a server has been able to hold it for 4 s.
     and that witness holds every later one. Without a witness, the archive must reach the commit at which the owner saw the last log removed.
     The owner reads the archive as a takeover would, and compares the hash.
 13. An account's logs on one server exceed `max_witness_bytes` only in disk space that a new copy could take. The server checks that once a second, and at each attach.
+    The same holds for their share of the disk, once all logs together exceed its usable space. A log beyond its share is full, and invariant 12 applies to it.
 
 | Option | Verdict |
 |---|---|
 | Replace a full witness at once, and keep every log | Tried and reverted. A record named at most 16, so with a limit of 1 MiB a recovery lost 70 of 160 rows. Without that bound it is the chosen option with a larger record. |
 | Commit alone at the limit, or refuse writes | Rejected. The first puts commits on one disk beside a server with free space, and the second stops an account because its standby is slow to return. |
-| Let the witness trim its log to the archived position | Not built. It needs a start that moves, in the record and in every comparison. It would also bound [the sum of many logs](bugs/witness_logs_fill_disk_of_other_tenants.md). |
+| Let the witness trim its log to the archived position | Not built. It needs a start that moves, in the record and in every comparison. |
+| For [the sum of many logs](bugs/witness_logs_fill_disk_of_other_tenants.md), let the witness lower the limit | Chosen, with a limit on the account's writes, because a replacement takes seconds. The successor of a full log inherits nothing. In the first version it inherited any log under 16 MiB, was full at once, and the copies filled the disk. |
 | Take the archiver's own position | Rejected. That shows an upload, and not that a restore has a snapshot and no gap. |
 | Replace it only while the archive advances, and release it afterwards | Chosen. An outage leaves at most one former log, and the predecessor can take over through it. The new state is only in the owner's memory, so no format changes. |
 | Mark a full log in the record, for the next owner | Rejected. The owner asks the former witnesses' servers for the size of the account's logs instead, which also finds [several that are full only together](bugs/restarted_owner_keeps_full_witness_log.md). |

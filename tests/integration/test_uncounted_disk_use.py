@@ -24,11 +24,6 @@ SETTINGS = {"storage.wal_segment_size": "1MiB", "change_log.segment_size": "1MiB
 REFUSAL_TIMEOUT = 3
 
 
-def mark_open_bug(bug_name):
-    return pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason=f"journal/bugs/{bug_name}.md")
-
-
 @contextmanager
 def start_with_small_disk(cluster, server):
     with mount_small_file_system(server.data_directory, DISK_BYTES):
@@ -101,7 +96,6 @@ def test_open_snapshots_leave_space_for_a_neighbour(make_cluster, is_statement_r
             assert get_error_number(readers[1], statement) is None
 
 
-@mark_open_bug("witness_logs_fill_disk_of_other_tenants")
 def test_witness_log_leaves_space_for_the_servers_own_accounts(make_cluster):
     cluster = make_cluster(start=False, settings=SETTINGS | {
         "replication.rebuild_delay": "10min", "archive.upload_interval": "100ms",

@@ -242,6 +242,10 @@ bool IncomingFeed::fill_message(wire::FeedMessage& message) {
   message.set_durable(to_number(durable_));
   message.set_applied(to_number(applied_));
   message.set_unapplied_bytes(unapplied_bytes_);
+  if (witness_budget_ != nullptr) {
+    message.set_witness_share_bytes(witness_budget_->get_share_bytes());
+    message.set_witness_write_rate(witness_budget_->get_write_rate());
+  }
   return true;
 }
 

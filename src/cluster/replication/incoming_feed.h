@@ -6,6 +6,7 @@
 
 #include "base/sync.h"
 #include "cluster/replication/incoming_link.h"
+#include "cluster/replication/witness_budget.h"
 #include "txn/account.h"
 
 namespace tenantdb::cluster {
@@ -39,6 +40,10 @@ class IncomingFeed final : public Link::Endpoint,
   // The servers that this copy will feed after a move to it. Call it before accept().
   void set_future_replicas(std::vector<std::string> servers) {
     future_replicas_ = std::move(servers);
+  }
+  // Makes a witness's reports include `budget`. Call it before the link has this feed.
+  void set_witness_budget(std::shared_ptr<const WitnessBudget> budget) {
+    witness_budget_ = std::move(budget);
   }
   // Answers the owner's Attach with `attach_reply`. `account` is nullptr without a copy.
   void accept(std::shared_ptr<txn::Account> account, wire::AttachReply attach_reply);
@@ -93,6 +98,7 @@ class IncomingFeed final : public Link::Endpoint,
   const std::shared_ptr<IncomingLink> link_;
   const std::string account_name_;
   std::vector<std::string> future_replicas_;
+  std::shared_ptr<const WitnessBudget> witness_budget_;
   const std::weak_ptr<Host> host_;
   std::atomic<bool> is_accepted_ = false;
   std::atomic<bool> is_closed_ = false;

@@ -255,6 +255,9 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
     report_replica(Sequence{message.durable()}, Sequence{message.applied()},
                    message.unapplied_bytes());
   }
+  if (message.witness_share_bytes() != 0) {
+    report_witness_budget(message);
+  }
   if (message.probe_passed()) {
     handle_passed_probe();
   } else if (message.has_refusal()) {
@@ -420,6 +423,17 @@ void OutgoingFeed::report_phase(FeedPhase phase, std::string detail) {
   }
   request_heartbeat();
   parameters_.notify_owner();
+}
+
+void OutgoingFeed::report_witness_budget(const wire::FeedMessage& message) {
+  std::unique_lock lock(lock_);
+  status_.witness_share_bytes = message.witness_share_bytes();
+  const std::uint64_t write_rate =
+      status_.witness_bytes > status_.witness_share_bytes ? message.witness_write_rate() : 0;
+  if (std::exchange(status_.witness_write_rate, write_rate) != write_rate) {
+    lock.unlock();
+    parameters_.notify_owner();
+  }
 }
 
 void OutgoingFeed::report_replica(Sequence durable, Sequence applied,

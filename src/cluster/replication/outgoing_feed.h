@@ -22,6 +22,8 @@ struct FeedStatus {
   Sequence applied{};
   std::uint64_t backlog_bytes = 0;  // Unapplied on the replica, unless that is a single commit.
   std::uint64_t witness_bytes = 0;  // The size of a witness's log.
+  std::uint64_t witness_share_bytes = UINT64_MAX;  // See WitnessBudget.
+  std::uint64_t witness_write_rate = 0;            // 0 while the log is within that share.
   Duration round_trip{};
   bool is_peer_draining = false;
   bool is_peer_disk_confirmed = false;        // False until the first heartbeat.
@@ -85,6 +87,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void handle_heartbeat(const Heartbeat& heartbeat) override;
   void on_progress(const txn::Progress& progress) override;
   void report_phase(FeedPhase phase, std::string detail) override;
+  void report_witness_budget(const wire::FeedMessage& message);
   void report_replica(Sequence durable, Sequence applied, std::uint64_t unapplied_bytes) override;
 
   // An idle feed gets no heartbeats.

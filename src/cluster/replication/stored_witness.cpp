@@ -147,8 +147,8 @@ Result<void> StoredWitness::attach_feed(const std::shared_ptr<IncomingFeed>& fee
 }
 
 Result<void> StoredWitness::serve_request(const wire::WitnessRequest& request,
-                                          const AccountRecord& record,
-                                          std::uint64_t account_log_bytes, net::RpcStream& stream) {
+                                          const AccountRecord& record, wire::WitnessReply reply,
+                                          net::RpcStream& stream) {
   std::unique_lock lock(mutex_);
   observe_record(record);
   if (request.fences()) {
@@ -163,13 +163,11 @@ Result<void> StoredWitness::serve_request(const wire::WitnessRequest& request,
     return make_error(ErrorCode::kNotFound, "the witness has no log: account={} server={}",
                       record.name, context_.identity.name);
   }
-  wire::WitnessReply reply;
   reply.set_is_current(check_current());
   reply.set_is_attached(feed_ && !feed_->is_closed());
   *reply.mutable_head() = to_wire(copy->get_progress().sequenced);
   lock.unlock();
   reply.set_min_owner_sequence(to_number(get_label(*copy).min_owner_sequence));
-  reply.set_account_log_bytes(account_log_bytes);
   return serve_log(context_, *copy, witness_.start, request, std::move(reply), stream);
 }
 

@@ -29,9 +29,9 @@ class StoredWitness final : public IncomingFeed::Host,
   // Follows `feed`, unless this server knows that its owner has been replaced.
   Result<void> attach_feed(const std::shared_ptr<IncomingFeed>& feed, const AccountRecord& record,
                            const wire::Attach& attach);
-  // Answers `request`, and then a WitnessRead if one follows.
+  // Completes and sends `reply` to `request`, and then answers a WitnessRead if one follows.
   Result<void> serve_request(const wire::WitnessRequest& request, const AccountRecord& record,
-                             std::uint64_t account_log_bytes, net::RpcStream& stream);
+                             wire::WitnessReply reply, net::RpcStream& stream);
   // Ends an open feed with `reason`. The log stays.
   void reject_feed(const Error& reason);
   // Whether to call review_record(). Never suspends.

@@ -318,7 +318,8 @@ Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& con
       continue;
     }
     const auto log = open_log(context, record, copy, WitnessFetch::kCheck, former.location);
-    if (log.ok() && log->reply.account_log_bytes() > context.options.max_witness_bytes) {
+    if (log.ok() && (log->reply.account_log_bytes() > context.options.max_witness_bytes ||
+                     log->reply.exceeds_disk_share())) {
       return std::optional(former.location);
     }
     if (!log.has_error(ErrorCode::kNotFound)) {

@@ -28,8 +28,8 @@ enum class WitnessFetch : std::uint8_t {
 // logs.
 bool has_unlogged_commits(const AccountRecord& record);
 
-// A former witness whose server holds over ClusterOptions::max_witness_bytes of the account's logs.
-// Fails if none is found and a server does not answer.
+// A former witness whose server holds over ClusterOptions::max_witness_bytes of the account's logs,
+// or over their share of its disk. Fails if none is found and a server does not answer.
 Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& context,
                                                          const AccountRecord& record,
                                                          txn::Account& copy);

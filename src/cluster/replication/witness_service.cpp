@@ -55,6 +55,7 @@ void WitnessService::handle_attach(const std::shared_ptr<IncomingLink>& link, Fe
   const std::shared_ptr<StoredWitness> witness = open_witness(record);
   lock.unlock();
   auto feed = std::make_shared<IncomingFeed>(context_, link, feed_id, record.name, witness);
+  feed->set_witness_budget(budget_);
   if (!link->get_link().add_endpoint(feed).ok()) {
     return;
   }
@@ -74,7 +75,9 @@ Result<void> WitnessService::serve_request(net::RpcStream& stream) {
   wire::WitnessRequest request;
   TDB_TRY(receive_message(stream, request, context_.runtime.now() + kReceiveTimeout));
   TDB_ASSIGN(const AccountRecord record, from_wire(request.record()));
-  const std::uint64_t log_bytes = count_log_bytes(record.id);
+  wire::WitnessReply reply;
+  reply.set_account_log_bytes(count_log_bytes(record.id));
+  reply.set_exceeds_disk_share(reply.account_log_bytes() > get_max_log_bytes());
   std::unique_lock lock(mutex_);
   if (is_started_ && request.former_copy_id() != 0) {
     const auto entry = witnesses_.find({record.id, CopyId{request.former_copy_id()}});
@@ -84,7 +87,7 @@ Result<void> WitnessService::serve_request(net::RpcStream& stream) {
     }
     const std::shared_ptr<StoredWitness> witness = entry->second;
     lock.unlock();
-    return witness->serve_request(request, record, log_bytes, stream);
+    return witness->serve_request(request, record, std::move(reply), stream);
   }
   if (!is_started_ || !record.witness ||
       record.witness->location.server != context_.identity.name) {
@@ -93,7 +96,7 @@ Result<void> WitnessService::serve_request(net::RpcStream& stream) {
   }
   const std::shared_ptr<StoredWitness> witness = open_witness(record);
   lock.unlock();
-  return witness->serve_request(request, record, log_bytes, stream);
+  return witness->serve_request(request, record, std::move(reply), stream);
 }
 
 // For an owner whose witness has replaced that copy; see Witness::replaced_member.
@@ -123,21 +126,40 @@ std::uint64_t WitnessService::count_log_bytes(AccountId account) const {
   lock.unlock();
   std::uint64_t byte_count = 0;
   for (const txn::CopyKey key : keys) {
-    const std::shared_ptr<txn::Account> copy = context_.store.find_copy(key);
-    byte_count += copy ? copy->get_statistics().unapplied_bytes : 0;
+    byte_count += count_log_bytes(key);
   }
   return byte_count;
 }
 
+std::uint64_t WitnessService::count_log_bytes(txn::CopyKey key) const {
+  const std::shared_ptr<txn::Account> copy = context_.store.find_copy(key);
+  return copy ? copy->get_statistics().unapplied_bytes : 0;
+}
+
+void WitnessService::update_budget() {
+  std::vector<std::uint64_t> log_sizes;
+  for (const auto& [key, witness] : list_witnesses()) {
+    yield_if_due();
+    log_sizes.push_back(count_log_bytes(key));
+  }
+  budget_->update_shares(log_sizes, context_.store.get_disk_statistics().disk_usable_bytes);
+}
+
+std::uint64_t WitnessService::get_max_log_bytes() const {
+  return std::min(context_.options.max_witness_bytes, budget_->do_logs_exceed_usable_space()
+                                                          ? budget_->get_share_bytes()
+                                                          : WitnessBudget::kUnlimited);
+}
+
 Result<void> WitnessService::check_log_size(AccountId account) const {
   const std::uint64_t byte_count = count_log_bytes(account);
-  if (byte_count <= context_.options.max_witness_bytes) {
+  if (byte_count <= get_max_log_bytes()) {
     return {};
   }
   TDB_PROBE("cluster.witness_log_refused_for_space");
   return make_error(ErrorCode::kNoSpace,
                     "the witness's disk is nearly full, and the account's logs exceed "
-                    "replication.max_witness_bytes: server={} log_bytes={}",
+                    "replication.max_witness_bytes or their share: server={} log_bytes={}",
                     context_.identity.name, byte_count);
 }
 
@@ -151,10 +173,14 @@ void WitnessService::reject_oversized_logs() {
 
 void WitnessService::review_witnesses(
     absl::FunctionRef<void(const std::shared_ptr<StoredWitness>&)> handle_detached) {
+  update_budget();
   if (!has_spare_disk_space()) {
     reject_oversized_logs();
   }
-  const TimePoint now = context_.runtime.now();
+  // Under pressure, each call checks whether the former witnesses' logs have been released.
+  const TimePoint now =
+      context_.runtime.now() +
+      (budget_->is_any_share_exceeded() ? context_.options.placement_interval : Duration::zero());
   WitnessList due_witnesses = list_witnesses();
   std::erase_if(due_witnesses,
                 [&](const auto& entry) { return !entry.second->is_review_due(now); });

@@ -44,8 +44,11 @@ class WitnessService {
   Result<void> serve_full_copy(const wire::WitnessRequest& request, const AccountRecord& record,
                                net::RpcStream& stream);
   std::uint64_t count_log_bytes(AccountId account) const;
-  // Beyond ClusterOptions::max_witness_bytes, an account's logs grow only into the disk space that
-  // a new copy could take.
+  std::uint64_t count_log_bytes(txn::CopyKey key) const;
+  void update_budget();
+  // ClusterOptions::max_witness_bytes, or less while the logs take more than the disk has left.
+  std::uint64_t get_max_log_bytes() const;
+  // Beyond that size, an account's logs grow only into the disk space that a new copy could take.
   bool has_spare_disk_space() const;
   Result<void> check_log_size(AccountId account) const;
   void reject_oversized_logs();
@@ -57,6 +60,7 @@ class WitnessService {
   bool is_started_ TDB_GUARDED_BY(mutex_) = false;
   // Every fence of a record from this revision on is in `witnesses_`.
   Revision min_trusted_revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
+  const std::shared_ptr<WitnessBudget> budget_ = std::make_shared<WitnessBudget>();
   TaskPool attach_tasks_;
 };
 

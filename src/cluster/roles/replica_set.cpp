@@ -54,11 +54,17 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
     next_time = std::min(next_time, tracker.update(record, is_owner_current));
     rate_limit = std::max(rate_limit, tracker.get_write_rate_limit());
   }
+  next_time = std::min(next_time, update_witness_feed(record, is_owner_current));
+  if (const std::uint64_t witness_rate =
+          witness_tracker_ ? witness_tracker_->get_witness_write_rate() : 0;
+      witness_rate != 0) {
+    rate_limit = rate_limit == 0 ? witness_rate : std::min(rate_limit, witness_rate);
+  }
   if (std::exchange(rate_limit_, rate_limit) != rate_limit) {
     TDB_PROBE("cluster.write_rate_limit_changed");
     account_->set_write_rate_limit(rate_limit);
   }
-  return std::min(next_time, update_witness_feed(record, is_owner_current));
+  return next_time;
 }
 
 // The first probe announces the move too, but TLS handshakes may outlast the probes. Idle

@@ -27,6 +27,7 @@ class ReplicaTracker {
   // `is_standby` selects the stricter timeout, which also applies to a witness.
   ReplicaView make_view(bool is_standby) const;
   const CopyLocation& get_location() const { return parameters_.replica; }
+  std::uint64_t get_witness_write_rate() const { return status_.witness_write_rate; }
   std::uint64_t get_write_rate_limit() const { return throttle_.get_rate_limit(); }
   // nullptr unless it is following.
   OutgoingFeed* get_following_feed() const;

@@ -12,6 +12,8 @@ namespace {
 
 // The write that follows a choice or a check may first have to wait for the directory.
 constexpr Duration kResultLifetime = 1s;
+// While a full log limits the account's writes, and fills the witness's disk.
+constexpr Duration kUrgentArchiveCheckInterval = 250ms;
 
 // Where a new witness's log would replace a former one, or close the gap after them.
 std::vector<Sequence> list_earlier_starts(const AccountRecord& record, Sequence committed) {
@@ -254,6 +256,11 @@ void RoleMachine::choose_witness(const AccountRecord& next, const std::string& f
   if (ownership_ && record_.witness && get_witness_state() == WitnessState::kSought) {
     // That witness stays available, and another draining server would be no better.
     request.leaving_server = failed_server;
+    // A successor that inherited a full log would be full too.
+    if (ownership_->full_log && ownership_->full_log->location == record_.witness->location &&
+        !request.requires_inheritance) {
+      request.earlier_starts.clear();
+    }
     if (ownership_->is_inheritance_deferred && failed_server.empty()) {
       request.deferred_start = record_.witness->start;
     }
@@ -406,7 +413,8 @@ void RoleMachine::release_full_log(bool is_witness_ready) {
   const bool is_replaced = full_log && full_log->location != witness.location &&
                            names_witness_log(record_, full_log->location);
   if (!is_replaced) {
-    if (input_.witness->witness_bytes <= options_.max_witness_bytes) {
+    if (input_.witness->witness_bytes <=
+        std::min(options_.max_witness_bytes, input_.witness->feed.witness_share_bytes)) {
       return;
     }
     if (!full_log || full_log->location != witness.location) {
@@ -452,7 +460,12 @@ bool RoleMachine::check_archive(Sequence sequence) {
 
 void RoleMachine::handle_archive_check(const Result<Sequence>& archived) {
   if (ownership_) {
-    ownership_->archive_check_time = input_.now + options_.placement_interval;
+    const bool is_disk_short =
+        input_.witness && input_.witness->feed.witness_share_bytes < options_.max_witness_bytes;
+    ownership_->archive_check_time =
+        input_.now + (is_disk_short
+                          ? std::min(kUrgentArchiveCheckInterval, options_.placement_interval)
+                          : options_.placement_interval);
     ownership_->archived = std::max(ownership_->archived, archived.ok() ? *archived : Sequence{});
   }
 }

@@ -122,6 +122,33 @@ TEST(FullWitnessTest, LogBeyondTheLimitLeavesTheHeadroomToOtherAccounts) {
   });
 }
 
+TEST(FullWitnessTest, LogsWithinTheLimitLeaveTheDiskToOtherAccounts) {
+  for (const bool has_archive : {true, false}) {
+    SCOPED_TRACE(fmt::format("has_archive={}", has_archive));
+    Scenario scenario = make_full_log_scenario(has_archive);
+    scenario.cluster.max_witness_bytes = 1 << 30;
+    scenario.cluster.rebuild_delay = 600s;
+    scenario.disk.capacity_bytes = 256 << 20;
+    scenario.store.checkpoint_wal_bytes = 1 << 20;
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      create_shop(cluster).cut_power(std::nullopt);
+      Machine& witness = wait_for_witness(cluster);
+      cluster.create_account("blog", witness.get_name());
+      witness.get_disk().limit_free_bytes(64 << 20);
+      Writer neighbour(cluster, "blog", 100ms);
+      Writer writer(cluster, "shop", 50ms, 32 << 10);
+      const bool has_committed_alone = watch_commits_alone(cluster, 80s);
+      writer.stop();
+      neighbour.stop();
+      EXPECT_EQ(has_committed_alone, !has_archive);
+      EXPECT_EQ(neighbour.get_error_count(), 0);
+      EXPECT_EQ(writer.get_error_count(), 0);
+      // Only the archive can take the place of a log.
+      EXPECT_TRUE(has_archive || !cluster.get_record("shop").former_witnesses.empty());
+    });
+  }
+}
+
 Scenario make_small_disk_scenario(bool allows_commits_alone) {
   Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
   scenario.cluster.allows_commits_alone = allows_commits_alone;
