@@ -227,9 +227,6 @@ def test_replay_does_not_lock_the_keys_of_skipped_rows(shop, late_gateway):
     assert query_rows(other, "SELECT * FROM items") == [(1, 1), (2, 2), (3, 3), (4, 4)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="journal/bugs/replay_locks_key_of_skipped_self_reference.md")
 def test_replay_does_not_lock_a_skipped_row_that_is_its_own_parent(shop):
     shop.execute(
         "CREATE TABLE nodes (id INT PRIMARY KEY, code INT UNIQUE, parent INT NOT NULL,"

@@ -31,6 +31,7 @@ void BindState::finish_plan() {
     const bool is_literal = index >= plan.marker_count;
     rule.kind = input.parameters[index].kind();
     rule.hint = input.parameters[index].get_hint();
+    rule.collation_id = input.parameters[index].get_collation_id();
     rule.scale = get_parameter_scale(input.parameters[index]);
     rule.is_pinned |= is_literal && !rule.is_bound;
     if (rule.is_pinned && is_literal) {

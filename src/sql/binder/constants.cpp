@@ -200,9 +200,8 @@ ExpressionPtr ConstantBinder::bind_parameter(std::size_t index) {
 }
 
 ExpressionType ConstantBinder::get_parameter_type(Value value, bool is_marker) const {
-  return get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
-                                 : is_marker     ? *context_.parameter_collation
-                                                 : *context_.typing.connection_collation);
+  return is_marker ? get_marker_type(value, *context_.parameter_collation)
+                   : get_literal_type(value, *context_.typing.connection_collation);
 }
 
 ExpressionType ConstantBinder::make_general_type(Value value, bool is_marker) const {

@@ -28,13 +28,6 @@ const ast::Query* find_scalar_query(const ast::Expression& expression) {
                                                                                : nullptr;
 }
 
-// Returns the select item of a scalar subquery without tables, or null.
-const ast::Expression* find_tableless_item(const ast::Expression& expression) {
-  const ast::Query* query = find_scalar_query(expression);
-  const auto* select = query != nullptr ? query->try_as<ast::Select>() : nullptr;
-  return select != nullptr && select->from == nullptr ? select->items.front().expression : nullptr;
-}
-
 // Whether only the executor can evaluate `node`.
 bool requires_execution(const ast::Expression& node) {
   using Kind = ast::ExpressionKind;
@@ -111,6 +104,12 @@ class RowComparisonNode final : public Expression {
 }
 
 }  // namespace
+
+const ast::Expression* find_tableless_item(const ast::Expression& expression) {
+  const ast::Query* query = find_scalar_query(expression);
+  const auto* select = query != nullptr ? query->try_as<ast::Select>() : nullptr;
+  return select != nullptr && select->from == nullptr ? select->items.front().expression : nullptr;
+}
 
 ExpressionPtr ExpressionBinder::bind(const ast::Expression& expression, Scope& scope) {
   const auto depth = state_.descend(1);

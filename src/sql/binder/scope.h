@@ -124,6 +124,8 @@ std::string format_column_name(const ast::Column& column);
 
 // Whether `predicate` holds for any node of the tree, not counting those within subqueries.
 bool contains_node(const ast::Expression& expression, bool (*predicate)(const ast::Expression&));
+// Returns the select item of a scalar subquery without tables, or null.
+const ast::Expression* find_tableless_item(const ast::Expression& expression);
 bool is_aggregate_call(const ast::Expression& expression);
 // Whether the name is not that of a built-in function, which would hide a stored one.
 bool is_stored_call(const ast::Call& call);

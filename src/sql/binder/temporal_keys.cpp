@@ -3,8 +3,10 @@
 // raises no warning, although the comparison itself reads the text as the zero date.
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/binder/binders.h"
+#include "sql/binder/column_dependencies.h"
 #include "sql/expression/call.h"
 #include "sql/planner/analyzer.h"
 #include "sql/stack_check.h"
@@ -12,11 +14,21 @@
 namespace tenantdb::sql {
 namespace {
 
+// Whether `node` reads a row or has an effect. The binder decides that for a stored function.
+bool is_row_dependent(const ast::Expression& node) {
+  using enum ast::ExpressionKind;
+  if (const ast::Expression* item = find_tableless_item(node))
+    return contains_node(*item, is_row_dependent);
+  if (const auto* variable = node.try_as<ast::UserVariable>())
+    return variable->assigned_value != nullptr;
+  if (const auto* call = node.try_as<ast::Call>())
+    return is_volatile_call(*call) || is_aggregate_call(node) || is_window_call(node);
+  return node.kind != kLiteral && node.kind != kParameter && node.kind != kSystemVariable &&
+         node.kind != kProgramVariable && node.kind != kCast && node.kind != kCollate;
+}
+
 bool is_constant(const ast::Expression* expression) {
-  const auto* variable = expression->try_as<ast::UserVariable>();
-  return expression->kind == ast::ExpressionKind::kLiteral ||
-         expression->kind == ast::ExpressionKind::kParameter ||
-         (variable != nullptr && variable->assigned_value == nullptr);
+  return !contains_node(*expression, is_row_dependent);
 }
 
 // Appends the disjuncts of `condition`. Returns false unless each is an equality of a column and
@@ -72,6 +84,8 @@ void WriteBinder::exclude_invalid_temporal_keys(const ast::Expression& condition
     if (!type.is_temporal() || !type.traits.is_indexed) return;
     ExpressionList operands = binders_.expressions.bind_list(equality->arguments, scope);
     ExpressionPtr validity;  // For <=>, which would match NULL with a discarded key.
+    if (std::ranges::count_if(operands, std::not_fn(&Expression::is_statement_constant)) > 1)
+      return;
     for (ExpressionPtr& operand : operands) {
       if (!operand->type().is_string() || !operand->is_statement_constant()) continue;
       has_text = true;

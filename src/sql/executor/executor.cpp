@@ -53,7 +53,10 @@ struct Executor::Preparation {
     Value* next = std::ranges::transform(markers, parameters.data(), [&](Value value) {
                     const bool is_text = value.kind() == ValueKind::kString &&
                                          value.get_hint() == ParameterHint::kNone;
-                    return is_text ? convert(value.as_string(), true) : value;
+                    if (!is_text) return value;
+                    Value text = convert(value.as_string(), true);
+                    text.set_collation_id(value.get_collation_id());
+                    return text;
                   }).out;
     std::ranges::transform(literals, next, [&](const LiteralToken& literal) {
       return literal.type == ast::LiteralType::kString

@@ -215,10 +215,22 @@ struct ForeignKeyEnforcer::Link {
                               find_first_written_index(definition, parent_columns)));
   }
 
+  // Whether a unique check of the inserted `row` has just locked the key that it references. A
+  // replay of a skipped row omits that lock, and must not take another one in its place.
+  bool is_own_checked_parent(std::span<const Value> row) const {
+    return is_self_reference() && is_unique_lookup() &&
+           links_rows(row, find_parent_columns(*foreign_key, *other->definition), row) &&
+           !is_own_unindexed_parent({}, row);
+  }
+
+  bool is_unique_lookup() const {
+    const IndexDefinition& index = other->definition->indexes[other_index->index];
+    return index.is_unique() && index.parts.size() == own_columns.size();
+  }
+
   // The shared lock keeps the other row from being deleted until the transaction ends.
   bool has_other_row(txn::Transaction& transaction, std::span<const Value> row) const {
-    const IndexDefinition& index = other->definition->indexes[other_index->index];
-    if (!index.is_unique() || index.parts.size() != own_columns.size()) {
+    if (!is_unique_lookup()) {
       return visit_other_rows(transaction, row, txn::LockMode::kShared,
                               [](std::string_view) { return false; });
     }
@@ -280,7 +292,8 @@ void ForeignKeyEnforcer::lock_parents(std::uint32_t index, std::span<const Value
         !needs_parent_check(foreign_key, old_row, new_row))
       continue;
     const Link& link = get_parent_link(foreign_key, nullptr);
-    if (link.other_index) link.has_other_row(execution_.get_transaction(*link.other), new_row);
+    if (link.other_index && !(old_row.empty() && link.is_own_checked_parent(new_row)))
+      link.has_other_row(execution_.get_transaction(*link.other), new_row);
   }
 }
 

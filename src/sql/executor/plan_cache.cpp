@@ -21,7 +21,7 @@ bool accepts_parameters(const Plan& plan, const NormalizedStatement& statement,
     const ParameterRule& rule = plan.parameters[index];
     const Value value = parameters[index];
     if (rule.kind != value.kind() || rule.scale != get_parameter_scale(value) ||
-        rule.hint != value.get_hint())
+        rule.hint != value.get_hint() || rule.collation_id != value.get_collation_id())
       return false;
     if (!rule.is_pinned) continue;
     const bool is_same =

@@ -66,6 +66,7 @@ struct ParameterRule {
   ValueKind kind = ValueKind::kNull;
   std::uint8_t scale = 0;
   ParameterHint hint = ParameterHint::kNone;
+  std::uint16_t collation_id = 0;
   bool is_bound = false;   // A node reads it at run time.
   bool is_pinned = false;  // The plan depends on its value.
 };

@@ -81,6 +81,14 @@ bool is_table_command(const ast::Statement& statement) {
   return std::ranges::count(kKinds, statement.kind) != 0 || (flush && flush->has_table_names);
 }
 
+// Whether it only creates an empty temporary table, or drops temporary tables.
+bool is_temporary_definition(const ast::Statement& statement) {
+  const auto* create = statement.try_as<ast::CreateTable>();
+  const auto* drop = statement.try_as<ast::DropTable>();
+  return (create != nullptr && create->is_temporary && create->query == nullptr) ||
+         (drop != nullptr && drop->is_temporary);
+}
+
 // Whether the statement ends in one commit whose outcome holds all that its stored functions
 // change.
 bool allows_function_effects(const ast::Statement& statement) {
@@ -283,6 +291,11 @@ const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement
 
 void Dispatcher::run_command(const ast::Statement& statement, std::span<const Value> parameters,
                              ResultSink& sink) {
+  if (TransactionControl& transactions = context_.get_transactions();
+      is_temporary_definition(statement) && !transactions.is_in_transaction() &&
+      !transactions.is_nested()) {
+    transactions.avoid_implicit_begin();
+  }
   bool is_repeatable = true;
   switch (statement.kind) {
     case Kind::kBegin:
@@ -361,13 +374,14 @@ void Dispatcher::request_anonymous_program(const ast::Statement& statement,
        .sends_out_parameters = true}};
   for (Value value : parameters) {
     if (value.kind() == ValueKind::kString && !value.is_blob()) {
+      const std::uint16_t collation_id = value.get_collation_id();
       value = Value::from_string(convert_client_text(
           value.as_string(), context_.make_statement_context(), context_.get_arena()));
+      value.set_collation_id(collation_id);
     }
     request.marker_values.emplace_back(value);
     request.source.variable_types.push_back(
-        get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
-                                                : context_.get_connection_collation()));
+        get_marker_type(value, context_.get_connection_collation()));
   }
   request_program(std::move(request));
 }
@@ -516,13 +530,14 @@ const ExecutionResult& Dispatcher::run_named(const ast::Execute& statement, Resu
     } else if (!value.is_null() && type.is_uuid()) {
       value = Value::from_uuid(value.as_string());
     } else if (!value.is_null() && type.has_collation()) {
-      // A parameter has no collation of its own: its text is in the client's character set.
+      // A parameter's text is in the client's character set, whatever its collation.
       const std::string_view text = to_text(value, type, context_.make_conversion_context());
       const Charset client_charset = context_.get_client_charset();
       value = type.get_charset() == Charset::kBinary
                   ? Value::from_blob(text)
                   : Value::from_string(
                         convert_charset(text, type.get_charset(), client_charset, arena).text);
+      if (type.collation != nullptr) value.set_collation_id(type.collation->id);
     }
     // The largest scale also stands for an unknown one.
     if (!value.is_null() && type.is_temporal() && type.scale < kMaxFractionDigits)

@@ -149,9 +149,8 @@ void SessionStatementHost::scan_virtual_table(
     const Table& table, std::span<const VirtualTableFilter> filters,
     absl::FunctionRef<void(std::span<const Value>)> consume) {
   std::vector<Value> values;
-  const auto consume_row = [&values, consume](std::span<const Cell> row) {
-    values.resize(row.size());
-    std::ranges::transform(row, values.begin(), &Cell::get);
+  const auto consume_row = [&](std::span<const Cell> row) {
+    read_cells(row, table.definition->columns, values);
     consume(values);
   };
   if (&table == context_.get_frame().table.table) {

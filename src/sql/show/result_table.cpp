@@ -15,6 +15,12 @@ Type get_suffix_type(char suffix) {
   switch (suffix) {
     case '#':
       return make_integer_type(TypeId::kBigInt, true, 21);
+    case '+':
+      return make_integer_type(TypeId::kBigInt, false, 21);
+    case '$':
+      return make_integer_type(TypeId::kInt, true);
+    case '%':
+      return make_integer_type(TypeId::kInt);
     case '@':
       return make_temporal_type(TypeId::kDatetime);
     case '*':
@@ -31,11 +37,23 @@ std::vector<ColumnDefinition> parse_columns(std::string_view specification) {
   std::vector<ColumnDefinition> columns;
   while (!specification.empty()) {
     const std::string_view entry = specification.substr(0, specification.find(','));
-    columns.push_back({std::string(entry.substr(0, entry.find_last_not_of("#@*") + 1)),
+    columns.push_back({std::string(entry.substr(0, entry.find_last_not_of("#+$%@*") + 1)),
                        get_suffix_type(entry.back())});
     specification.remove_prefix(std::min(entry.size() + 1, specification.size()));
   }
   return columns;
+}
+
+void read_cells(std::span<const Cell> row, std::span<const ColumnDefinition> columns,
+                std::vector<Value>& values) {
+  values.resize(row.size());
+  std::ranges::transform(row, columns, values.begin(),
+                         [](const Cell& cell, const ColumnDefinition& column) {
+                           const Value value = cell.get();
+                           return value.kind() == ValueKind::kUnsigned && !column.type.is_unsigned
+                                      ? Value::from_integer(value.as_integer())
+                                      : value;
+                         });
 }
 
 void ResultTable::add_row(std::vector<Cell> row) {
@@ -56,9 +74,9 @@ std::vector<ResultColumn> ResultTable::send_columns(SessionContext& context,
 
 ExecutionResult ResultTable::send_all_rows(SessionContext& context, ResultSink& sink) const {
   const std::vector<ResultColumn> result_columns = send_columns(context, sink);
-  std::vector<Value> values(result_columns.size());
+  std::vector<Value> values;
   for (const std::vector<Cell>& row : rows_) {
-    std::ranges::transform(row, values.begin(), &Cell::get);
+    read_cells(row, columns_, values);
     sink.send_row(values);
   }
   return {.has_result_set = true, .found_rows = rows_.size()};

@@ -35,9 +35,13 @@ class Cell {
   OwnedValue value_;
 };
 
-// Parses comma-separated column names. A suffix gives the type: '#' BIGINT UNSIGNED, '@' DATETIME,
-// '*' LONGTEXT in utf8mb4; without one it is VARCHAR in utf8mb3.
+// Parses comma-separated column names. A suffix gives the type: '#' BIGINT UNSIGNED, '+' BIGINT,
+// '$' INT UNSIGNED, '%' INT, '@' DATETIME, '*' LONGTEXT in utf8mb4; without one it is VARCHAR in
+// utf8mb3.
 std::vector<ColumnDefinition> parse_columns(std::string_view specification);
+// Sets `values` to those of `row`, with the signedness of `columns`.
+void read_cells(std::span<const Cell> row, std::span<const ColumnDefinition> columns,
+                std::vector<Value>& values);
 
 // A result set that is computed in memory.
 class ResultTable {

@@ -22,13 +22,21 @@ ExpressionType ExpressionType::with_full_width() const {
   return type;
 }
 
+ExpressionType get_marker_type(Value value, const Collation& connection_collation) {
+  if (value.is_blob()) return get_literal_type(value, get_bin_collation(Charset::kBinary));
+  const Collation* own =
+      value.get_collation_id() != 0 ? find_collation(value.get_collation_id()) : nullptr;
+  const bool keeps_own = own != nullptr && own->charset == connection_collation.charset;
+  return get_literal_type(value, keeps_own ? *own : connection_collation);
+}
+
 std::uint8_t get_parameter_scale(Value value) {
   if (value.kind() == ValueKind::kDecimal) {
     return static_cast<std::uint8_t>(value.as_decimal().scale());
   }
+  if (value.kind() != ValueKind::kDatetime && value.kind() != ValueKind::kTime) return 0;
   if (value.get_declared_scale() != 0) return value.get_declared_scale();
-  const bool is_temporal = value.kind() == ValueKind::kDatetime || value.kind() == ValueKind::kTime;
-  return is_temporal && value.as_integer() % kMicrosecondsPerSecond != 0 ? kMaxFractionDigits : 0;
+  return value.as_integer() % kMicrosecondsPerSecond != 0 ? kMaxFractionDigits : 0;
 }
 
 ExpressionType get_literal_type(Value value, const Collation& collation) {

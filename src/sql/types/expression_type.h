@@ -90,6 +90,9 @@ struct TypedValue {
 ExpressionType get_literal_type(Value value, const Collation& collation);
 // The fractional digits that the type of a parameter with this value has.
 std::uint8_t get_parameter_scale(Value value);
+// The type of a `?` marker's value. Text keeps its own collation if that has the character set of
+// `connection_collation`.
+ExpressionType get_marker_type(Value value, const Collation& connection_collation);
 
 // The type of a UNION column or of CASE over `types`; convert each input with make_conversion.
 // `operation` is for the error about collations that cannot be mixed.

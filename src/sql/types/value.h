@@ -111,6 +111,16 @@ class Value {
   std::uint8_t get_declared_scale() const { return declared_scale_; }
   void set_declared_scale(std::uint8_t scale) { declared_scale_ = scale; }
 
+  // The collation of a string parameter, or 0 for the connection's. It uses the bytes of the
+  // scales.
+  std::uint16_t get_collation_id() const {
+    return kind_ == ValueKind::kString ? scale_ << 8 | declared_scale_ : 0;
+  }
+  void set_collation_id(std::uint16_t id) {
+    scale_ = static_cast<std::uint8_t>(id >> 8);
+    declared_scale_ = static_cast<std::uint8_t>(id);
+  }
+
   // The memory that the value refers to; empty when the value is self-contained.
   std::string_view get_external_bytes() const {
     return size_ == 0 ? std::string_view() : std::string_view(data_, size_);

@@ -1,0 +1,21 @@
+-- An argument of EXECUTE keeps a collation of the connection's character set.
+SET NAMES utf8mb4;
+SET @binary = 'a' COLLATE utf8mb4_bin, @plain = 'a', @latin = CONVERT('a' USING latin1) COLLATE latin1_bin;
+SET @unicode = 'ß' COLLATE utf8mb4_unicode_ci;
+PREPARE describe_text FROM 'SELECT COLLATION(?), COERCIBILITY(?), ? = ''A'', ? LIKE ''A''';
+EXECUTE describe_text USING @plain, @plain, @plain, @plain;
+EXECUTE describe_text USING @binary, @binary, @binary, @binary;
+EXECUTE describe_text USING @plain, @plain, @plain, @plain;
+EXECUTE describe_text USING @latin, @latin, @latin, @latin;
+EXECUTE describe_text USING @unicode, @unicode, @unicode, @unicode;
+EXECUTE IMMEDIATE 'SELECT ? = ?' USING @unicode, 'ss' COLLATE utf8mb4_unicode_ci;
+CREATE TABLE names (name VARCHAR(5) COLLATE utf8mb4_general_ci, KEY (name));
+INSERT INTO names VALUES ('A');
+EXECUTE IMMEDIATE 'SELECT * FROM names WHERE name = ?' USING @binary;
+EXECUTE IMMEDIATE 'SELECT * FROM names WHERE name IN (?, ''b'')' USING @unicode;
+EXECUTE IMMEDIATE 'SET @copy = ?' USING @binary;
+SELECT COLLATION(@copy);
+EXECUTE IMMEDIATE 'BEGIN NOT ATOMIC SET @is_equal = ? = ''A''; END' USING @binary;
+SELECT @is_equal;
+SET NAMES latin1;
+EXECUTE IMMEDIATE 'SELECT COLLATION(?), COLLATION(?)' USING @binary, @latin;

@@ -1,0 +1,23 @@
+-- Without autocommit, only a temporary table's rows start a transaction.
+CREATE TABLE base (id INT PRIMARY KEY);
+SET autocommit = 0;
+CREATE TEMPORARY TABLE drafts (id INT);
+SELECT @@in_transaction;
+CREATE TEMPORARY TABLE copies LIKE base;
+SELECT @@in_transaction;
+SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+INSERT INTO drafts VALUES (1);
+SELECT @@in_transaction;
+CREATE TEMPORARY TABLE notes (id INT);
+SELECT @@in_transaction;
+ROLLBACK;
+SELECT * FROM drafts UNION ALL SELECT * FROM notes;
+COMMIT;
+DROP TEMPORARY TABLE drafts, notes;
+SELECT @@in_transaction;
+PREPARE read_base FROM 'SELECT * FROM base';
+SELECT @@in_transaction;
+CREATE TEMPORARY TABLE drafts SELECT 1 AS id;
+SELECT @@in_transaction;
+ROLLBACK;
+SELECT * FROM drafts;
