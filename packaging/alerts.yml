@@ -1,4 +1,4 @@
-# Example Prometheus alerting rules. operations.md says what to do about each.
+# Example Prometheus alerting rules. monitoring.md says what to do about each.
 groups:
   - name: tenantdb
     rules:
@@ -17,6 +17,10 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} lack a copy"}
+      - alert: TenantdbAccountsCommittingAlone
+        expr: tenantdb_accounts_committing_alone > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} commit on one disk"}
       - alert: TenantdbAccountsDamaged
         expr: tenantdb_accounts_degraded{problem="damaged"} > 0
         for: 15m
@@ -35,6 +39,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot use etcd, so failovers and moves wait"}
+      - alert: TenantdbDirectoryMemberDown
+        expr: max(tenantdb_directory_members_unavailable{job="tenantdb"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} etcd members are unavailable; see `tenantdb status`"}
       - alert: TenantdbDirectoryNeedsRebuild
         expr: tenantdb_directory_needs_rebuild > 0
         for: 30s

@@ -66,6 +66,17 @@ bool ClusterClient::can_read_from(const std::string& etcd_endpoint) const {
   return directory->get_entries({"health"}, make_deadline()).ok();
 }
 
+std::vector<std::string> ClusterClient::list_unavailable_etcd_members() const {
+  std::vector<std::string> endpoints = access_->get_directory_endpoints();
+  run_in_parallel(runtime_, endpoints.size(), kMaxParallelCalls, [&](std::size_t index) {
+    if (can_read_from(endpoints[index])) {
+      endpoints[index].clear();
+    }
+  });
+  std::erase(endpoints, "");
+  return endpoints;
+}
+
 Result<cluster::AccountRecord> ClusterClient::get_account(const std::string& name) const {
   TDB_ASSIGN(cluster::AccountRecord record, get_registry().get_account(name, make_deadline()));
   if (!cluster::allows_handover(record)) {

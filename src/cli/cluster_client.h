@@ -42,6 +42,8 @@ class ClusterClient {
   // For one request to the directory.
   TimePoint make_deadline() const;
   bool can_read_from(const std::string& etcd_endpoint) const;
+  // The endpoints that fail a linearizable read, which needs their contact with the majority.
+  std::vector<std::string> list_unavailable_etcd_members() const;
 
   Result<cluster::AccountRecord> get_account(const std::string& name) const;
   Result<cluster::ServerRecord> get_server(const std::string& name) const;

@@ -54,6 +54,7 @@ Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtim
   tls_context->offer_protocol(net::kHttp2Protocol);
   auto access = std::make_unique<ClusterAccess>();
   access->role_ = tls_context->get_own_role();
+  access->directory_endpoints_ = options.directory_endpoints;
   access->tls_context_ = tls_context;
   // etcd would answer a command with only a TLS alert.
   if (!keep_warm && access->role_ == net::PeerRole::kGateway) {

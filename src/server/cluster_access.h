@@ -42,11 +42,14 @@ class ClusterAccess {
   Result<void> enable_access_control(TimePoint deadline) {
     return store_->enable_access_control(deadline);
   }
+  const std::vector<std::string>& get_directory_endpoints() const { return directory_endpoints_; }
+  std::size_t count_unavailable_members() const { return store_->count_unavailable_members(); }
   cluster::CheckedDirectory& get_directory() { return *directory_; }
   cluster::Registry get_registry() { return cluster::Registry(*directory_); }
 
  private:
   net::PeerRole role_ = net::PeerRole::kNone;
+  std::vector<std::string> directory_endpoints_;
   std::shared_ptr<net::TlsContext> tls_context_;
   std::unique_ptr<net::Network> plain_network_;
   std::unique_ptr<net::Network> tls_network_;

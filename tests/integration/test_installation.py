@@ -12,7 +12,8 @@ def test_installed_files(cluster: Cluster, tmp_path: Path) -> None:
     )
     for name in (
         "lib/systemd/system/tenantdb.service", "share/bash-completion/completions/tenantdb",
-        "share/doc/tenantdb/deployment.md", "share/tenantdb/alerts.yml",
+        "share/doc/tenantdb/deployment.md", "share/doc/tenantdb/CHANGELOG.md",
+        "share/tenantdb/alerts.yml",
     ):
         assert (tmp_path / name).stat().st_size > 0
 

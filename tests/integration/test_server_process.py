@@ -58,6 +58,9 @@ def test_metrics_name_no_account_and_cover_the_alerts(cluster: Cluster, account:
     alerts = (REPOSITORY / "packaging/alerts.yml").read_text()
     names = {name.partition("{")[0] for name in samples}
     assert set(re.findall(r"\b(?:tenantdb|process)_\w+", alerts)) <= names
+    assert "tenantdb_accounts_committing_alone" in alerts
+    manual = (REPOSITORY / "docs/monitoring.md").read_text()
+    assert all(f"`{name}`" in manual for name in re.findall(r"alert: Tenantdb(\w+)", alerts))
 
 
 @pytest.mark.parametrize("setting", ["tls.authority", "tls.certificate"])

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "cli/account_scan.h"
 #include "cli/commands/commands.h"
@@ -11,6 +12,7 @@ constexpr Duration kDrainPollInterval = 100ms;
 // A poll makes the server list all its copies, which cannot leave faster than this.
 constexpr Duration kPollDelayPerCopy = 100us;
 constexpr Duration kSilenceTimeout = 60s;
+constexpr Duration kStallWarningDelay = 10s;
 
 struct ServerOptions {
   std::string name;
@@ -37,6 +39,7 @@ Result<void> check_other_server_accepts(const ClusterClient& cluster, const std:
 struct DrainProgress {
   std::uint64_t remaining_count = 0;
   std::string detail;
+  std::string first_account;
 };
 
 Result<DrainProgress> read_drain_progress(AdminClient& client) {
@@ -47,7 +50,9 @@ Result<DrainProgress> read_drain_progress(AdminClient& client) {
     if (copy.at("role") == "retired" && !get_flag(copy, "supplies_history")) {
       continue;
     }
-    ++progress.remaining_count;
+    if (++progress.remaining_count == 1) {
+      progress.first_account = get_text(copy, "account");
+    }
     if (progress.detail.empty() && copy.at("detail") != "") {
       progress.detail =
           fmt::format("; {}: {}", get_text(copy, "account"), get_text(copy, "detail"));
@@ -63,12 +68,27 @@ Result<DrainProgress> read_drain_progress(AdminClient& client) {
   return progress;
 }
 
+// Only the owner knows why a standby has no replacement.
+std::string read_owner_detail(const ClusterClient& cluster, const std::string& account) {
+  if (const auto response = cluster.call_owner(account, {"copies/list"})) {
+    for (const json::value& element : response->body.at("copies").as_array()) {
+      if (const json::object& copy = element.as_object();
+          get_text(copy, "account") == account && copy.at("detail") != "") {
+        return fmt::format("; {}: {}", account, get_text(copy, "detail"));
+      }
+    }
+  }
+  return "";
+}
+
 // The server drains by itself, so this only watches. Returns the most copies that it saw.
 Result<std::uint64_t> wait_until_drained(const ClusterClient& cluster, const std::string& name) {
   Runtime& runtime = cluster.get_runtime();
   TDB_ASSIGN(AdminClient client, cluster.make_client(name));
   ProgressBar progress_bar;
   std::uint64_t total_count = 0;
+  std::uint64_t previous_count = 0;
+  TimePoint warning_time = kNoDeadline;
   for (TimePoint report_time = runtime.now();; runtime.sleep_for(kDrainPollInterval)) {
     const Result<DrainProgress> progress = read_drain_progress(client);
     if (!progress) {
@@ -82,6 +102,17 @@ Result<std::uint64_t> wait_until_drained(const ClusterClient& cluster, const std
     total_count = std::max(total_count, progress->remaining_count);
     if (progress->remaining_count == 0) {
       return total_count;
+    }
+    if (std::exchange(previous_count, progress->remaining_count) != progress->remaining_count) {
+      warning_time = report_time + kStallWarningDelay;
+    } else if (report_time >= warning_time) {
+      warning_time = kNoDeadline;
+      progress_bar.clear();
+      print_diagnostic(
+          fmt::format("tenantdb: warning: no copy has left the server for {:.0f} s; {} remain{}",
+                      to_seconds(kStallWarningDelay), progress->remaining_count,
+                      progress->detail.empty() ? read_owner_detail(cluster, progress->first_account)
+                                               : progress->detail));
     }
     progress_bar.update(
         total_count - progress->remaining_count, total_count,

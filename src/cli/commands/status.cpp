@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <map>
@@ -194,13 +196,19 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   for (auto& entry : accounts) {
     degraded_accounts.push_back(std::move(entry.second));
   }
+  const std::vector<std::string> etcd_members = cluster->list_unavailable_etcd_members();
   if (context.prints_json) {
     print_json({{"servers", rows},
                 {"degraded_accounts", degraded_accounts},
-                {"unexplained_copies", unexplained_copies}});
+                {"unexplained_copies", unexplained_copies},
+                {"unavailable_etcd_members", json::array(etcd_members.begin(), etcd_members.end())}});
   } else {
     print_status_tables(rows, degraded_accounts);
     print_unexplained_copies(std::move(unexplained_copies));
+    if (!etcd_members.empty()) {
+      print_line("");
+      print_line(fmt::format("Unavailable etcd members: {}", fmt::join(etcd_members, ", ")));
+    }
   }
   const auto failed_count =
       std::ranges::count_if(degraded_accounts, [](const json::value& account) {
@@ -213,6 +221,11 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
         "accounts do not serve or lack a copy: degraded_count={} not_serving_count={}",
         degraded_accounts.size(), failed_count);
   }
+  if (options.checks_accounts && !etcd_members.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "etcd members are unavailable, so do not stop another: endpoints={}",
+                      fmt::join(etcd_members, ","));
+  }
   return {};
 }
 
@@ -222,7 +235,7 @@ void add_status_commands(Command root) {
   Command status =
       root.add_subcommand("status", "Show every server, and the accounts that lack a copy");
   status.add_flag("--check", status.set_action(run_status).checks_accounts,
-                  "Exit with status 1 if an account does not serve or lacks a copy");
+                  "Exit with status 1 if an account does not serve or lacks a copy, or an etcd member is unavailable");
 }
 
 }  // namespace tenantdb::cli

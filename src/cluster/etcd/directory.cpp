@@ -93,6 +93,8 @@ class EtcdDirectory final : public Store {
     client_.stop();
   }
 
+  std::size_t count_unavailable_members() const override { return unavailable_member_count_; }
+
   Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
                                                   TimePoint deadline) override {
     return merge_read(keys, deadline, Priority::kNormal);
@@ -236,6 +238,7 @@ class EtcdDirectory final : public Store {
   }
 
   void keep_member_warm(std::size_t member_index) {
+    bool was_available = true;
     do {
       const Result<std::string> body =
           client_.send_to_member(member_index, {kStatusMethod}, runtime_.now() + kWarmTimeout);
@@ -245,6 +248,10 @@ class EtcdDirectory final : public Store {
         // A write repeats a check that fails here, and acts on the result.
         std::ignore =
             client_.check_member(member_index, make_latest_checks(), runtime_.now() + kWarmTimeout);
+      }
+      if (const bool is_available = status.leader() != 0;
+          std::exchange(was_available, is_available) != is_available) {
+        is_available ? --unavailable_member_count_ : ++unavailable_member_count_;
       }
     } while (!stopped_.wait_until(runtime_.now() + draw_warm_interval()));
   }
@@ -258,6 +265,7 @@ class EtcdDirectory final : public Store {
   const std::size_t member_count_;
   const std::size_t follower_offset_;
   std::atomic<std::size_t> leader_index_ = 0;
+  std::atomic<std::size_t> unavailable_member_count_ = 0;
   std::atomic<std::uint64_t> term_ = 0;
   DelayEstimator delays_;
   ThreadMutex checks_mutex_;

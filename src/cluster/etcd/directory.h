@@ -24,6 +24,8 @@ class Store : public Directory {
   // See access_control.h. etcd loses that setting only in a restart, so a repeated call sends
   // nothing unless a connection has been opened since.
   virtual Result<void> enable_access_control(TimePoint deadline) = 0;
+  // The endpoints whose latest probe failed or found no leader. Only `keep_warm` probes them.
+  virtual std::size_t count_unavailable_members() const = 0;
 };
 
 // A Directory in etcd 3.4 or later. `network` provides mutual TLS that offers
