@@ -33,4 +33,4 @@ def test_drain_without_a_server_for_the_third_copy_says_why(make_cluster):
     wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0)
     drain = cluster.spawn("drain", "s2")
     assert select.select([drain.stderr], [], [], 60)[0], "the drain printed no warning"
-    assert f"1 remain; {account.name}: no other server" in drain.stderr.readline()
+    assert f"1 remain; {account.name}: the other servers are" in drain.stderr.readline()

@@ -198,10 +198,11 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   }
   const std::vector<std::string> etcd_members = cluster->list_unavailable_etcd_members();
   if (context.prints_json) {
-    print_json({{"servers", rows},
-                {"degraded_accounts", degraded_accounts},
-                {"unexplained_copies", unexplained_copies},
-                {"unavailable_etcd_members", json::array(etcd_members.begin(), etcd_members.end())}});
+    print_json(
+        {{"servers", rows},
+         {"degraded_accounts", degraded_accounts},
+         {"unexplained_copies", unexplained_copies},
+         {"unavailable_etcd_members", json::array(etcd_members.begin(), etcd_members.end())}});
   } else {
     print_status_tables(rows, degraded_accounts);
     print_unexplained_copies(std::move(unexplained_copies));
@@ -235,7 +236,8 @@ void add_status_commands(Command root) {
   Command status =
       root.add_subcommand("status", "Show every server, and the accounts that lack a copy");
   status.add_flag("--check", status.set_action(run_status).checks_accounts,
-                  "Exit with status 1 if an account does not serve or lacks a copy, or an etcd member is unavailable");
+                  "Exit with status 1 if an account does not serve or lacks a copy, or an etcd "
+                  "member is unavailable");
 }
 
 }  // namespace tenantdb::cli
