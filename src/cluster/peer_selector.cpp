@@ -54,10 +54,10 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
       return std::move(*peer);
     }
   }
-  return make_error(
-      ErrorCode::kResourceExhausted,
-      "the other servers are unreachable, full or draining, or have unconfirmed disks: server={}",
-      identity_.name);
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the other servers are unreachable, full or draining, or have a copy or an "
+                    "unconfirmed disk: server={}",
+                    identity_.name);
 }
 
 void PeerSelector::avoid_server(const std::string& server) {

@@ -21,6 +21,7 @@ std::string format_certificate_metrics(const CertificateExpiries& expiries);
 std::string format_isolation_metrics(const ResourceStatistics& statistics);
 std::string format_sql_metrics(const mysql::ServerStatistics& statistics);
 std::string format_directory_metrics(const cluster::DirectoryHealth& health, bool is_available,
+                                     std::size_t unavailable_member_count,
                                      std::size_t unexplained_copy_count);
 std::string format_archive_metrics(const archive::ArchiveStatus& status);
 std::string format_storage_metrics(const txn::StoreStatistics& statistics);

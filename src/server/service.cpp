@@ -429,6 +429,7 @@ std::string Service::format_metrics() const {
                                                                       : archive::ArchiveStatus());
   text += format_directory_metrics(
       access_->get_directory().get_health(), describe_directory_problem().empty(),
+      access_->count_unavailable_members(),
       node_ ? node_->get_membership().list_unexplained_copies().size() : 0);
   if (node_) {
     text += format_storage_metrics(store_->get_statistics());
