@@ -1,7 +1,7 @@
 # A dead etcd member was invisible
 
 - Status: fixed
-- Kind: other promise
+- Kind: promise
 - Reproducer: Kill one of three members, and run `status --check`.
 - Found by: the independent check of `c7f2cd31`
 - Symptom: `status --check` exited with 0, and no metric changed. The documented rolling restart, done as a reboot of the next machine, then took etcd's majority.

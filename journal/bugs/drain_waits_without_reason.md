@@ -1,7 +1,7 @@
 # A drain waited without saying why
 
 - Status: fixed
-- Kind: other promise
+- Kind: promise
 - Reproducer: In a cluster of three, drain a standby's server of an account with three copies, with standard error redirected.
 - Found by: the independent check of `c7f2cd31`
 - Symptom: The command waited without any output.
