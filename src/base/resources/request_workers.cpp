@@ -9,13 +9,16 @@ namespace tenantdb {
 namespace {
 
 constexpr Duration kInterruptCheckInterval = 100ms;
+// A thread's stack and allocator cache take about a sixteenth of this, and no session is charged.
+constexpr std::uint64_t kMemoryPerThread = std::uint64_t{2} << 20;
 
 }  // namespace
 
 // Commits, disk reads and admin operations need the other threads.
-RequestWorkers::RequestWorkers(std::size_t slot_count)
+RequestWorkers::RequestWorkers(std::size_t slot_count, std::uint64_t max_process_bytes)
     : slot_count_(slot_count),
-      max_thread_count_(std::min(kMaxThreadCount, read_max_thread_count() / 3)) {}
+      max_thread_count_(std::min(
+          {kMaxThreadCount, read_max_thread_count() / 3, max_process_bytes / kMemoryPerThread})) {}
 
 BlockingPool* RequestWorkers::try_reserve_thread() {
   if (++thread_count_ > max_thread_count_) {

@@ -17,7 +17,7 @@ namespace tenantdb {
 // however many requests each runs. Thread-safe.
 class RequestWorkers {
  public:
-  explicit RequestWorkers(std::size_t slot_count);
+  explicit RequestWorkers(std::size_t slot_count, std::uint64_t max_process_bytes = UINT64_MAX);
 
   // Returns nullptr if all threads are reserved. Otherwise, one job on the pool starts at once.
   BlockingPool* try_reserve_thread();

@@ -61,7 +61,7 @@ ResourceGovernor::ResourceGovernor(std::size_t cpu_count, std::uint64_t max_proc
       max_process_bytes_(
           static_cast<std::int64_t>(std::min<std::uint64_t>(max_process_bytes, INT64_MAX))),
       memory_budget_(max_process_bytes_ / 2),
-      workers_(cpu_count),
+      workers_(cpu_count, max_process_bytes),
       monitor_([this] { run_monitor(); }) {
   MemoryCharge::set_page_release_bytes(max_process_bytes_ < kSmallProcessBytes ? 0
                                                                                : kPageReleaseBytes);
@@ -126,13 +126,13 @@ bool ResourceGovernor::has_memory_for(const AccountUsage& account, std::int64_t 
   return MemoryCharge::get_process_bytes() + byte_count <= budget + (is_small ? budget / 4 : 0);
 }
 
-// An account that is not being evicted may exceed the budget by an eighth.
+// An account that is not being evicted may exceed the budget by a sixteenth.
 bool ResourceGovernor::must_delay_small_request(const AccountUsage& account,
                                                 std::int64_t byte_count) const {
   const std::int64_t budget = memory_budget_;
   return !lacks_victims_ && !has_memory_for(account, byte_count) &&
          (account.victim_count > 0 ||
-          MemoryCharge::get_process_bytes() + byte_count > budget + budget / 8);
+          MemoryCharge::get_process_bytes() + byte_count > budget + budget / 16);
 }
 
 // A lost update is harmless, since the callers repeat their requests.

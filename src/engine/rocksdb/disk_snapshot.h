@@ -21,7 +21,7 @@ namespace tenantdb::engine {
 
 // A larger value is copied off the event loop, charged to its reader, and not kept in a cached
 // page.
-inline constexpr std::size_t kMaxSharedValueBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxSharedValueBytes = std::size_t{256} << 10;
 
 class Instance;
 

@@ -4,6 +4,7 @@
 #include "base/resources/session_meter.h"
 #include "mysql/protocol/replies.h"
 #include "sql/error.h"
+#include "sql/preemption.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -13,6 +14,10 @@ void reserve_large_row(std::string& buffer, std::span<const sql::Value> row) {
   std::size_t row_bytes = 0;
   for (const sql::Value value : row) {
     row_bytes += value.get_external_bytes().size();
+  }
+  // The buffer stays allocated while the client does not read.
+  if (row_bytes >= kFlushThresholdBytes && MemoryCharge::is_budget_exceeded()) [[unlikely]] {
+    sql::pass_preemption_point(row_bytes);
   }
   if (row_bytes >= kLargeInputBytes) [[unlikely]] {
     buffer.reserve(buffer.size() + row_bytes + kFlushThresholdBytes);
