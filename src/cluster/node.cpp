@@ -130,6 +130,7 @@ class Node::Implementation final : public Membership::Host {
   void stop_replaced_process();
 
   Event exit_requested_;
+  bool has_assigned_copies_ = false;
 };
 
 Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
@@ -305,8 +306,12 @@ void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> 
                        get_copy_servers(assignment.record), order.size());
   }
   std::ranges::sort(order);
+  const bool has_copied_files = !std::exchange(has_assigned_copies_, true) &&
+                                replication.store.get_identity().is_copy_of_open_wal;
   for (const auto& [is_replica, servers, index] : order) {
     auto& [record, copies, may_be_outdated] = assignments[index];
+    may_be_outdated |=
+        has_copied_files && !is_replica && record.copy_count == 1 && record.standbys.empty();
     const CopyHealth health =
         server.disk.is_rolled_back || may_be_outdated ? CopyHealth::kOutdated : CopyHealth::kIntact;
     if (!context.stopped.is_set()) {

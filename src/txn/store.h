@@ -102,6 +102,8 @@ struct StoreIdentity {
   Lsn recovered_lsn{};            // At least every earlier incarnation's get_durable_lsn().
   // The WAL's last groups are damaged, or its files were copied before its writer had stopped.
   bool may_lack_commits = false;
+  // The latter, also without StoreOptions::guards_wal_end.
+  bool is_copy_of_open_wal = false;
 };
 
 struct CopyOptions {

@@ -130,6 +130,27 @@ def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
     assert count_orders(account) == 1
 
 
+def test_copied_files_stop_only_the_account_with_one_copy(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=2)
+    account = create_orders(cluster)
+    server = cluster.get_server(account.get_owner())
+    cluster.create_account(server=server.name)
+    cluster.run("account", "placement", account.name, "--copies", 1)
+    wait_until(lambda: not account.get_status()["standby"])
+    server.pause()
+    image_directory = shutil.copytree(server.data_directory, server.directory / "image")
+    server.resume()
+    insert_orders(account, range(1))
+    server.kill()
+    shutil.rmtree(server.data_directory)
+    image_directory.rename(server.data_directory)
+    server.start()
+    wait_for_problem(cluster, "needs_recovery")
+    cluster.run("account", "recover", account.name, "--server", server.name, "--accept-data-loss")
+    server.restart()
+    assert count_orders(account) == 0
+
+
 def list_data_files(server: Server) -> set[Path]:
     return {path for path in server.data_directory.rglob("*")
             if path.is_file() and path.name != "reserve"}

@@ -76,7 +76,7 @@ class LocalStore final : public Store {
       return measure_disk();
     }));
     identity_ = {checkpoint.store_id, checkpoint.incarnation, wal_->get_durable_lsn(),
-                 may_lack_commits(end_mark)};
+                 may_lack_commits(end_mark), end_mark.is_copy_of_open_wal};
     context_.reset(new StoreContext{
         runtime_, file_system_, io_scheduler_, options_, *wal_, environment_, scratch_,
         *disk_budget_, snapshot_reserve_, tasks_, [this](CopyKey key) { report_damage(key); },
