@@ -36,9 +36,10 @@ The verdicts on the suspected bugs of `c7f2cd31` and later checks. "Run" means t
 |---|---|---|---|
 | 5700000 to 5700059 | `6337062d` | 33,964 | 0 |
 | 5720000 to 5720199 | The fixes of `3464c163`, before its rebase | 112,981 | 1 |
-| 5710000 to 5710039, `--scenario programs` without audit | The same | 18,440 | 0 |
+| 5730000 to 5730189 | Nearly `765db83a` | 107,812 | 1, [since fixed](bugs/null_after_omitted_timestamp_is_refused.md) |
+| 5710000 to 5710039, `--scenario programs` without audit | The fixes of `3464c163` | 18,440 | 0 |
 
-The difference, in seed 5720140, is older than those fixes and involves no trigger. MariaDB compares a `DECIMAL` column with a string in an `IN` list as doubles,
+The difference in seed 5720140 is older than those fixes and involves no trigger. MariaDB compares a `DECIMAL` column with a string in an `IN` list as doubles,
 so `123456789012345679.12345678` matches `'123456789012345678.12345678'`, which its own `=` denies. tenantdb compares exactly. Following MariaDB would
 update and delete other rows than the named ones, so the result stays. The manual and `test_mariadb_defects.py` have it.
 
@@ -52,4 +53,7 @@ the stored rows, the order of real time, and only the errors that a failover or 
 |---|---|---|---|---|
 | Release 0.4.0 | InnoDB | 7 moves | 3,288 | Lost updates in four workloads, such as 307 distinct numbers in 720 rows |
 | Release 0.4.0 | MyISAM | 7 moves | 2,901 | Lost updates in three workloads, such as 308 in 749 |
-HISTORY
+| `765db83a`, before its rebase | InnoDB | 56 moves, 16 failovers | 38,530 | No violation. 2,679 calls got an error 1213 that the checker allows; the subquery's shared locks deadlock by design. |
+| The same | MyISAM | 56 moves, 16 failovers | 36,316 | No violation and no error |
+
+The release's runs had no mutex workload yet. That one showed [the stale MyISAM read](bugs/procedure_reads_stale_myisam_counter.md) while its fix was incomplete: 186 distinct numbers in 458 rows.

@@ -108,11 +108,12 @@ TriggerRows RowEditor::run_before_triggers(TriggerEvent event, std::span<const V
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const ColumnDefinition& column = columns_[index];
     if (!is_invalid_null(row_[index], column) || column.is_generated()) continue;
-    if (column.default_kind == DefaultKind::kNone && column.type.id != TypeId::kTimestamp &&
-        std::ranges::count(omitted_columns, index) != 0 &&
-        std::ranges::count(rows.assigned_columns, index) == 0) {
+    const bool is_missing = column.default_kind == DefaultKind::kNone &&
+                            std::ranges::count(omitted_columns, index) != 0 &&
+                            std::ranges::count(rows.assigned_columns, index) == 0;
+    if (is_missing) rejects_nulls_ = false;  // After such a column, MariaDB only warns of NULL.
+    if (is_missing && column.type.id != TypeId::kTimestamp) {
       report_missing_default(column);
-      rejects_nulls_ = false;  // After this warning, MariaDB only warns of NULL too.
       row_[index] = get_implicit_default(column.type);
     } else {
       row_[index] = replace_null(column);
