@@ -10,7 +10,7 @@ Each row is a suspected bug, with its verdict and what was tried. "Read" means t
 | A lost, dropped account fails `status --check` and blocks a drain | Reproduced; a gap in the procedure. The account does lack its copy, and its disk may return. Its purge, or the end of its grace period, ended both, and the procedure now has that step. |
 | A full volume expires nothing | [Fixed](bugs/full_archive_volume_never_expires.md). `log discard --archive` still needs space for its snapshot. |
 | `--all --to-time` refuses `09:00 UTC`, and accepts the future | [Fixed](bugs/restore_all_misreads_target_time.md) |
-| SIGTERM does not end a server while the mount hangs | Reproduced with a FIFO as the marker: the accounts were handed over within 60 ms, and the process still ran after 25 s. Open: the stop joins the blocked request. The systemd unit kills it after 120 s. |
+| SIGTERM does not end a server while the mount hangs | [Fixed](bugs/hanging_archive_blocks_stop.md) |
 | `restore --from-account` hangs with the mount | Not reproduced for an account with its whole history: 0.3 s. One with discarded history searches the archive for dropped logins (read). |
 | A purge by a 0.3.0 owner writes no tombstone | Not tried: the rolling upgrade starts from 0.4.0. The return to an earlier URL was [already fixed](bugs/purge_during_url_change_misses_new_archive.md). |
 | One corrupt read marks an intact segment | [Fixed](bugs/one_corrupt_read_marks_intact_segment.md) |

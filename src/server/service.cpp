@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <condition_variable>
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 
 #include "base/log.h"
@@ -94,6 +96,19 @@ std::size_t limit_connections_to_mappings(std::size_t max_connections) {
   return std::min(limit, max_connections);
 }
 
+// A request to a hanging mount never returns. Nothing durable depends on the rest of the stop.
+void exit_after_archive_timeout(const std::stop_token& token) {
+  constexpr auto kTimeout = 15s;  // Longer than a stalled S3 request.
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, token, kTimeout, [] { return false; });
+  if (!token.stop_requested()) {
+    log_error("exiting without the end of all tasks; the archive may hang: timeout_seconds={}",
+              kTimeout.count());
+    std::_Exit(EXIT_FAILURE);
+  }
+}
+
 }  // namespace
 
 Service::Service(SystemRuntime& runtime, ProcessKind kind, Configuration configuration)
@@ -135,6 +150,9 @@ Service::~Service() {
       log_warning("the final checkpoint failed: error={}", result.error().message);
     }
     store_->stop();  // Ends the admin operations that are still running.
+  }
+  if (archive_) {
+    stop_watchdog_ = std::jthread(exit_after_archive_timeout);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <thread>
 
 #include "archive/archiver.h"
 #include "archive/history_offloader.h"
@@ -62,6 +63,7 @@ class Service {
   std::unique_ptr<DirectoryMonitor> directory_monitor_;
   std::unique_ptr<txn::Store> store_;  // Null in a gateway.
   std::unique_ptr<net::RpcNode> rpc_;
+  std::jthread stop_watchdog_;                    // Ends after the archive's users.
   std::unique_ptr<archive::Repository> archive_;  // Null without an archive, as are its users.
   std::unique_ptr<archive::HistoryOffloader> history_offloader_;
   std::unique_ptr<cluster::Node> node_;              // Null in a gateway.

@@ -108,6 +108,17 @@ def test_lag_of_a_new_account_grows_while_the_archive_hangs(make_source, directo
     assert account["name"] == "acme" and account["lag_seconds"] >= 1
 
 
+def test_server_stops_while_the_archive_hangs(make_source, directory):
+    source = make_source(1)
+    wait_until_archived(source)
+    os.mkfifo(directory / "pipe")
+    (directory / "pipe").replace(directory / "cluster")  # Opening the marker now blocks.
+    create_shop(source, "acme")
+    wait_until(lambda: source.run_json("archive", "status")["lag_seconds"] >= 1)
+    source.servers[0].terminate()
+    assert "the archive may hang" in source.servers[0].read_log()
+
+
 def test_undrop_is_archived(make_source, make_cluster, url):
     source = make_source(**{"archive.upload_interval": "300ms"})
     account = create_shop(source, "acme")
