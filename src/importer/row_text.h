@@ -9,13 +9,14 @@
 // with the digits of a DOUBLE, ENUM, SET and BIT values as numbers, and TIMESTAMP values in UTC.
 namespace tenantdb::importer {
 
-// The mode admits every value that MariaDB can have stored. The binlog has the rows that triggers
-// wrote, so they must not run again.
+// The mode and the disabled checks admit every value that MariaDB can have stored. The binlog has
+// the rows that triggers wrote, so they must not run again.
 inline constexpr std::string_view kDestinationSettings =
     "SET NAMES utf8mb4, character_set_results = binary, time_zone = '+00:00', "
     "sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES,NO_BACKSLASH_ESCAPES', "
     "auto_increment_increment = 1, auto_increment_offset = 1, "
-    "foreign_key_checks = 0, tenantdb_run_triggers = 0, wait_timeout = 604800";
+    "check_constraint_checks = 0, foreign_key_checks = 0, "
+    "tenantdb_run_triggers = 0, wait_timeout = 604800";
 
 // Selects all columns but the virtual ones, whose values can depend on the reader. The names of
 // ENUM and SET values follow, so that a comparison covers them too.

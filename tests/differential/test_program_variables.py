@@ -8,6 +8,7 @@ from differential.runner import open_databases
 from harness.sql import Connection
 
 VALUES = {
+    "check_constraint_checks": "0",
     "character_set_client": "latin1", "character_set_connection": "latin1",
     "character_set_database": "latin1", "character_set_results": "latin1",
     "collation_connection": "utf8mb4_bin", "div_precision_increment": "7",

@@ -2,6 +2,7 @@
 
 import random
 
+import pymysql
 import pytest
 
 from harness import query_rows
@@ -269,11 +270,15 @@ def test_lasting_difference_stops_the_import(customer, cluster):
     assert customer.run_import(cluster)["state"] == "completed"
 
 
-@pytest.mark.xfail(strict=True, reason="The destination checks the copied rows: error 4025")
 def test_rows_that_violate_a_check_at_the_source(customer, cluster):
-    customer.execute("CREATE TABLE t SELECT 1 AS n", "ALTER TABLE t ADD settings JSON NOT NULL")
-    customer.run_import(cluster)
-    assert_same_contents(customer, cluster)
+    customer.execute("CREATE TABLE t (n INT CHECK (n > 0)) SELECT 1 AS n",
+                     "ALTER TABLE t ADD settings JSON NOT NULL")
+    customer.run_import(cluster, "--no-switch")
+    customer.execute("SET check_constraint_checks = 0", "INSERT t VALUES (-1, '{'), (2, '{}')",
+                     "UPDATE t SET n = -2 WHERE n = 2")
+    finish_without_copying(customer, cluster)
+    with pytest.raises(pymysql.Error, match="4025"):
+        customer.execute("INSERT t VALUES (-3, '{}')", port=cluster.servers[0].sql_port)
 
 
 @pytest.mark.parametrize("statement", [

@@ -42,7 +42,6 @@ constexpr FixedSetting kFixedSettings[] = {
     {"ft_min_word_len", "4"},
     {"innodb_ft_min_token_size", "3"},
     {"innodb_ft_enable_stopword", "ON"},
-    {"check_constraint_checks", "ON"},
     {"sql_auto_is_null", "OFF"},
     {"sql_safe_updates", "OFF"},
 };

@@ -21,6 +21,7 @@ constexpr const char* kZoneTablePath = "/usr/share/zoneinfo/zone1970.tab";
 constexpr std::string_view kTextVariables[] = {"sql_mode", "collation_server", "tx_isolation",
                                                "lc_time_names"};
 constexpr std::string_view kNumberVariables[] = {"autocommit",
+                                                 "check_constraint_checks",
                                                  "div_precision_increment",
                                                  "default_week_format",
                                                  "group_concat_max_len",

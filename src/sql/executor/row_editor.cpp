@@ -312,6 +312,10 @@ void RowEditor::propagate_generated_id() {
   }
 }
 
+bool RowEditor::is_enforced(const CheckRule& check) const {
+  return check.is_of_view || execution_.statement().enforces_checks;
+}
+
 bool RowEditor::is_violated(const CheckRule& check) {
   const Value result = check.condition->evaluate(execution_);
   return result.is_null() ? check.is_of_view
@@ -339,9 +343,11 @@ void RowEditor::report_violation(const CheckRule& check) {
 
 bool RowEditor::complete_row() {
   compute_generated_columns();
-  const CheckRule* check = find_violated_check();
-  if (check != nullptr) report_violation(*check);
-  return check == nullptr;
+  const auto violated = std::ranges::find_if(target_.checks, [this](const CheckRule& check) {
+    return is_enforced(check) && is_violated(check);
+  });
+  if (violated != target_.checks.end()) report_violation(*violated);
+  return violated == target_.checks.end();
 }
 
 bool RowEditor::has_changed_input(const Expression& expression,
@@ -376,7 +382,7 @@ bool RowEditor::complete_updated_row(std::span<const Value> old_row) {
   for (const GeneratedColumn& generated : target_.generated_columns)
     update_generated_column(generated, old_row);
   const auto violated = std::ranges::find_if(target_.checks, [&](const CheckRule& check) {
-    return is_violated(check) &&
+    return is_enforced(check) && is_violated(check) &&
            (check.text.empty() || has_changed_input(*check.condition, old_row) ||
             is_session_dependent(check.text, *table_.definition));
   });

@@ -145,6 +145,7 @@ class RowEditor {
   bool complete_updated_row(std::span<const Value> old_row);
   void update_generated_column(const GeneratedColumn& generated, std::span<const Value> old_row);
   bool has_changed_input(const Expression& expression, std::span<const Value> old_row) const;
+  bool is_enforced(const CheckRule& check) const;
   bool is_violated(const CheckRule& check);
   void report_violation(const CheckRule& check);
   void compute_generated_column(const GeneratedColumn& generated);

@@ -114,6 +114,7 @@ struct StatementContext {
   bool bypasses_snapshot = false;
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
   bool checks_foreign_keys = true;
+  bool enforces_checks = true;
   bool runs_triggers = true;
   std::uint64_t auto_increment_increment = 1;
   std::uint64_t auto_increment_offset = 1;

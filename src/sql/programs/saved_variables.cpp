@@ -11,9 +11,14 @@ using namespace std::string_view_literals;
 constexpr std::array kOfStoredPrograms{"character_set_client"sv, "character_set_database"sv,
                                        "collation_connection"sv, "sql_log_off"sv,
                                        "tenantdb_run_triggers"sv};
-constexpr std::array kOfNestedPrograms{
-    "foreign_key_checks"sv,    "sql_big_selects"sv, "sql_buffer_result"sv, "sql_notes"sv,
-    "sql_quote_show_create"sv, "sql_warnings"sv,    "unique_checks"sv};
+constexpr std::array kOfNestedPrograms{"check_constraint_checks"sv,
+                                       "foreign_key_checks"sv,
+                                       "sql_big_selects"sv,
+                                       "sql_buffer_result"sv,
+                                       "sql_notes"sv,
+                                       "sql_quote_show_create"sv,
+                                       "sql_warnings"sv,
+                                       "unique_checks"sv};
 constexpr std::array kOfCalls{"sql_select_limit"sv};
 
 // Returns the text whose assignment reproduces the variable's current state.

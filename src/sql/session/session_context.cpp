@@ -277,6 +277,7 @@ StatementContext SessionContext::make_statement_context(Diagnostics& diagnostics
                             isolation == IsolationLevel::kSerializable),
       .reports_found_rows = identity_.reports_found_rows,
       .checks_foreign_keys = variables.checks_foreign_keys,
+      .enforces_checks = variables.enforces_checks,
       .runs_triggers = variables.runs_triggers,
       .auto_increment_increment = variables.auto_increment_increment,
       .auto_increment_offset = variables.auto_increment_offset,

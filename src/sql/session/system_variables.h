@@ -43,6 +43,7 @@ struct SystemVariables {
   bool is_read_only = false;
   bool is_autocommit = true;
   bool checks_foreign_keys = true;
+  bool enforces_checks = true;
   bool quotes_all_identifiers = true;
   bool runs_triggers = true;
   bool records_notes = true;

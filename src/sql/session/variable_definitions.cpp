@@ -223,6 +223,7 @@ std::vector<Definition> list_text_variables() {
 std::vector<Definition> list_numeric_variables() {
   return {
       define_flag("autocommit", &Variables::is_autocommit),
+      define_flag("check_constraint_checks", &Variables::enforces_checks),
       define_flag("foreign_key_checks", &Variables::checks_foreign_keys),
       define_flag("session_track_schema", &Variables::tracks_database),
       define_flag("sql_notes", &Variables::records_notes),
@@ -391,7 +392,6 @@ constexpr NamedValue kHints[] = {
 };
 
 constexpr NamedValue kFixedDefaults[] = {
-    {"check_constraint_checks", "ON"},
     {"completion_type", "NO_CHAIN"},
     {"default_week_format", "0"},
     {"explicit_defaults_for_timestamp", "ON"},
