@@ -334,9 +334,9 @@ def test_account_gets_the_defaults_of_the_source(cluster, tmp_path, monkeypatch,
         "--collation-server=latin1_german1_ci", "--div-precision-increment=7",
         "--transaction-isolation=READ-COMMITTED", "--lc-time-names=de_DE",
         "--auto-increment-increment=5", "--max-sp-recursion-depth=9", "--ft-min-word-len=2",
-        "--check-constraint-checks=0",
     )) as source:
         customer = HostedAccount(source)
+        customer.execute_as_administrator("SET GLOBAL check_constraint_checks = 0")
         query = ("SELECT t, MONTHNAME(t), 1 / 3, @@sql_mode, @@character_set_server, "
                  "@@auto_increment_increment, @@max_sp_recursion_depth, @@check_constraint_checks, "
                  "@@collation_server, @@tx_isolation FROM t ORDER BY t")
