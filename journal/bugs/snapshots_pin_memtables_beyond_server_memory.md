@@ -12,5 +12,6 @@
   charges retired ones to their sessions and evicts as for any other memory. The same mistake was in the unflushed commits, which only the
   WAL's size bounded: they now have 1/8 of the limit. The default `storage.open_accounts_memory` shrinks with a limit under 4 GiB.
 - Test: `tests/integration/test_pinned_memtables.py`
-- Cost: Each snapshot and cursor writes one slot of its request, without a lock or an atomic read-modify-write; that was not measured. On a small server, accounts flush sooner, and
+- Cost: Each snapshot and cursor writes one slot of its request, without a lock or an atomic read-modify-write. In three alternating runs of 6 s (`3464c163` and `f2c9ef57`),
+  the server's CPU time was 86.9 to 89.8 µs and then 88.0 to 90.1 µs for a commit, and 933 to 940 µs and then 905 to 968 µs for a page. On a small server, accounts flush sooner, and
   an idle snapshot needs its change log sooner. Snapshots of administration commands are not charged.
