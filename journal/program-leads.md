@@ -37,6 +37,8 @@ The verdicts on the suspected bugs of `c7f2cd31` and later checks. "Run" means t
 | 5700000 to 5700059 | `6337062d` | 33,964 | 0 |
 | 5720000 to 5720199 | The fixes of `3464c163`, before its rebase | 112,981 | 1 |
 | 5730000 to 5730189 | Nearly `765db83a` | 107,812 | 1, [since fixed](bugs/null_after_omitted_timestamp_is_refused.md) |
+| 5740000 to 5740120 | `df3ae2fb`, before its rebase | About 68,000. MariaDB's "Directory not empty" in a later seed ended the run before its summary. | 0 |
+| 5740121 to 5740190 | The same | 39,599 | 0 |
 | 5710000 to 5710039, `--scenario programs` without audit | The fixes of `3464c163` | 18,440 | 0 |
 
 The difference in seed 5720140 is older than those fixes and involves no trigger. MariaDB compares a `DECIMAL` column with a string in an `IN` list as doubles,
