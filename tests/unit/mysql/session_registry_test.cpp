@@ -22,6 +22,7 @@ struct FakeSession final : RegisteredSession {
   void close_connection() override { is_closed = true; }
   bool is_connection_closed() const override { return is_closed; }
   bool is_forwarded() const override { return true; }
+  bool is_event() const override { return false; }
   bool is_waiting_without_client() const override { return false; }
   void retain_transactions() override {}
 
