@@ -68,7 +68,7 @@ such a lookup reads the missing receipts from the archive, for at most 2 s. Othe
 
 ## Reading through
 
-`AccountHistory` wraps a copy for the operator's commands. Replication and open snapshots use the copy itself, so neither can wait for the archive.
+`AccountHistory` wraps a copy for the operator's commands. Replication uses the copy itself, so it cannot wait for the archive. An open snapshot reads the archive only [where it would otherwise fail](bugs/new_copy_lacks_history_of_running_read.md).
 The chain is anchored at the hash before the copy's first record, which settles the timeline. Segment keys begin with their last sequence at a fixed width,
 so that a move lists only what the copy still has. A segment's key also has the first fragment of its oldest staged commit. Without that, a floor or a gap
 between a transaction's fragments and its commit would leave a commit that is listed and cannot be read.

@@ -136,11 +136,11 @@ by design. The checker allowed that only for two different servers. It now also 
 which a restarted server was killed again. Raising the gateway's bound instead would let a statement that crashes
 its owner do so more often.
 
-## Open: error 1213 in a move just after a link returns
+## Error 1213 in a move just after a link returns
 
 At `c4dc983`, the one-copy network test failed once. About 0.3 s after `cut_link` had ended, the account moved from
 `s2` to `s1`. An open transaction of a client of `s0` was then replayed instead of resumed, a reply differed, and the
-client got error 1213. No write was lost. The cause is open. A first guess is that `s0` still reached `s1` through a relay
+client got error 1213. No write was lost. [The cause](#the-forced-interleaving) was found last. A first guess was that `s0` still reached `s1` through a relay
 or a connection that was backing off, so its session missed the carried transaction. The test is unchanged.
 
 It has not recurred. These attempts, on a busy machine, had no error after a link had returned:
@@ -197,6 +197,19 @@ That error matches the recorded one in every detail. `s0` and `s1` were cut. Abo
 `s1` logged `a reply differs`, and no write was lost. **So the firewall is refuted as the explanation**: the error occurs without its defect.
 
 The whole transaction took 112 ms, and its replay failed 61 ms after the switch. So the carried transaction did not expire, which takes 1 s, and no ping that began with the request timed out, which takes 250 ms.
-One lead is untested: at that commit, `recover_session` discards a carried transaction if the gateway reports a request with an unknown outcome. An earlier ping to `s1`, or a connection that failed
-after the cut, may have made the gateway abandon its first stream to `s1`.
-**The cause is still open**, and so is whether the present code has it: one error in 120 cuts is too rare for the counts of later versions to show a fix.
+
+### The forced interleaving
+
+A gateway sends a waiting statement along with its resumption. If the path to the new owner changes before the first reply, as when a returned link replaces a relay, it abandons that stream at once,
+and the statement's outcome is unknown. At `c4dc983` the owner then discarded the carried transaction. Its row lock passed to a waiting increment, so the replay's reply differed.
+That explains the timing and the log line. The two failed runs kept no trace of the stream, so this first step comes from reading.
+
+`LostReplyTest` forces the rest: a move and a lost reply at each step of a statement.
+
+| Code | Lost before the statement has ended, or in a locking read | Lost after a write |
+|---|---|---|
+| With the discard of `c4dc983` put back | Error 1213 | Not reached by the test |
+| Since `6027dc03`, which compares the transaction's version | Resumed | Error 1213; on real processes with `a reply differs` |
+| With [the undo of the write](bugs/lost_write_reply_passes_locks_to_waiters.md) | Resumed | Resumed |
+
+So the lead was right, and later code had only narrowed the window.

@@ -19,6 +19,6 @@ These were suspected at `c7f2cd31` or soon after, from reading or from one run o
 | The owner is lost while a new witness catches up, or restarts while its witness is dead | Needs `account recover`, by invariants 3 and 7 of [the witnesses](witnesses.md): nothing else proves the log complete. `WitnessThatHasNotCaughtUpProvesNoRecoveryComplete` and `WitnessTest.RestartedOwnerWaitsForASilentWitness` cover both. |
 | With `allow_commits_alone = false`, a resumed session gets its OK early | Reproduced in the simulator, and [fixed](bugs/resumed_session_learns_of_commit_on_one_disk.md) |
 | `remove-server` accepts a predecessor, and can miss a renamed account | Both [fixed](bugs/remove_server_forgets_predecessor.md) |
-| Error 1213 in a move just after a link returns | [Not reproduced](fault-testing.md#open-error-1213-in-a-move-just-after-a-link-returns) in 56 further cuts. It is a complete rollback. |
+| Error 1213 in a move just after a link returns | [Fixed](fault-testing.md#error-1213-in-a-move-just-after-a-link-returns) |
 
 None of these fixes adds a request or a wait to a commit, or to a failover that finds a healthy server, by reading. Their times were not measured.

@@ -361,4 +361,23 @@ Result<void> AccountHistory::visit_expanded(const changelog::Record& record,
   return account_.visit_expanded(record, visitor);
 }
 
+Result<void> AccountHistory::visit_commits(SequenceRange range, changelog::RecordVisitor visitor) {
+  constexpr std::size_t kReadBytes = std::size_t{1} << 20;
+  TDB_ASSIGN(const auto stream, open_stream(range.after));
+  for (std::string records; stream->get_sequence() < range.through; records.clear()) {
+    TDB_TRY(stream->read_records(records, kReadBytes));
+    if (records.empty()) {
+      return make_error(ErrorCode::kNotFound, "the history ends early: sequence={} through={}",
+                        to_number(stream->get_sequence()), to_number(range.through));
+    }
+    for (std::string_view rest = records; !rest.empty();) {
+      const changelog::Record record = changelog::take_record(rest);
+      if (!record.header.is_fragment() && record.header.sequence <= range.through) {
+        TDB_TRY(visit_expanded(record, visitor));
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace tenantdb::archive

@@ -40,6 +40,8 @@ class AccountHistory final : public txn::RecordExpander {
   Result<std::unique_ptr<changelog::Reader>> open_log(DatabaseId database, LogPosition first);
   Result<void> visit_expanded(const changelog::Record& record,
                               changelog::RecordVisitor visitor) override;
+  // Visits the expanded records of the applied commits in `range`.
+  Result<void> visit_commits(SequenceRange range, changelog::RecordVisitor visitor);
 
  private:
   class LogReader;

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "archive/account_history.h"
 #include "base/log.h"
 #include "base/resources/process_memory.h"
 #include "cluster/directory/membership.h"
@@ -243,9 +244,17 @@ Result<void> Service::open_storage() {
   FileSystem& file_system = get_posix_file_system();
   txn::StoreOptions store_options = configuration_.store;
   if (!configuration_.archive.store.url.empty()) {
-    // Only sessions call it, and none starts before the offloader exists.
+    // Only transactions call these, and none starts before the offloader exists.
     store_options.read_archived_receipts = [this](txn::CopyKey key, txn::SequenceRange range) {
       return history_offloader_->read_receipts(key, range);
+    };
+    store_options.visit_archived_commits = [this](txn::CopyKey key, txn::SequenceRange range,
+                                                  changelog::RecordVisitor visitor) {
+      const std::shared_ptr<txn::Account> account = store_->find_copy(key);
+      return account == nullptr
+                 ? Error{ErrorCode::kNotFound, "the copy has been deleted"}
+                 : archive::AccountHistory(archive_.get(), *account, /*pack_servers=*/{})
+                       .visit_commits(range, visitor);
     };
   }
   TDB_ASSIGN(store_, txn::Store::open(runtime_, file_system, std::move(store_options)));

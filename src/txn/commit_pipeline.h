@@ -122,7 +122,7 @@ class CommitPipeline {
   virtual std::uint64_t get_stored_counter(Space space) = 0;
   // Visits, from the change logs, the changes of the applied commits in (`after`, `through`], those
   // of each key in commit order, and the engine key prefix of each dropped space or database. Fails
-  // with kNotFound if retention has removed any. Requires: `through` is published.
+  // with kNotFound if neither they nor the archive supply one. Requires: `through` is published.
   virtual Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                                      absl::FunctionRef<void(std::string_view)> visit_drop) = 0;
   // As visit_history(), for the commits' receipts. It waits until `through` is applied.

@@ -28,6 +28,9 @@ struct ArchivedReceipt {
 // Returns the receipts of commits that a copy's files lack, in order. It returns promptly.
 using ArchivedReceiptReader =
     std::function<Result<std::vector<ArchivedReceipt>>(CopyKey key, SequenceRange range)>;
+// Visits the expanded records of commits that a copy's files lack. It may wait for the archive.
+using ArchivedCommitReader =
+    std::function<Result<void>(CopyKey key, SequenceRange range, changelog::RecordVisitor visitor)>;
 
 struct StoreOptions {
   std::string directory;  // Created if missing.
@@ -89,7 +92,9 @@ struct StoreOptions {
   // Background I/O may make a WAL sync take twice as long as usual, plus this.
   Duration io_latency_allowance = std::chrono::milliseconds(1);
 
-  ArchivedReceiptReader read_archived_receipts;  // Empty without an archive.
+  // Both are empty without an archive.
+  ArchivedReceiptReader read_archived_receipts;
+  ArchivedCommitReader visit_archived_commits;
 
   engine::EnvironmentOptions engine;
   TransactionLimits transactions;

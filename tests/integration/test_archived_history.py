@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
+import pymysql
 import pytest
 
 from harness import CommandError, query_rows, wait_until
@@ -128,6 +129,44 @@ def test_open_snapshot_keeps_its_history_in_a_move(make_source, directory):
         directory.rename(directory.with_name("unmounted"))
         assert get_shop(account)["oldest_position"] > 10
         assert query_rows(reader, "SELECT id FROM shop.t") == [(1,)]
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_partial_result_continues_on_a_copy_without_its_history(
+        make_cluster, directory, has_archive):
+    cluster = make_cluster(server_count=3, copies=1, gateway_count=1, settings={
+        "archive.url": f"file://{directory}", "archive.upload_interval": "100ms",
+        "archive.segment_size": "64KiB", "change_log.segment_size": "64KiB"})
+    account = create_shop(cluster, "acme", "s0")
+    row_ids = list(range(1, 401))
+    account.execute(
+        "INSERT INTO shop.t VALUES " + ", ".join(f"({row_id}, '')" for row_id in row_ids))
+    cursor = account.connect(server="g0").cursor(pymysql.cursors.SSCursor)
+    # The result is far larger than the buffers between the owner and the client.
+    cursor.execute("SELECT id, LENGTH(v), REPEAT('x', 200000) FROM shop.t ORDER BY id")
+    account.execute("UPDATE shop.t SET v = REPEAT('y', 30000) WHERE id < 400",  # It is staged.
+                    "DELETE FROM shop.t WHERE id = 400", "INSERT INTO shop.t VALUES (401, '')")
+    account.execute("UPDATE shop.t SET v = REPEAT('z', 100000) WHERE id = 398")
+    position = get_shop(account)["position"]
+    wait_until_archived(cluster)
+    time.sleep(MIN_OMITTED_AGE_SECONDS)
+    account.execute("DELETE FROM shop.t WHERE id = 399")
+
+    # After a timeout of its lookup in the archive, a move copies all history.
+    def move_and_check():
+        account.move_to("s2" if account.get_owner() == "s1" else "s1")
+        return get_shop(account)["oldest_position"] >= position
+
+    wait_until(move_and_check)
+    if not has_archive:
+        directory.rename(directory.with_name("unmounted"))
+    cluster.servers[0].kill()  # The read has stayed there.
+    if has_archive:
+        assert [row[:2] for row in cursor] == [(row_id, 0) for row_id in row_ids]
+    else:
+        with pytest.raises(pymysql.OperationalError, match="1213|2013"):
+            cursor.fetchall()
+        cursor._result.unbuffered_active = False  # PyMySQL would wait for the remaining rows.
 
 
 def test_lost_reply_is_recovered_from_an_archived_receipt(make_cluster):

@@ -21,7 +21,9 @@ def test_integer_columns_of_metadata_have_mariadbs_types(account, mariadb):
     for tenant in tenants:
         tenant.execute("CREATE TABLE t (id INT PRIMARY KEY)")
     with tenants[0].connect() as subject, tenants[1].connect() as oracle:
-        statements = ["SHOW INDEX FROM t", "SHOW TABLE STATUS", "SHOW PROCESSLIST"] + [
+        statements = [
+            "SHOW INDEX FROM t", "SHOW TABLE STATUS", "SHOW PROCESSLIST", "SHOW WARNINGS"]
+        statements += [
             f"SELECT * FROM information_schema.{table} LIMIT 0"
             for (table,) in query_rows(subject, "SHOW TABLES FROM information_schema")]
         for statement in statements:

@@ -316,6 +316,42 @@ def test_replay_does_not_assign_a_changed_default(shop, value, zone, expected):
     assert query_value(connection, "SELECT @@time_zone") == "SYSTEM"
 
 
+def test_lost_reply_of_a_write_after_a_move_passes_no_lock_to_a_waiter(make_cluster):
+    cluster = make_cluster(start=False, server_count=2, gateway_count=1, copies=1)
+    with closing(ReplyProxy(cluster.servers[1])) as proxy, ThreadPoolExecutor() as pool:
+        cluster.start()
+        account = cluster.create_account(server="s0")
+        account.execute("CREATE DATABASE shop", "CREATE TABLE shop.t (id INT PRIMARY KEY, n INT)",
+                        "INSERT INTO shop.t VALUES (1, 0)")
+        holder = open_session(account, "BEGIN", "SELECT n FROM t WHERE id = 1 FOR UPDATE")
+        account.move_to("s1")
+        waiter, observer = (open_session(account, member="s1") for _ in range(2))
+        increment = pool.submit(query_rows, waiter, "UPDATE t SET n = n + 10 WHERE id = 1")
+        wait_until(
+            lambda: query_rows(observer, "SHOW STATUS LIKE 'Innodb_row_lock_waits'")[0][1] != "0")
+        query_rows(holder, "DO 0")  # An idle session would first ask for the sequence.
+        server, metric = cluster.servers[1], "tenantdb_statements_total"
+        initial_count = server.read_metrics()[metric]
+        proxy.drop_replies()
+        error_number = pool.submit(get_error_number, holder, "UPDATE t SET n = n + 1 WHERE id = 1")
+        wait_until(lambda: server.read_metrics()[metric] > initial_count, "the update has run")
+        proxy.reset_connections()
+        assert error_number.result() is None
+        holder.commit()
+        increment.result()
+        assert query_value(observer, "SELECT n FROM t") == 11
+
+
+def test_replay_does_not_repeat_set_global(shop):
+    connection = open_session(
+        shop, "BEGIN", "UPDATE stock SET amount = 1", "SET GLOBAL div_precision_increment = 5")
+    shop.execute("SET GLOBAL div_precision_increment = 6")
+    kill_owner(shop)
+    connection.commit()
+    assert shop.execute("SELECT @@div_precision_increment, SUM(amount) FROM shop.stock") == [
+        (6, 20)]
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_locks_of_a_lost_gateway_are_freed_within_five_seconds(make_cluster, fault):
     cluster = make_cluster(server_count=1, gateway_count=1)

@@ -456,6 +456,11 @@ void TransactionControl::export_committed_session(exported::Progress& output,
 Result<bool> TransactionControl::resume_slot(Slot& slot, TransactionId id, bool has_history,
                                              std::optional<std::uint64_t> version) {
   auto transaction = manager_->resume(session_id_, id);
+  // A replay would release the locks to their waiters. The session transaction is not restored,
+  // since a commit may have followed its write.
+  if (transaction && version && &slot == &main_) {
+    TDB_TRY((*transaction)->try_restore_version(*version));
+  }
   if (transaction.has_error(ErrorCode::kAborted) ||
       (transaction && version && (*transaction)->get_version() != *version)) {
     return has_history;

@@ -157,7 +157,9 @@ class VariableChange {
     check_announced_variables(*default_changes_);
     if (transactions.is_in_transaction() || has_overrides_ || !assigned_variables_.empty() ||
         !user_values_.empty()) {
-      transactions.note_external_effect();
+      if (context_.is_replaying()) {
+        return;  // The original has committed, and others may have changed the defaults since.
+      }
       get_or_throw(run_system_transaction(
           transactions.get_manager(), statement,
           [&](txn::Transaction& transaction) {

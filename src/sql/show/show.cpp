@@ -277,7 +277,7 @@ class ShowRunner {
                                 : Cell(diagnostics.count())});
       return result;
     }
-    ResultTable result(parse_columns("Level,Code#,Message*"));
+    ResultTable result(parse_columns("Level,Code$,Message*"));
     for (const Condition& condition : diagnostics.conditions()) {
       if (!is_errors || condition.severity == Severity::kError) {
         result.add_row({kLevels[static_cast<std::size_t>(condition.severity)],

@@ -460,6 +460,20 @@ Result<void> Sequencer::visit_history(Sequence after, Sequence through, ChangeVi
       return visit_change({key, mutation.before, mutation.after});
     });
   };
+  // A new copy omits archived history without regard to reads outside a transaction, or to
+  // sessions that have not resumed since a failover.
+  if (const Sequence removed = std::min(through, storage_->get_logs().get_removed_sequence());
+      after < removed && context_.options.visit_archived_commits) {
+    Result<void> visited;
+    const Result<void> read = context_.options.visit_archived_commits(
+        storage_manager_.get_key(), {after, removed},
+        [&](const changelog::Record& record) { return visited = visit_part(record); });
+    TDB_TRY(visited);
+    if (!read) {
+      return Error{ErrorCode::kNotFound, read.error().message};  // It is no damage of this copy.
+    }
+    after = removed;
+  }
   return visit_records(after, through, [&](const changelog::Record& record) {
     return changelog::visit_expanded(storage_->get_logs().get_fragments(), record, visit_part);
   });

@@ -171,7 +171,11 @@ Result<void> LocalTransaction::end_statement() {
       shared_.export_throttle.record_writes(written_bytes);
     }
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    const UndoPoint undo_point{version_, completed_writes_.end, initial_key_count_};
     complete_writes(std::nullopt, is_compacted);
+    if (written_bytes > 0 && !is_compacted) {
+      undo_point_ = undo_point;
+    }
     complete_named_lock_calls();
     version_ += written_bytes > 0 ? 1 : 0;
   }
@@ -195,6 +199,7 @@ Result<bool> LocalTransaction::compact_writes() {
 void LocalTransaction::complete_writes(std::optional<WriteSet::Mark> rollback_mark,
                                        bool is_compacted) {
   initial_key_count_ = locks_.keys.size();
+  undo_point_.reset();
   WriteSet::View previous;  // Destroyed outside the lock.
   const std::lock_guard guard(view_lock_);
   if (rollback_mark) {

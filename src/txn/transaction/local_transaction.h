@@ -76,6 +76,7 @@ class LocalTransaction final : public Transaction {
   bool has_used_snapshot() const override { return read_view_ && !is_view_unused_; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
   std::uint64_t get_version() const override { return version_; }
+  Result<void> try_restore_version(std::uint64_t version) override;
   std::uint64_t predict_version(bool releases_savepoint) const override {
     return version_ + (releases_savepoint ? 1 : 0) +
            (writes_.get_mark() > completed_writes_.end ? 1 : 0) +
@@ -170,6 +171,12 @@ class LocalTransaction final : public Transaction {
  private:
   enum class EndReason : std::uint8_t { kCommit, kRollback, kAbort };
 
+  // The state before the statement that has last changed `completed_writes_`.
+  struct UndoPoint {
+    std::uint64_t version = 0;
+    WriteSet::Mark write_mark = 0;
+    std::size_t key_lock_count = 0;
+  };
   struct OptionalInsert {
     std::uint64_t index = 0;  // In its statement, from 1.
     WriteSet::Mark mark = 0;
@@ -289,6 +296,7 @@ class LocalTransaction final : public Transaction {
 
   // The exported members.
   std::uint64_t version_ = to_number(id_);
+  std::optional<UndoPoint> undo_point_;
   std::atomic<bool> has_hidden_keys_ = false;  // It has inserted keys that differ in a replay.
   std::optional<ReadView> read_view_;          // If it is kept, it is created under `view_lock_`.
   // Those before the current statement. Changes under `view_lock_`.

@@ -31,6 +31,19 @@ Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
   return {};
 }
 
+Result<void> LocalTransaction::try_restore_version(std::uint64_t version) {
+  if (!undo_point_ || undo_point_->version != version || version_ != version + 1) {
+    return {};
+  }
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  const UndoPoint undo_point = *undo_point_;
+  complete_writes(undo_point.write_mark);
+  release_inserts(undo_point.write_mark, undo_point.key_lock_count, /*keeps_unwritten=*/false);
+  version_ = version;
+  set_idle(true);
+  return {};
+}
+
 void LocalTransaction::release_inserts(WriteSet::Mark mark, std::size_t first_index,
                                        bool keeps_unwritten) {
   absl::erase_if(unlocked_inserts_, [mark](const auto& insert) { return insert.second >= mark; });

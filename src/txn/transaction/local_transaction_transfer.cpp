@@ -61,6 +61,10 @@ bool LocalTransaction::capture_delta(const CaptureOptions& options,
 
 void LocalTransaction::export_state(transfer::State& output) {
   output.set_version(version_);
+  if (undo_point_ && undo_point_->version + 1 == version_) {
+    output.mutable_before_last_write()->set_write_mark(undo_point_->write_mark);
+    output.mutable_before_last_write()->set_key_lock_count(undo_point_->key_lock_count);
+  }
   output.set_has_hidden_keys(has_hidden_keys_);
   output.set_has_effects(has_effects_);
   output.set_changes_catalog(changes_catalog_);
@@ -112,6 +116,10 @@ void LocalTransaction::adopt_imported_memory() {
 
 void LocalTransaction::import_state(const transfer::State& input) {
   version_ = input.version();
+  if (input.has_before_last_write()) {
+    undo_point_ = {version_ - 1, input.before_last_write().write_mark(),
+                   input.before_last_write().key_lock_count()};
+  }
   has_hidden_keys_ = input.has_hidden_keys();
   has_effects_ = input.has_effects();
   changes_catalog_ = input.changes_catalog();
