@@ -14,6 +14,8 @@ class StatementProxy:
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._callbacks: dict[bytes, Callable[[], object]] = {}
         self.clients: set[socket.socket] = set()  # Those that are not yet closed.
+        # It gets each request before the server does. An OSError discards it and its connection.
+        self.observe_request: Callable[[bytes], object] = lambda data: None
         self.port: int = self._listener.getsockname()[1]
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
@@ -47,6 +49,8 @@ class StatementProxy:
         with suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 20):
+                if is_request:
+                    self.observe_request(data)
                 for text in list(self._callbacks) if is_request else []:
                     if text in data and (callback := self._callbacks.pop(text, None)):
                         callback()
