@@ -36,8 +36,6 @@ def print_error_number(directory):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network faults require root")
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/gateway_does_not_relay_through_third_server.md")
 def test_gateway_without_owner_and_standby_uses_the_third_server(tmp_path):
     output = subprocess.check_output(
         ["unshare", "--net", sys.executable, "-m", __name__, tmp_path / "cluster"],

@@ -404,6 +404,11 @@ void RouteEntry::set_unreachable(const std::string& owner, bool is_unreachable) 
   }
 }
 
+bool RouteEntry::needs_relay(const std::string& owner) const {
+  const Lock lock(lock_);
+  return owner == get_owner() && is_owner_unreachable_ && relay_.empty();
+}
+
 bool RouteEntry::observe_relay(const std::string& owner, const std::string& relay,
                                bool has_delivered) {
   Lock lock(lock_);

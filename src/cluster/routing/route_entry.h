@@ -111,6 +111,8 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   std::vector<std::string> list_possible_relays() const;
   // Says whether `owner` is silent towards this process. Only then does its route use a relay.
   void set_unreachable(const std::string& owner, bool is_unreachable);
+  // Whether `owner` is unreachable, and the route has no relay.
+  bool needs_relay(const std::string& owner) const;
   // Returns true if the route has lost its relay.
   bool observe_relay(const std::string& owner, const std::string& relay, bool has_delivered);
 

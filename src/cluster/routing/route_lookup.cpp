@@ -1,5 +1,6 @@
 #include "cluster/routing/route_lookup.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/probe.h"
@@ -14,6 +15,10 @@ constexpr Duration kQueryTimeout = 1s;
 constexpr char kSuccessorRelay[] = "*";
 constexpr std::size_t kSuccessorCount = 3;
 constexpr Duration kSuccessorCacheDuration = 10s;
+
+bool is_own_relay(const RouteEntry& entry, const std::string& server) {
+  return std::ranges::count(entry.list_possible_relays(), server) != 0;
+}
 
 }  // namespace
 
@@ -111,6 +116,9 @@ void RouteLookup::queue_lookup(const Source& source, const std::shared_ptr<Route
               ask_server(source.server, entry, relay);
             }
             ask_server(source.server, entry, kSuccessorRelay);
+          } else if (!result.ok() && entry->needs_relay(source.server) &&
+                     is_own_relay(*entry, source.relay)) {
+            ask_server(source.server, entry, kSuccessorRelay);
           }
         }
       }
@@ -144,7 +152,10 @@ Result<void> RouteLookup::ask_through_successors(const std::string& owner, const
   }
   for (const std::string& relay : successors.servers) {
     for (const auto& [account_id, entry] : entries) {
-      queue_lookup({owner, relay}, entry);
+      // The entry's own relays are asked separately, and their failure leads here.
+      if (!is_own_relay(*entry, relay)) {
+        queue_lookup({owner, relay}, entry);
+      }
     }
   }
   return {};

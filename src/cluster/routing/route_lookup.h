@@ -30,8 +30,8 @@ class RouteLookup {
   // A server knows of a hand-over before the directory does.
   void ask_server(const std::string& server, const std::shared_ptr<RouteEntry>& entry,
                   const std::string& relay = {});
-  // Asks `owner` through each of the entry's other servers, and without a standby among them
-  // through its ring successors. One that delivers becomes its relay.
+  // Asks `owner` through each of the entry's other servers, and through its ring successors if
+  // one of those fails or none is a standby. One that delivers becomes its relay.
   void find_relay(const std::string& owner, const std::shared_ptr<RouteEntry>& entry);
   // Reads the account's record and its owner's address.
   void read_directory(const std::shared_ptr<RouteEntry>& entry);
