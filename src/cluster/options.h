@@ -52,7 +52,8 @@ struct ClusterOptions {
   Duration retry_interval = 50ms;
   // How often a choice of server is repeated, and a retired copy reads its record.
   Duration placement_interval = 2s;
-  // A replica without a feed reads its record at intervals that double up to this one.
+  // A replica without a feed reads its record at intervals that double up to this one. A current
+  // standby, and an owner that waits for a member, begin with this one.
   Duration max_poll_interval = 10s;
   // Idle accounts change roles only while fewer requests than this are running: about what the two
   // concurrent directory transactions hold.

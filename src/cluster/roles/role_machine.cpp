@@ -197,6 +197,7 @@ TimePoint RoleMachine::advance() {
       advance_retired();
       break;
   }
+  poll_record_while_awaiting_member();
   update_move();
   return wake_time_;
 }
@@ -305,6 +306,34 @@ void RoleMachine::read_record() {
   if (can_send_request()) {
     request_ = Request{.was_uncertain = has_unanswered_write()};
     emit(action::ReadRecord{});
+  }
+}
+
+bool RoleMachine::is_awaiting_member() const {
+  if (state_ == kFollowing) {
+    return !input_.is_attached && get_role() == CopyRole::kStandby && is_current_;
+  }
+  const auto is_joining = [](const ReplicaView& member) {
+    return member.state == ReplicaState::kJoining;
+  };
+  return state_ == kBlocked || state_ == kAttaching ||
+         (state_ == kServing &&
+          (find_standby(is_joining) != nullptr || (input_.witness && is_joining(*input_.witness))));
+}
+
+// The one message about a copy's removal may be lost. A write would reveal it too, but the failure
+// detector defers that during a backlog, and a restarted owner makes none.
+void RoleMachine::poll_record_while_awaiting_member() {
+  if (!is_awaiting_member()) {
+    stall_read_time_ = kNoDeadline;
+    return;
+  }
+  const TimePoint next_time = input_.now + options_.max_poll_interval;
+  stall_read_time_ = std::min(stall_read_time_, next_time);
+  if (check_timer(stall_read_time_) && can_send_request()) {
+    TDB_PROBE("cluster.stalled_member_read_record");
+    stall_read_time_ = next_time;
+    read_record();
   }
 }
 

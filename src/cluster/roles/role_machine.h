@@ -215,6 +215,9 @@ class RoleMachine {
   bool can_send_request();
   bool can_write() { return can_send_request() && !has_unanswered_write(); }
   void read_record();
+  // Whether the copy waits for another member, and nothing else makes it read the record.
+  bool is_awaiting_member() const;
+  void poll_record_while_awaiting_member();
   // Returns whether the directory has just answered. Otherwise it reads the record.
   bool verify_directory();
   // Does nothing unless can_write(). A non-empty `message` is logged if the write applies.
@@ -319,6 +322,7 @@ class RoleMachine {
 
   std::optional<Request> request_;
   bool is_read_due_ = false;
+  TimePoint stall_read_time_ = kNoDeadline;  // Set while is_awaiting_member().
   Revision written_revision_ = kAbsent;
   TimePoint reply_time_ = TimePoint::min();
   TimePoint retry_time_ = TimePoint::min();
