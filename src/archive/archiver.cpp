@@ -67,7 +67,8 @@ bool Archiver::wait_for_cycle(TimePoint time) {
   constexpr Duration kPollInterval = 100ms;
   while (!stopped_.wait_until(std::min(time, runtime_.now() + kPollInterval))) {
     const cluster::NodeStatistics statistics = parts_.node.get_statistics();
-    const std::uint64_t count = statistics.failover_count + statistics.standby_removal_count;
+    const std::uint64_t count = statistics.failover_count + statistics.standby_removal_count +
+                                statistics.witness_start_count;
     if (std::exchange(lost_member_count_, count) != count || is_cycle_requested_.exchange(false) ||
         runtime_.now() >= time) {
       return true;

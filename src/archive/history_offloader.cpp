@@ -68,6 +68,20 @@ Result<Sequence> find_readable_start(Repository& repository, AccountId id,
   return listing.is_purged ? head.sequence : std::max(after, chain.get_readable_start());
 }
 
+// Fails with kNotFound if `chain` is empty, or a recovery before `epoch` may have abandoned its
+// end.
+Result<void> check_not_abandoned(const Chain& chain, Epoch epoch) {
+  const Origin* origin = !chain.links.empty()       ? &chain.links.back().extent.origin
+                         : !chain.snapshots.empty() ? &chain.snapshots.back().origin
+                                                    : nullptr;
+  if (origin == nullptr || cluster::is_recovered_between(origin->epoch, epoch)) {
+    return make_error(ErrorCode::kNotFound,
+                      "the archive has no commit since the last recovery: epoch={}",
+                      to_number(epoch));
+  }
+  return {};
+}
+
 }  // namespace
 
 HistoryOffloader::HistoryOffloader(Repository& repository, txn::Store& store, net::RpcNode& rpc,
@@ -137,13 +151,16 @@ Result<Head> HistoryOffloader::find_last_commit(AccountId account,
                                                 const std::vector<std::string>& servers,
                                                 Epoch epoch) {
   TDB_ASSIGN(const Chain chain, find_latest_chain(account, servers, /*min_sequence=*/{}));
-  if (chain.links.empty() ||
-      cluster::is_recovered_between(chain.links.back().extent.origin.epoch, epoch)) {
-    return make_error(ErrorCode::kNotFound,
-                      "the archive has no commit since the last recovery: epoch={}",
-                      to_number(epoch));
-  }
+  TDB_TRY(check_not_abandoned(chain, epoch));
   return chain.end;
+}
+
+Result<Sequence> HistoryOffloader::find_log_start(AccountId account,
+                                                  const std::vector<std::string>& servers,
+                                                  Epoch epoch) {
+  TDB_ASSIGN(const Chain chain, find_latest_chain(account, servers, /*min_sequence=*/{}));
+  TDB_TRY(check_not_abandoned(chain, epoch));
+  return chain.get_contiguous_start();
 }
 
 Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
@@ -169,7 +186,7 @@ Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
 
 Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
                                            const std::vector<std::string>& servers,
-                                           const Head& target) {
+                                           const Head& target, bool keeps_tail) {
   constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
   const auto find_commits = [this, account = copy.get_key().account, servers,
                              target]() -> Result<Chain> {
@@ -183,7 +200,7 @@ Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
   // A read can fail halfway, so only a tail that does not lead to `target` may be discarded.
   const Head head = copy.get_progress().sequenced;
   TDB_ASSIGN(const Head committed_head, copy.find_head(copy.get_progress().committed));
-  for (const Head& start : {head, committed_head}) {
+  for (const Head& start : {head, keeps_tail ? head : committed_head}) {
     const auto stream = open_chain_stream(repository_, chain, start.sequence);
     std::string records;
     if (chain.get_contiguous_start() <= start.sequence) {

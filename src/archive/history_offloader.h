@@ -35,8 +35,10 @@ class HistoryOffloader final : public cluster::HistoryArchive {
                                             Sequence min_sequence) override;
   Result<Head> find_last_commit(AccountId account, const std::vector<std::string>& servers,
                                 Epoch epoch) override;
+  Result<Sequence> find_log_start(AccountId account, const std::vector<std::string>& servers,
+                                  Epoch epoch) override;
   Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
-                           const Head& target) override;
+                           const Head& target, bool keeps_tail) override;
   Result<Head> find_head(txn::Account& copy, Sequence sequence) override;
 
  private:

@@ -865,10 +865,12 @@ Result<void> Node::set_copy_count(const std::string& account_name, int copy_coun
   Implementation& node = *implementation_;
   TDB_ASSIGN(const auto controller,
              node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
-  return node.retry_until(deadline, [&] {
+  TDB_TRY(node.retry_until(deadline, [&] {
     return controller->run_command(
         {.kind = Command::Kind::kSetCopyCount, .copy_count = copy_count});
-  });
+  }));
+  // With the previous label, a rebuild of the directory would revert the command.
+  return node.save_label(controller->get_state().status.record);
 }
 
 Result<std::vector<ServerRecord>> Node::list_peers() {
@@ -921,6 +923,11 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
   }
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotFound));
   if (!adoption.ok()) {
+    const TimePoint restore_time = node.runtime.now();
+    TDB_TRY(node.archive_takeover.prepare_recovery(*controller));
+    if (deadline != kNoDeadline) {
+      deadline += node.runtime.now() - restore_time;
+    }
     TDB_TRY(node.retry_until(deadline,
                              [&] { return controller->run_command({Command::Kind::kRecover}); }));
   }
@@ -972,6 +979,7 @@ NodeStatistics Node::get_statistics() const {
           .sent_bytes = node.replication.sent_bytes,
           .failover_count = node.context.failover_count,
           .standby_removal_count = node.context.standby_removal_count,
+          .witness_start_count = node.context.witness_start_count,
           .witness_count = node.witness_service.get_witness_count(),
           .disk_problem = node.disks.describe_problem()};
 }

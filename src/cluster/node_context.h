@@ -48,6 +48,7 @@ struct NodeContext {
   std::atomic<Revision> forgotten_revision = kAbsent;
   std::atomic<std::uint64_t> failover_count = 0;
   std::atomic<std::uint64_t> standby_removal_count = 0;
+  std::atomic<std::uint64_t> witness_start_count = 0;  // See NodeStatistics.
 
   TimePoint now() const { return replication.runtime.now(); }
   const std::string& get_server() const { return replication.identity.name; }

@@ -18,10 +18,11 @@ std::string_view get_role_name(CopyRole role) {
 
 std::string describe_predecessor(const AccountRecord& record) {
   const CopyLocation* predecessor = find_predecessor(record);
-  return predecessor == nullptr
-             ? ""
-             : fmt::format("; the copy on {} and the witness on {} together hold its commits",
-                           predecessor->server, record.witness->location.server);
+  return predecessor == nullptr ? ""
+                                : fmt::format(
+                                      "; the copy on {} and the witness on {} together hold its "
+                                      "commits, unless one of those disks was lost",
+                                      predecessor->server, record.witness->location.server);
 }
 
 }  // namespace tenantdb::cluster

@@ -100,6 +100,8 @@ struct NodeStatistics {
   std::uint64_t sent_bytes = 0;      // Of snapshots and catch-up records, for moves and standbys.
   std::uint64_t failover_count = 0;  // Accounts that this server took over.
   std::uint64_t standby_removal_count = 0;
+  // How often an account has begun to be served here with a witness that it did not have here.
+  std::uint64_t witness_start_count = 0;
   std::uint64_t witness_count = 0;  // On this server, now.
   std::string disk_problem;         // Empty unless the disk is slow, failing or full.
 };

@@ -1,13 +1,19 @@
-"""`account recover` with an archive that cannot be read to its end."""
+"""`account recover` with commits that only the archive has."""
 
 import os
 import shutil
 import time
 
+import pytest
+
 from harness import wait_until
 
 ROW_COUNT = 20  # Of 1 MiB, so that no later witness inherits them.
 DAMAGED_ROW_INDEX = 3
+
+
+def read_placement(cluster):
+    return cluster.run_json("account", "show", "shop", "--placement")
 
 
 def test_damaged_archive_does_not_discard_a_former_witness_log(make_cluster, tmp_path):
@@ -18,7 +24,7 @@ def test_damaged_archive_does_not_discard_a_former_witness_log(make_cluster, tmp
     account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, b LONGBLOB)")
 
     def get_placement(field):
-        return cluster.run_json("account", "show", "shop", "--placement").get(field)
+        return read_placement(cluster).get(field)
 
     def insert_rows(indexes):
         for index in indexes:
@@ -67,3 +73,61 @@ def test_damaged_archive_does_not_discard_a_former_witness_log(make_cluster, tmp
                                    "--accept-data-loss", check=False).returncode == 0)
     rows = account.execute(f"SELECT COUNT(*) FROM d.t WHERE id < {ROW_COUNT}")
     assert rows[0][0] == ROW_COUNT
+
+
+def start_without_standby(make_cluster, tmp_path, settings):
+    """Returns the cluster, its account with an empty table, and the killed standby."""
+    cluster = make_cluster(server_count=3, settings={
+        "archive.url": f"file://{tmp_path}", "archive.upload_interval": "500ms",
+        "replication.rebuild_delay": "10min", "replication.restore_delay": "10min", **settings})
+    account = cluster.create_account("shop", server="s0")
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
+    standby = cluster.get_server(wait_until(lambda: read_placement(cluster).get("standby")))
+    standby.kill()
+    return cluster, account, standby
+
+
+def insert_archived_rows(cluster, account, indexes):
+    account.execute(*(f"INSERT INTO d.t VALUES ({index})" for index in indexes))
+    # The command also fails for the servers that are down.
+    wait_until(lambda: cluster.run_json("archive", "status", check=False)["lag_seconds"] == 0)
+
+
+def recover_rows(cluster, account, server):
+    """Returns the number of rows after a recovery on `server`."""
+    cluster.run("account", "recover", "shop", "--server", server.name, "--accept-data-loss")
+    return account.execute("SELECT COUNT(*) FROM d.t")[0][0]
+
+
+def erase_server(server):
+    server.kill()
+    shutil.rmtree(server.data_directory)
+
+
+@pytest.mark.parametrize("has_witness", [True, False])
+def test_recovery_takes_the_archived_commits_of_lost_disks(make_cluster, tmp_path, has_witness):
+    cluster, account, standby = start_without_standby(make_cluster, tmp_path, {})
+    witness = cluster.get_server(wait_until(lambda: read_placement(cluster).get("witness")))
+    if not has_witness:
+        erase_server(witness)
+        wait_until(lambda: read_placement(cluster).get("commits_alone"))
+    insert_archived_rows(cluster, account, range(ROW_COUNT))
+    erase_server(cluster.servers[0])
+    if has_witness:
+        erase_server(witness)
+    standby.start()
+    assert recover_rows(cluster, account, standby) == ROW_COUNT
+
+
+def test_recovery_starts_from_the_snapshot_of_an_erasure(make_cluster, tmp_path):
+    cluster, account, standby = start_without_standby(make_cluster, tmp_path, {})
+    witness = cluster.get_server(wait_until(lambda: read_placement(cluster).get("witness")))
+    erase_server(witness)
+    wait_until(lambda: read_placement(cluster).get("commits_alone"))
+    insert_archived_rows(cluster, account, range(ROW_COUNT))
+    # It fails as incomplete, after it has replaced the archived commits.
+    cluster.run("log", "discard", "shop", "--archive", "--accept-history-loss", check=False)
+    insert_archived_rows(cluster, account, [ROW_COUNT])
+    erase_server(cluster.servers[0])
+    standby.start()
+    assert recover_rows(cluster, account, standby) == ROW_COUNT + 1

@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing, contextmanager
 import pymysql
 import pytest
 
+from harness import NO_ARCHIVE
 from harness.background import run_in_background
 from harness.polling import wait_until
 from harness.reply_proxy import ReplyProxy
@@ -189,7 +190,7 @@ def test_new_owner_that_refuses_commits_fails_statements_with_internal_commits(m
 
 @pytest.mark.parametrize("has_witness", [True, False])
 def test_recovery_of_a_lost_server_says_what_each_account_lost(make_cluster, has_witness):
-    cluster = make_cluster(server_count=2, settings=SLOW_REPAIR)
+    cluster = make_cluster(server_count=2, settings=SLOW_REPAIR | NO_ARCHIVE)
     accounts = [create_shop(cluster, name) for name in ["blog", "shop"]]
     if has_witness:
         cluster.add_server()

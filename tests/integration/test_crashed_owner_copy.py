@@ -3,12 +3,12 @@
 import shutil
 import time
 
-from harness import wait_until
+from harness import NO_ARCHIVE, wait_until
 from harness.directory_loss import Ledger, wait_until_healthy
 
 
 def test_copy_with_one_further_commit_is_set_aside(make_cluster):
-    cluster = make_cluster(settings={"replication.rebuild_delay": "4s"})
+    cluster = make_cluster(settings=NO_ARCHIVE | {"replication.rebuild_delay": "4s"})
     ledger, owner = Ledger(cluster, "s0"), cluster.servers[0]
     wait_until_healthy(cluster)
     standby = cluster.get_server(ledger.account.get_status()["standby"])

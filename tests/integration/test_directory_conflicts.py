@@ -10,7 +10,7 @@ from contextlib import closing
 import pymysql
 import pytest
 
-from harness import CommandError, query_rows, wait_until
+from harness import NO_ARCHIVE, CommandError, query_rows, wait_until
 from harness.delay_relay import DelayRelay
 from harness.directory_loss import (
     Ledger, back_up_etcd, lose_etcd_data, save_etcd_snapshot, wait_until_healthy,
@@ -346,7 +346,7 @@ def test_rebuild_waits_for_the_volume_of_the_last_owner(make_cluster):
 
 
 def test_copy_with_commits_that_the_owner_lacks_stays_until_it_is_discarded(make_cluster):
-    cluster = make_cluster(server_count=2)
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
     ledger, (owner, standby) = Ledger(cluster), cluster.servers
     wait_until_healthy(cluster)
     standby.kill()
@@ -364,7 +364,7 @@ def test_copy_with_commits_that_the_owner_lacks_stays_until_it_is_discarded(make
 
 @pytest.mark.parametrize("is_undone", [False, True], ids=["recovery", "rebuild_undoes_recovery"])
 def test_diverged_copy_is_kept_after_retention_has_passed_its_last_commit(make_cluster, is_undone):
-    cluster = make_cluster(server_count=2, settings={
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE | {
         "change_log.segment_size": "4KiB", "change_log.retention_size": "16KiB",
         "storage.checkpoint_interval": "100ms"})
     ledger, (owner, standby) = Ledger(cluster), cluster.servers
@@ -443,7 +443,7 @@ def test_drain_of_the_last_other_server_waits_for_the_owners_disk(make_cluster):
 
 
 def test_recovery_succeeds_although_another_account_has_taken_a_login(make_cluster):
-    cluster = make_cluster(server_count=2)
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
     account, (owner, standby) = cluster.create_account(server="s0"), cluster.servers
     account.execute("CREATE USER web")
     wait_until_healthy(cluster)

@@ -53,7 +53,7 @@ def wait_for_problem(cluster: Cluster, problem: str) -> None:
 
 
 def test_damaged_last_wal_group_needs_an_operator(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=1, copies=1)
+    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
     account, server = create_orders(cluster), cluster.servers[0]
     insert_orders(account, range(1))
     insert_orders(account, range(1, 2), "'last commit'")
@@ -66,7 +66,7 @@ def test_damaged_last_wal_group_needs_an_operator(make_cluster: MakeCluster) -> 
 
 
 def test_follower_omits_no_commit_after_a_recovery(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=1, copies=1)
+    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
     account, server = create_orders(cluster), cluster.servers[0]
     follower = cluster.spawn("log", "show", f"{account.name}/shop", "--follow", "--json")
     insert_orders(account, range(1), "'last commit'")
@@ -84,7 +84,7 @@ def test_follower_omits_no_commit_after_a_recovery(make_cluster: MakeCluster) ->
 
 
 def test_log_is_not_exported_until_the_account_is_recovered(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=1, copies=1)
+    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
     account, server = create_orders(cluster), cluster.servers[0]
     insert_orders(account, range(1), "'first commit'")
     database = json.loads(call_admin_api(
@@ -111,7 +111,7 @@ def test_log_is_not_exported_until_the_account_is_recovered(make_cluster: MakeCl
 def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
     make_cluster: MakeCluster, is_running: bool
 ) -> None:
-    cluster = make_cluster(server_count=1, copies=1)
+    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
     account, server = create_orders(cluster), cluster.servers[0]
     insert_orders(account, range(1))
     server.pause() if is_running else server.terminate()
@@ -131,7 +131,7 @@ def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
 
 
 def test_copied_files_stop_only_the_account_with_one_copy(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=2)
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
     account = create_orders(cluster)
     server = cluster.get_server(account.get_owner())
     cluster.create_account(server=server.name)
@@ -196,6 +196,7 @@ def test_archive_proves_that_a_recent_image_lacks_commits(
     server.start()
     wait_for_problem(cluster, "needs_recovery")
     cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    assert count_orders(account) == 1
     wait_until_archived(cluster)
 
 

@@ -4,7 +4,7 @@ import pymysql
 import pytest
 
 from faults.admin import wait_until_healthy
-from harness import Account, CommandError, query_rows, wait_until
+from harness import NO_ARCHIVE, Account, CommandError, query_rows, wait_until
 from harness.sql import open_connection
 
 
@@ -64,7 +64,7 @@ def test_new_password_keeps_require_ssl(shop):
 
 
 def test_snapshot_of_abandoned_history_is_not_continued(make_cluster, tmp_path):
-    cluster = make_cluster(server_count=2)
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
     owner, standby = cluster.servers
     account = cluster.create_account("acme", owner.name)
     account.execute("CREATE DATABASE shop", "CREATE TABLE shop.t (id INT)")

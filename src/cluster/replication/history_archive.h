@@ -34,10 +34,15 @@ class HistoryArchive {
   virtual Result<changelog::Head> find_last_commit(AccountId account,
                                                    const std::vector<std::string>& servers,
                                                    Epoch epoch) = 0;
+  // The commit after which the archive has all commits. Only a snapshot has the effects of the
+  // earlier ones. Fails like find_last_commit().
+  virtual Result<Sequence> find_log_start(AccountId account,
+                                          const std::vector<std::string>& servers, Epoch epoch) = 0;
   // Makes the log of `copy` end in `target`, with the archived commits after its committed ones.
-  // Changes nothing unless those lead to `target`. The result is durable.
+  // Changes nothing unless those lead to `target`. With `keeps_tail`, they must follow its whole
+  // log. The result is durable.
   virtual Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
-                                   const changelog::Head& target) = 0;
+                                   const changelog::Head& target, bool keeps_tail) = 0;
   // As Account::find_head(), but also for commits that only the archive has. kNotFound means that
   // both have removed the commit.
   virtual Result<changelog::Head> find_head(txn::Account& copy, Sequence sequence) = 0;

@@ -118,8 +118,13 @@ Result<OpenLog> open_log(ReplicationContext& context, const AccountRecord& recor
 // A recovery goes on without these, as without a log that does not answer.
 void add_archived_commits(HistoryArchive& archive, const AccountRecord& record, txn::Account& copy,
                           const Result<changelog::Head>& target) {
+  // An owner's last records may be acknowledged commits that diverge from those of its clone.
+  const bool keeps_tail = record.owner.copy_id == copy.get_key().copy &&
+                          !record.is_owner_incomplete &&
+                          copy.get_progress().sequenced.sequence >= record.min_owner_sequence;
   const Result<void> result =
-      target.ok() ? archive.extend_copy(copy, get_copy_servers(record), *target) : target.error();
+      target.ok() ? archive.extend_copy(copy, get_copy_servers(record), *target, keeps_tail)
+                  : target.error();
   if (!result.ok()) {
     log_warning("cannot continue the log from the archive: account={}: {}", record.name,
                 result.error().message);
@@ -130,17 +135,17 @@ void add_archived_commits(HistoryArchive& archive, const AccountRecord& record, 
            to_number(target->sequence));
 }
 
-// Without a witness's log, the record shows how far the released logs have reached.
-void add_released_logs(ReplicationContext& context, const AccountRecord& record,
+// The record does not show whether the owner has archived commits that no log holds any more.
+void add_later_commits(ReplicationContext& context, const AccountRecord& record,
                        txn::Account& copy) {
   HistoryArchive* archive = context.options.history_archive;
   const Sequence head = copy.get_progress().sequenced.sequence;
-  if (archive == nullptr || head >= record.min_owner_sequence) {
+  if (archive == nullptr) {
     return;
   }
   if (const auto target =
           archive->find_last_commit(record.id, get_copy_servers(record), record.epoch);
-      !target.ok() || target->sequence > head) {
+      target.ok() ? target->sequence > head : !target.has_error(ErrorCode::kNotFound)) {
     add_archived_commits(*archive, record, copy, target);
   }
 }
@@ -303,11 +308,6 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
 
 }  // namespace
 
-bool has_unlogged_commits(const AccountRecord& record) {
-  return !record.witness && record.predecessor &&
-         record.predecessor->sequence < record.min_owner_sequence;
-}
-
 Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& context,
                                                          const AccountRecord& record,
                                                          txn::Account& copy) {
@@ -342,8 +342,8 @@ Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord&
       return result;
     }
     if (!is_interrupted || attempt == kMaxRecoveryAttempts) {
-      if (record.witness ? !result.ok() : has_unlogged_commits(record)) {
-        add_released_logs(context, record, copy);
+      if (!result.ok() || !*result) {
+        add_later_commits(context, record, copy);
       }
       return result;
     }

@@ -20,13 +20,10 @@ enum class WitnessFetch : std::uint8_t {
   // witness's replaced member, unless the witness shows that the copy has those commits.
   kExtend,
   // For an operator's recovery of any other copy. As kComplete if the witness has received every
-  // commit, also before a restart, and otherwise as kExtend. The archive fills gaps between logs.
+  // commit, also before a restart, and otherwise as kExtend. The archive fills gaps between logs,
+  // and adds the commits after them.
   kRecover,
 };
-
-// Whether the record has no witness, and shows commits after those of its predecessor and former
-// logs.
-bool has_unlogged_commits(const AccountRecord& record);
 
 // A former witness whose server holds over ClusterOptions::max_witness_bytes of the account's logs,
 // or over their share of its disk. Fails if none is found and a server does not answer.

@@ -7,6 +7,14 @@
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
+namespace {
+
+std::optional<CopyLocation> find_serving_witness(const CopyStatus& status) {
+  return status.serving && status.record.witness ? std::optional(status.record.witness->location)
+                                                 : std::nullopt;
+}
+
+}  // namespace
 
 AccountController::AccountController(NodeContext& context, const AccountRecord& record,
                                      std::vector<std::shared_ptr<txn::Account>> copies,
@@ -196,15 +204,35 @@ Result<void> AccountController::run_command(Command command) {
   return *std::exchange(command_result_, std::nullopt);
 }
 
-Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
-                                                      const CopyLocation& witness) {
+Result<Sequence> AccountController::find_recovery_sequence() {
+  Sequence sequence{};
   TDB_TRY(call([&]() -> Result<void> {
+    const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());
+    const auto copy =
+        copy_id ? context_.replication.store.find_copy({machine_.get_record().id, *copy_id})
+                : nullptr;
+    if (!copy) {
+      return make_error(ErrorCode::kNotFound, "no usable copy: account={}", name_);
+    }
+    sequence = copy->get_progress().sequenced.sequence;
+    return {};
+  }));
+  return sequence;
+}
+
+Result<void> AccountController::add_restored_copy(const std::shared_ptr<txn::Account>& copy) {
+  return call([&]() -> Result<void> {
     if (is_finished_) {
       return context_.replication.store.delete_copy(copy->get_key());
     }
     copies_.add_retired_copy(copy);
     return {};
-  }));
+  });
+}
+
+Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn::Account>& copy,
+                                                      const CopyLocation& witness) {
+  TDB_TRY(add_restored_copy(copy));
   return run_command({.kind = Command::Kind::kPromoteRestoredCopy,
                       .copy_id = copy->get_key().copy,
                       .witness = witness});
@@ -321,6 +349,11 @@ void AccountController::publish_state() {
   lock.lock();
   state.status.commits_per_second = state_.status.commits_per_second;
   std::swap(state_, state);
+  // The archiver reacts to this count, so it must find the new state.
+  if (const auto witness = find_serving_witness(state_.status);
+      witness && witness != find_serving_witness(state.status)) {
+    ++context_.witness_start_count;
+  }
   published_account_.swap(account);
   if (command_result) {
     command_result_ = std::move(command_result);

@@ -42,6 +42,56 @@ void ArchiveTakeover::review_witness(const std::shared_ptr<StoredWitness>& witne
   });
 }
 
+Result<void> ArchiveTakeover::prepare_recovery(AccountController& controller) {
+  const CopyStatus status = controller.get_state().status;
+  const AccountRecord& record = status.record;
+  if (context_.get_options().history_archive == nullptr || status.role == CopyRole::kOwner ||
+      status.role == CopyRole::kStandby) {
+    return {};
+  }
+  if (const std::lock_guard guard(mutex_); !recovering_ids_.insert(record.id).second) {
+    return make_error(ErrorCode::kUnavailable,
+                      "an earlier recovery is still restoring from the archive: account={}",
+                      record.name);
+  }
+  // The recovery goes on without the snapshot, as without a log that does not answer.
+  if (const Result<void> result = restore_recovery_copy(controller, record);
+      !result.ok() && !result.has_error(ErrorCode::kNotFound)) {
+    log_warning("recovering without the archive's snapshot: account={}: {}", record.name,
+                result.error().message);
+  }
+  const std::lock_guard guard(mutex_);
+  recovering_ids_.erase(record.id);
+  return {};
+}
+
+Result<void> ArchiveTakeover::restore_recovery_copy(AccountController& controller,
+                                                    const AccountRecord& record) {
+  HistoryArchive& archive = *context_.get_options().history_archive;
+  TDB_ASSIGN(const Sequence copy_sequence, controller.find_recovery_sequence());
+  TDB_ASSIGN(const Sequence log_start,
+             archive.find_log_start(record.id, get_copy_servers(record), record.epoch));
+  if (log_start <= copy_sequence) {
+    return {};
+  }
+  const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
+  const auto copy =
+      archive.restore_copy(key, encode_label({record.name, record}), get_copy_servers(record),
+                           log_start, [this]() -> Result<void> {
+                             if (context_.stopped.is_set()) {
+                               return Error{ErrorCode::kCancelled, "the server is stopping"};
+                             }
+                             return {};
+                           });
+  if (!copy.ok()) {
+    // After a failure, the next process treats it as a retired copy.
+    std::ignore = context_.replication.store.delete_copy(key);
+    return copy.error();
+  }
+  TDB_PROBE("cluster.restored_for_recovery");
+  return controller.add_restored_copy(*copy);
+}
+
 Result<AccountRecord> ArchiveTakeover::check_abandoned(StoredWitness& witness) {
   std::optional<AccountRecord> record = witness.find_abandoned_record();
   if (!record || context_.stopped.is_set()) {

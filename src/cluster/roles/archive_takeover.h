@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "cluster/replication/stored_witness.h"
 #include "cluster/roles/controller_table.h"
@@ -17,8 +18,12 @@ class ArchiveTakeover {
 
   // Starts a takeover if the witness is abandoned, and no attempt is running or has just failed.
   void review_witness(const std::shared_ptr<StoredWitness>& witness);
+  // Precedes an operator's recovery of a removed member. Restores a copy if the archive has later
+  // commits, but only in a snapshot. Fails only while another restore of the account is running.
+  Result<void> prepare_recovery(AccountController& controller);
 
  private:
+  Result<void> restore_recovery_copy(AccountController& controller, const AccountRecord& record);
   Result<void> take_over(StoredWitness& witness);
   Result<AccountRecord> check_abandoned(StoredWitness& witness);
 
@@ -28,6 +33,7 @@ class ArchiveTakeover {
   ThreadMutex mutex_;
   // No attempt begins before these times, which are kNoDeadline while one is running.
   std::map<AccountId, TimePoint> retry_times_ TDB_GUARDED_BY(mutex_);
+  std::set<AccountId> recovering_ids_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

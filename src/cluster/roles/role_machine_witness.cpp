@@ -530,7 +530,9 @@ bool RoleMachine::extend_log() {
   const WitnessFetch purpose = is_complete_copy(record_, {server_, command_->copy_id})
                                    ? WitnessFetch::kExtend
                                    : WitnessFetch::kRecover;
-  if ((!record_.witness && record_.former_witnesses.empty() && !has_unlogged_commits(record_)) ||
+  const bool uses_archive =
+      purpose == WitnessFetch::kRecover && options_.history_archive != nullptr;
+  if ((!record_.witness && record_.former_witnesses.empty() && !uses_archive) ||
       (has_recent_fetch(purpose) && witness_results_.copy_id == command_->copy_id)) {
     return true;
   }

@@ -202,6 +202,27 @@ TEST(RebuildTest, RecoveryOfAnOutdatedCopySurvivesACrashRightAfterIt) {
   });
 }
 
+TEST(RebuildTest, CopyCountSurvivesTheLossOfTheDirectoryRightAfterItsChange) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.root.sleep_for(2s);
+    cluster
+        .call_node("s0",
+                   [](cluster::Node& node, TimePoint deadline) {
+                     return node.set_copy_count("shop", 3, deadline);
+                   })
+        .value();
+    for (Machine& machine : cluster.machines) {
+      machine.cut_power(100ms);
+    }
+    cluster::MemoryDirectory empty_directory;
+    cluster.directory.begin_data_loss(empty_directory);
+    cluster.root.sleep_for(1s);
+    EXPECT_TRUE(rebuild(cluster).undecided_accounts.empty());
+    EXPECT_EQ(cluster.get_record("shop").copy_count, 3);
+  });
+}
+
 TEST(RebuildTest, NewOwnerSavesItsLabelBeforeItRetiresTheFormerOwner) {
   ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
     cluster.get_machine("s0").call("script", [](Server& server) {
