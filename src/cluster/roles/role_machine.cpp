@@ -311,7 +311,7 @@ void RoleMachine::read_record() {
 
 bool RoleMachine::is_awaiting_member() const {
   if (state_ == kFollowing) {
-    return !input_.is_attached && get_role() == CopyRole::kStandby && is_current_;
+    return is_current_ && get_role() == CopyRole::kStandby && !input_.is_attached;
   }
   const auto is_joining = [](const ReplicaView& member) {
     return member.state == ReplicaState::kJoining;
