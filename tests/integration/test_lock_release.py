@@ -147,6 +147,28 @@ def test_33rd_opening_savepoint_releases_row_locks(tenant: Tenant) -> None:
         assert get_error_number(open_session(tenant), LOCK_POST) is None
 
 
+@expect_tenantdb_failure("partial_rollback_keeps_locks")
+def test_upsert_releases_its_unused_primary_key(tenant: Tenant) -> None:
+    upsert = "INSERT INTO posts VALUES (5, 1, 5) ON DUPLICATE KEY UPDATE code = code"
+    with open_session(tenant, "BEGIN", upsert):
+        other = open_session(tenant, "SET innodb_lock_wait_timeout = 0")
+        assert get_error_number(other, "INSERT INTO posts VALUES (5, 50, 50)") is None
+
+
+@expect_tenantdb_failure("scan_passes_insert_that_waits_for_parent")
+def test_locking_scan_waits_for_an_insert_that_waits_for_its_parent(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE notes (id INT PRIMARY KEY, post INT,"
+                   " FOREIGN KEY (post) REFERENCES posts (id))")
+    with open_session(tenant, "BEGIN", LOCK_POST):
+        insertion = start_blocked_statement(
+            tenant, tenant.connect(), "INSERT INTO notes VALUES (5, 1)")
+        error_number = get_error_number(
+            open_session(tenant, "SET innodb_lock_wait_timeout = 0"),
+            "SELECT * FROM notes FORCE INDEX (PRIMARY) WHERE id > 1 FOR UPDATE")
+    insertion.result()
+    assert error_number == 1205
+
+
 def test_swap_keeps_its_locks_when_it_deadlocks_an_older_transaction(tenant: Tenant) -> None:
     tenant.execute("CREATE TABLE revised LIKE posts")
     reader = open_session(tenant, "BEGIN", "SELECT * FROM posts")

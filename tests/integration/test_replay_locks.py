@@ -141,6 +141,23 @@ def test_replays_in_reverse_order_do_not_wait(shop, isolation, first_statement, 
     second.commit()
 
 
+def test_replay_locks_no_gap_of_many_skipped_inserts(shop):
+    def make_insert(first_id):
+        return "INSERT INTO jobs VALUES " + ", ".join(
+            f"({row_id})" for row_id in range(first_id, 2000, 2))
+
+    shop.execute("CREATE TABLE jobs (id INT PRIMARY KEY)", make_insert(2), database="shop")
+    setup = ["SET innodb_lock_wait_timeout = 1", "BEGIN"]
+    producer = open_session(shop, *setup, make_insert(1))
+    consumer = open_session(shop, *setup, "SELECT * FROM jobs FOR UPDATE SKIP LOCKED", member="g1")
+    shop.cluster.gateways[0].pause()
+    kill_owner(shop)
+    query_rows(consumer, "DO 0")
+    shop.cluster.gateways[0].resume()
+    producer.commit()
+    consumer.commit()
+
+
 def test_failover_keeps_the_assignments_of_a_timed_out_statement(shop):
     connection = open_session(shop, "BEGIN", "INSERT INTO orders VALUES ()", "SET @count = 0")
     assert get_error_number(

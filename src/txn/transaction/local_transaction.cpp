@@ -12,7 +12,9 @@ namespace tenantdb::txn {
 namespace {
 
 constexpr std::size_t kMaxRecordedSkipCount = 1024;
-constexpr std::size_t kMaxRecordedInsertCount = 32;
+// Each piece of a reply carries the keys of skipped inserts, so fewer long ones are recorded.
+constexpr std::size_t kMaxShortKeyBytes = 64;
+constexpr std::size_t kMaxRecordedLongKeyCount = 32;
 constexpr std::uint64_t kMaxIdentifier = 0xfffffff0;
 constexpr std::uint64_t kMaxExactKeyCount = 32;
 // The ExportThrottle never delays a transaction with a smaller write set.
@@ -517,7 +519,9 @@ Result<LockOutcome> LocalTransaction::lock_scan_step(Space space, KeyRange passe
                return shared_.locks.lock_scan_step(locks_, space, step, {options.wait, statement_});
              }));
   if (skipped_insert && statement_.inputs != nullptr &&
-      statement_.inputs->skipped_inserts.size() < kMaxRecordedInsertCount) {
+      statement_.inputs->skipped_inserts.size() < (skipped_insert->size() <= kMaxShortKeyBytes
+                                                       ? kMaxRecordedSkipCount
+                                                       : kMaxRecordedLongKeyCount)) {
     statement_.inputs->skipped_inserts.emplace(make_engine_key(space, *skipped_insert));
   }
   TDB_TRY(shared_.gate.pass());
