@@ -36,7 +36,7 @@ or a leak under default settings. The verdicts are model-labelled. Those on SQL 
 | Damage to the WAL's last group, or a disk image under 5 s old | The default second copy covers both |
 | History beyond the disk budget is removed early | Disk use must be bounded; it is logged and counted |
 | `account drop` is final | An explicit command. A grace period remains to be built. |
-| A shell loop over exactly two names gives `account create` the second as a password | Indistinguishable from a piped password. The command now says that it read one. |
+| A shell loop over exactly two names gives `account create` the second as a password | [Refused for a file](bugs/last_name_of_list_becomes_password.md); in a pipe, indistinguishable from a password. The command now says that it read one. |
 | The `mariadb` client sends nothing of a dump with lone CR line ends | The server never sees the text; MariaDB behaves alike |
 | `localhost` matches a local client of any server or gateway | Applications reach the cluster that way, and still need the password |
 | Snapshot files are not encrypted | They have mode 0600, like the data files |

@@ -23,11 +23,13 @@ Result<std::string> read_password(std::string_view prompt) {
     tcsetattr(STDIN_FILENO, TCSANOW, &hidden);
     std::cerr << prompt;
   }
+  // A shell loop such as `while read name; do ...; done <names` has read the earlier lines.
+  const bool has_earlier_lines = lseek(STDIN_FILENO, 0, SEEK_CUR) > 0;
   std::string line;
   std::getline(std::cin, line);
   if (is_terminal) {
     tcsetattr(STDIN_FILENO, TCSANOW, &original);
-  } else if (char character = 0; std::cin >> character) {
+  } else if (char character = 0; (has_earlier_lines && !line.empty()) || std::cin >> character) {
     return make_error(ErrorCode::kInvalidArgument,
                       "standard input has more than one line, so it is not a password. In a shell "
                       "loop, pass --password, or add </dev/null to generate one");

@@ -232,6 +232,22 @@ def test_list_of_names_on_standard_input_is_not_taken_as_a_password(cluster: Clu
     Account(cluster, "listed1", "secret").connect().close()
 
 
+def test_last_line_of_a_partly_read_file_is_not_taken_as_a_password(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    names_path = tmp_path / "names"
+    names_path.write_text("paired1\npaired2\n")
+    command = make_command("--cluster", cluster.directory, "account", "create", "paired1")
+    with names_path.open("rb", buffering=0) as names:
+        names.readline()
+        result = subprocess.run(command, stdin=names, capture_output=True, text=True)
+    assert result.returncode != 0 and "more than one line" in result.stderr
+    names_path.write_text("secret\n")
+    with names_path.open("rb") as password:
+        subprocess.run(command, stdin=password, capture_output=True, check=True)
+    Account(cluster, "paired1", "secret").connect().close()
+
+
 def test_list_of_moves_fails_if_a_server_is_silent(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(server_count=2)
     cluster.get_server("s1").kill()
