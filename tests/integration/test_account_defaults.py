@@ -1,5 +1,6 @@
 """SET GLOBAL, which sets the variables with which an account's sessions start."""
 
+import uuid
 from pathlib import Path
 from typing import Callable
 
@@ -11,6 +12,9 @@ from harness.commands import run_tenantdb
 from harness.sql import Connection, get_error_number, open_connection, query_rows, query_value
 
 COM_RESET_CONNECTION = 0x1F
+# Stored by release 0.4.0, with the table shop.items and the defaults autocommit = 0,
+# sql_mode = 'NO_BACKSLASH_ESCAPES,ANSI_QUOTES' and time_zone = '+05:00'.
+REFUSED_DEFAULTS_SNAPSHOT = Path(__file__).parent / "dumps" / "refused_defaults.snapshot"
 READ_VARIABLES = "SELECT @@time_zone, @@sql_mode, @@collation_server"
 
 
@@ -117,3 +121,13 @@ def test_invalid_setting_is_refused(cluster: Cluster, name: str) -> None:
         "server", "--config", cluster.servers[0].configuration_path, "--check",
         f"--set=account_defaults.{name}=nonsense", check=False)
     assert result.returncode != 0 and "nonsense" in result.stderr.lower()
+
+
+def test_restore_removes_refused_defaults(cluster: Cluster) -> None:
+    account = Account(cluster, f"defaults_{uuid.uuid4().hex[:8]}", "pw")
+    result = cluster.run("restore", account.name, "--snapshot", REFUSED_DEFAULTS_SNAPSHOT)
+    account.execute("INSERT INTO shop.items VALUES (1)")
+    assert account.execute("SELECT id FROM shop.items") == [(1,)]
+    assert account.execute("SELECT @@sql_mode, @@time_zone") == [("ANSI_QUOTES", "+05:00")]
+    assert "autocommit=0" in result.stderr
+    account.verify()

@@ -332,6 +332,11 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
     print_diagnostic(
         "The original account is damaged, so passwords are those of the restored commit.");
   }
+  if (server::get_flag(result, "has_removed_defaults")) {
+    print_diagnostic(
+        "The account's default autocommit=0 or sql_mode=NO_BACKSLASH_ESCAPES has been removed, "
+        "because drivers would not notice it. Set it in each session that needs it.");
+  }
   if (const auto log_damage = server::find_text(result, "log_damage")) {
     print_diagnostic("The account has all data, but no history from before the snapshot: " +
                      *log_damage);

@@ -13,6 +13,7 @@
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
 #include "server/units.h"
+#include "sql/inspect/restored_defaults.h"
 #include "sql/inspect/restored_events.h"
 #include "sql/inspect/restored_logins.h"
 
@@ -47,10 +48,12 @@ Result<void> create_archived_account(const ServerParts& server, const Request& r
         *transactions,
         {source.id, archive::remove_drop_suffix(name), target.sequence, contents.time}, later));
     // The chain can end with the fragments of a transaction that never committed.
-    return target == source.chain.end || (!source.chain.links.empty() &&
-                                          source.chain.links.back().extent.last_time <= time)
-               ? Result<void>()
-               : sql::skip_past_event_times(*account, server.runtime.get_wall_time());
+    if (target == source.chain.end ||
+        (!source.chain.links.empty() && source.chain.links.back().extent.last_time <= time)) {
+      return {};
+    }
+    TDB_TRY(sql::remove_refused_defaults(*account));
+    return sql::skip_past_event_times(*account, server.runtime.get_wall_time());
   };
   TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + 24h, seed));
   return {};

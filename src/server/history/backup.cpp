@@ -6,6 +6,7 @@
 #include "server/history/restore_point.h"
 #include "server/history/snapshot_archive.h"
 #include "server/units.h"
+#include "sql/inspect/restored_defaults.h"
 #include "sql/inspect/restored_events.h"
 #include "sql/inspect/restored_logins.h"
 
@@ -98,8 +99,10 @@ class Restore {
         get_text(parameters_, "account"),
         [this](const auto& account) -> Result<void> {
           TDB_TRY(replace_logins(*account));
-          return is_rewound_ ? sql::skip_past_event_times(*account, server_.runtime.get_wall_time())
-                             : Result<void>();
+          if (!is_rewound_) return {};
+          TDB_ASSIGN(const bool has_removed_defaults, sql::remove_refused_defaults(*account));
+          if (has_removed_defaults) result_["has_removed_defaults"] = true;
+          return sql::skip_past_event_times(*account, server_.runtime.get_wall_time());
         },
         server_.runtime.now() + kRestoreTimeout, seed));
     return std::move(result_);

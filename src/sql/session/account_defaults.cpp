@@ -118,6 +118,16 @@ void check_announced_variables(const SystemVariables& defaults) {
   }
 }
 
+SystemVariables reset_announced_variables(const SystemVariables& defaults) {
+  SystemVariables changes;
+  if (!defaults.is_autocommit) assign_by_name(changes, "autocommit", "ON");
+  if (defaults.sql_mode.has(SqlMode::kNoBackslashEscapes)) {
+    assign_by_name(changes, "sql_mode",
+                   format_sql_mode({defaults.sql_mode.flags & ~SqlMode::kNoBackslashEscapes}));
+  }
+  return changes;
+}
+
 void store_defaults(txn::Transaction& transaction, const SystemVariables& changes,
                     StatementId writer) {
   std::string buffer;

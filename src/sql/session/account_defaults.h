@@ -17,6 +17,9 @@ const SystemVariables& get_cached_defaults(CatalogCache& catalog, StatementId re
 // some drivers never read the flags of the login's reply.
 void check_announced_variables(const SystemVariables& defaults);
 
+// Returns the assignments after which `defaults` passes that check.
+SystemVariables reset_announced_variables(const SystemVariables& defaults);
+
 // Applies the assignments of `changes` to the stored defaults, unless `writer` has done so before.
 void store_defaults(txn::Transaction& transaction, const SystemVariables& changes,
                     StatementId writer = {});
