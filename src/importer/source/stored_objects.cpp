@@ -66,9 +66,11 @@ void assign_definer(StoredObject& object, const std::set<std::string>& imported_
   object.definer_name = name;
   const std::string host = has_host ? decode_name(next) : "";
   object.source_definer = has_host ? quote_login(name, host) : sql::quote_identifier(name);
-  if (imported_logins.contains(name)) {
+  const std::optional<std::string> matching_host = definers.find_login_host(name, host);
+  // A definer that is missing at the source must not gain the main login's privileges.
+  if (imported_logins.contains(name) || !matching_host) {
     // The destination finds a definer only by its exact host.
-    const std::string login_host = definers.find_login_host(name, host).value_or(host);
+    const std::string login_host = matching_host.value_or(host);
     object.destination_definer =
         login_host == host ? object.source_definer : quote_login(name, login_host);
     const std::optional<std::string> encoded =
