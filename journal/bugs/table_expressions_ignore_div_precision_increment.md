@@ -1,11 +1,16 @@
-# Generated columns and default expressions ignore `div_precision_increment`
+# Generated columns and default expressions ignored `div_precision_increment`
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
-- Reproducer: the test
+- Reproducer: the tests
 - Found by: a follow-up of suspected bugs
-- Symptom: With `div_precision_increment = 12`, a `DECIMAL(20, 12)` column `AS (a / b)` stores 0.333333333000 for 1 / 3. MariaDB stores 0.333333333333.
-- Cause: A table's expressions are bound with fixed options, [so that they do not depend on the writer](generated_column_uses_writers_character_set.md).
-- Fix: Not attempted. Following the session would bring that bug back, so the table's definition would have to record the value.
-- Test: `tests/differential/test_open_write_bugs.py::test_write_equals_mariadbs[table_expressions_ignore_div_precision_increment]`, expected to fail
-- Cost: None.
+- Symptom: With `div_precision_increment = 12`, a `DECIMAL(20, 12)` column `AS (a / b)` stored 0.333333333000 for 1 / 3, and MariaDB 0.333333333333.
+  The import of such a table failed its comparison.
+- Cause: A table's expressions were bound with fixed options, [so that they do not depend on the writer](generated_column_uses_writers_character_set.md).
+  MariaDB uses the value of the session that has opened the table: after `FLUSH TABLES`, the same row got other digits.
+- Fix: A table records the value of the session that gives it its first division, and keeps it while it has one. So no stored value changes, and existing
+  tables keep 4. An import creates its tables with the source's global value.
+- Test: `tests/integration/test_queries.py::test_script_matches_mariadb[table_division_scale]`, `test_account_repair.py::test_alteration_keeps_the_division_scale`,
+  `tests/imports/test_definitions.py::test_table_gets_the_division_scale_of_the_source`
+- Cost: A table with another value than 4 has format version 5. An owner of 0.4.0 gives error 1030 for it, instead of storing fewer digits.
+  As in MariaDB, a dump does not contain the value.

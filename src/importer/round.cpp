@@ -69,8 +69,12 @@ Result<std::vector<const Table*>> create_missing_tables(ImportContext& context,
       tables.push_back(&table);
     }
   }
+  // A new table records this variable for its expressions.
+  TDB_ASSIGN(const Row increment,
+             context.source.front().query_row("SELECT @@global.div_precision_increment"));
   const auto create_in_database = [&](std::size_t worker_index, std::size_t index) -> Result<void> {
     const auto run = make_runner(context.destination[worker_index]);
+    TDB_TRY(run("SET div_precision_increment = " + increment.front()));
     TDB_TRY(create_database(run, schema.databases[index]));
     for (const Table* table : tables) {
       if (table->name.database == schema.databases[index].name) {

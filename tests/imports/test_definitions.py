@@ -391,3 +391,33 @@ def test_stored_programs_run_only_on_the_side_that_serves(customer, cluster, pro
     assert {row[1] for row in customer.execute_as_administrator(queries[0])} == {"DISABLED"}
     customer.run_import(cluster, "--cancel", "--accept-data-loss")
     assert [customer.execute(query) for query in queries] == expected
+
+
+def test_table_gets_the_division_scale_of_the_source(customer, cluster, source):
+    with override_globals(source, div_precision_increment=12):
+        customer.execute(
+            "CREATE TABLE t (n INT PRIMARY KEY, third DECIMAL(20, 12) AS (n / 3) STORED)",
+            "INSERT INTO t (n) VALUES (1)")
+        customer.run_import(cluster)
+        assert_same_contents(customer, cluster)
+
+
+@pytest.mark.parametrize("definition, use", [
+    ("VIEW {public}.report AS SELECT n FROM {private}.t", "SELECT * FROM report"),
+    ("PROCEDURE {public}.report() SELECT n FROM {private}.t", "CALL report()")],
+    ids=["view", "procedure"])
+def test_missing_definer_lends_no_privileges(customer, cluster, source, definition, use):
+    private, public = customer.databases
+    reader = f"{customer.name}_reader"
+    customer.execute_as_administrator(
+        "CREATE TABLE t SELECT 1 AS n",
+        f"GRANT SELECT, EXECUTE ON {public}.* TO {reader} IDENTIFIED BY 'secret'",
+        "CREATE DEFINER = absent@localhost " + definition.format(private=private, public=public))
+
+    def get_use_error(port):
+        with open_connection(port, reader, "secret", public) as connection:
+            return get_error_number(connection, use)
+
+    assert get_use_error(source.port) is not None
+    customer.run_import(cluster)
+    assert get_use_error(cluster.servers[0].sql_port) is not None

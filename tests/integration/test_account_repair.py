@@ -47,6 +47,7 @@ def test_stale_values_are_recomputed_unless_they_conflict(account: Account) -> N
         1, {"laps": "repaired", "rates": "repaired", "tiers": "failed", "totals": "intact"})
     account.cluster.run("account", "resume", account.name)
     assert account.execute("SELECT id FROM shop.laps WHERE duration = '00:16:40.299999'") == [(1,)]
+    assert account.execute("CHECK TABLE shop.rates")[-1][3] == "OK"
     assert account.execute("SELECT is_listed FROM shop.rates") == [(0,)]
     assert account.execute("SELECT is_listed FROM shop.tiers ORDER BY id") == [(1,), (0,)]
 
@@ -58,15 +59,23 @@ def test_stale_values_are_recomputed_unless_they_conflict(account: Account) -> N
 def test_reads_change_no_stored_value(account: Account) -> None:
     commits = account.read_change_log("shop")
     for _ in range(2):
-        assert account.execute("SELECT is_listed FROM shop.rates") == [(1,)]
+        assert account.execute("SELECT is_listed FROM shop.rates") == [(0,)]
         assert account.execute("CHECK TABLE shop.rates")[-1][3] == "Corrupt"
     assert account.read_change_log("shop") == commits
+
+
+@pytest.mark.parametrize("statement", [
+    "DO 0", "ALTER TABLE rates ADD note INT", "ALTER TABLE rates COMMENT 'a'", "REPAIR TABLE rates",
+])
+def test_virtual_values_are_current_without_a_repair(account: Account, statement: str) -> None:
+    account.execute(statement, database="shop")
+    assert account.execute("SELECT is_listed FROM shop.rates WHERE NOT is_listed") == [(0,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="journal/bugs/upgrade_changes_results_of_stored_expressions.md")
 def test_values_are_current_without_a_repair(account: Account) -> None:
-    assert account.execute("SELECT is_listed FROM shop.rates") == [(0,)]
+    assert account.execute("SELECT MICROSECOND(duration) FROM shop.laps") == [(299999,)]
 
 
 @pytest.mark.parametrize("setting, source, generated, value", [
@@ -111,3 +120,15 @@ def test_repair_keeps_values_of_the_writers_session(cluster: Cluster) -> None:
     assert repair_account(account) == (0, {"laps": "repaired"})
     assert account.execute("SELECT CONCAT(duration), hour, CONCAT(ratio) FROM shop.laps") == [
         ("00:16:40.299999", 3, "0.333333333000")]
+
+
+def test_alteration_keeps_the_division_scale(account: Account) -> None:
+    account.execute(
+        "SET div_precision_increment = 12",
+        "CREATE TABLE thirds (n INT, third DECIMAL(20, 12) AS (n / 3) STORED UNIQUE)",
+        "INSERT INTO thirds (n) VALUES (1)", database="shop")
+    account.move_to("s1" if account.get_owner() == "s0" else "s0")
+    assert account.execute(
+        "ALTER TABLE thirds MODIFY n BIGINT", "REPAIR TABLE thirds",
+        "INSERT INTO thirds (n) VALUES (4)", "SELECT CONCAT(third) FROM thirds ORDER BY n",
+        database="shop") == [("0.333333333333",), ("1.333333333333",)]

@@ -25,7 +25,15 @@ SCHEMA = [
      [(0.5, 1), (None, 1)]),
     (["CREATE TABLE wide SELECT 123456789012345679.5 AS n",
       "SELECT n = '123456789012345678.5', n IN ('123456789012345678.5', 1) FROM wide"], [(0, 0)]),
-], ids=["new collation", "replaced input", "floor", "json", "rollup", "wide decimal in list"])
+    (["CREATE TABLE pairs (doubled INT DEFAULT (base * 2), base INT DEFAULT 3)",
+      "INSERT INTO pairs VALUES (DEFAULT, 5), (DEFAULT, 7)", "SELECT doubled FROM pairs"],
+     [(6,), (6,)]),
+    (["CREATE TABLE notes (body TEXT DEFAULT 'a', title TEXT DEFAULT (CONCAT('b')), copied TEXT)",
+      "INSERT INTO notes (copied) VALUES (CONCAT(body, title))", "SELECT * FROM notes"],
+     [("a", "b", "ab")]),
+    (["SELECT 1 / 300000000 = DATE_FORMAT('2020-01-01', '%H'), 1 / 300000000 = '00'"], [(0, 0)]),
+], ids=["new collation", "replaced input", "floor", "json", "rollup", "wide decimal in list",
+        "default of previous row", "unassigned text default", "quotient and formatted date"])
 def test_result_follows_its_definition(
     account: Account, mariadb: MariaDb, statements: list[str], expected: list[Any]
 ) -> None:

@@ -122,6 +122,29 @@ def test_old_owner_writes_the_tables_of_an_upgraded_server(make_cluster, monkeyp
     assert account.verify()["match"]
 
 
+def test_old_owner_resumes_temporary_tables_and_refuses_another_division_scale(
+        make_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
+        cluster = make_cluster(server_count=2)
+        cluster.create_account("earlier")  # Initializes the directory.
+    old_server, new_server = cluster.servers
+    new_server.restart()
+    account = cluster.create_account(server=new_server.name)
+    columns = "(n DOUBLE, third DECIMAL(20, 12) AS (n / 3) STORED)"
+    account.execute("CREATE DATABASE shop", "SET div_precision_increment = 12",
+                    f"CREATE TABLE shop.thirds {columns}")
+    with account.connect("shop", server=new_server.name) as connection:
+        query_rows(connection, f"CREATE TEMPORARY TABLE scratch {columns}")
+        query_rows(connection, "INSERT INTO scratch (n) VALUES (3)")
+        wait_until_healthy(cluster.directory)
+        account.move_to(old_server.name)
+        assert query_rows(connection, "SELECT * FROM scratch") == [(3, 1)]
+        assert get_error_number(connection, "INSERT INTO thirds (n) VALUES (1)") == 1030
+        account.move_to(new_server.name)
+        query_rows(connection, "INSERT INTO thirds (n) VALUES (1)")
+
+
 def test_upgraded_table_applies_keys_in_index_order(make_cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)

@@ -125,6 +125,28 @@ bool has_corrected_expressions(const TableDefinition& definition) {
          });
 }
 
+bool has_division(const TableDefinition& definition) {
+  const auto divides = [](const std::string& text) {
+    return contains_call(text, [](const ast::Call& call) { return call.name == "/"; });
+  };
+  return std::ranges::any_of(definition.checks, divides, &CheckDefinition::expression) ||
+         std::ranges::any_of(definition.columns, [&](const ColumnDefinition& column) {
+           return (!column.is_index_expression() && divides(column.generated_expression)) ||
+                  divides(column.default_expression) || divides(column.check_expression);
+         });
+}
+
+bool has_preset_default_expression(const ColumnDefinition& column,
+                                   const TableDefinition& definition) {
+  const auto depends_on_session = [](const ast::Call& call) {
+    return uses_time_locale(call) || call.name == "from_unixtime" ||
+           (call.name == "date_format" && call.arguments.size() == 2) ||
+           (call.name == "week" && call.arguments.size() == 1);
+  };
+  return is_constant_expression(column.default_expression, definition) &&
+         !contains_call(column.default_expression, depends_on_session);
+}
+
 std::set<std::uint32_t> list_used_columns(const std::string& text,
                                           const TableDefinition& definition) {
   std::set<std::uint32_t> columns;
@@ -221,10 +243,24 @@ std::set<std::uint32_t> list_session_dependent_columns(const TableDefinition& de
   return columns;
 }
 
+std::set<std::uint32_t> list_outdated_virtual_columns(const TableDefinition& definition) {
+  std::set<std::uint32_t> columns;
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    const ColumnDefinition& column = definition.columns[index];
+    if (!column.is_generated() || column.is_declared_stored || definition.is_indexed(index))
+      continue;
+    if (definition.has_legacy_expressions ||
+        (!definition.requires_current_expressions &&
+         may_have_corrected_result(column.generated_expression, column.type, definition)))
+      columns.insert(index);
+  }
+  return columns;
+}
+
 // A TIME that is converted to a date takes the current day. An indexed column keeps its stored
 // value, so that its index stays usable.
 std::set<std::uint32_t> list_recomputed_columns(const TableDefinition& definition) {
-  std::set<std::uint32_t> columns;
+  std::set<std::uint32_t> columns = list_outdated_virtual_columns(definition);
   for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
     if (definition.columns[index].type.id == TypeId::kTime) columns.insert(index);
   }

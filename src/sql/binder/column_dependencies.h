@@ -22,6 +22,13 @@ bool may_depend_on_table_collation(const std::string& text);
 // False only if release 0.3.0 gives the same results for all expressions of `definition`.
 bool has_corrected_expressions(const TableDefinition& definition);
 
+// Whether a default, a generated column or a check depends on div_precision_increment.
+bool has_division(const TableDefinition& definition);
+
+// Whether MariaDB presets the column's default expression in each new row, as it does a literal.
+bool has_preset_default_expression(const ColumnDefinition& column,
+                                   const TableDefinition& definition);
+
 // Returns the indexes of the columns of `definition` that the expression `text` names.
 std::set<std::uint32_t> list_used_columns(const std::string& text,
                                           const TableDefinition& definition);
@@ -39,6 +46,9 @@ std::vector<GeneratedColumn> plan_generated_columns(const TableDefinition& defin
 std::set<std::uint32_t> list_volatile_columns(const TableDefinition& definition);
 // Returns the volatile columns, and those whose values depend on the time zone.
 std::set<std::uint32_t> list_session_dependent_columns(const TableDefinition& definition);
+// Returns the unindexed VIRTUAL columns that release 0.3.0 or earlier may have computed
+// differently.
+std::set<std::uint32_t> list_outdated_virtual_columns(const TableDefinition& definition);
 // Returns the VIRTUAL columns whose readers compute the value instead of using the stored one.
 std::set<std::uint32_t> list_recomputed_columns(const TableDefinition& definition);
 

@@ -70,7 +70,7 @@ class UserVariableAssignmentNode final : public Expression {
       type.id = TypeId::kDouble;
     } else if (operand.is_numeric() && operand.id != TypeId::kDecimal) {
       // The declared width of a column does not limit its values.
-      if (operand.is_integer() && value.kind() == ExpressionKind::kColumn) {
+      if (operand.is_integer() && value.is_column()) {
         type.length =
             std::max(type.length, make_integer_type(operand.id, operand.is_unsigned).length);
       }

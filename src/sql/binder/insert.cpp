@@ -30,6 +30,41 @@ void list_omitted_columns(const TableDefinition& definition, InsertPlan& insert)
   }
 }
 
+// Presets the constant default expressions that a listed value reads before they are assigned.
+void add_early_defaults(const TableDefinition& definition, InsertPlan& insert) {
+  if (std::ranges::count(definition.columns, DefaultKind::kExpression,
+                         &ColumnDefinition::default_kind) == 0)
+    return;
+  WriteTarget& target = insert.target;
+  std::set<std::uint32_t> inputs;
+  // A null `value` is the keyword DEFAULT. The columns before `position` are already assigned.
+  const auto add_inputs = [&](std::size_t position, const ExpressionPtr& value) {
+    const std::uint32_t column = insert.columns[position];
+    const ExpressionPtr& expression = value ? value : target.column_expressions[column];
+    if (!expression || definition.columns[column].is_generated()) return;
+    visit_slots(*expression, [&](Slot slot) {
+      const std::uint32_t input = slot - target.first_slot;
+      if (input < definition.columns.size() &&
+          std::ranges::count(std::span(insert.columns).first(position), input) == 0)
+        inputs.insert(input);
+    });
+  };
+  for (std::size_t index = 0; index < insert.cells.size(); ++index) {
+    const InsertPlan::Cell& cell = insert.cells[index];
+    if (cell.expression || cell.is_default)
+      add_inputs(index % insert.columns.size(), cell.expression);
+  }
+  if (insert.file) {
+    std::size_t position = insert.columns.size() - insert.file->assignments.size();
+    for (const ColumnAssignment& assignment : insert.file->assignments)
+      add_inputs(position++, assignment.value);
+  }
+  for (const std::uint32_t input : inputs) {
+    if (has_preset_default_expression(definition.columns[input], definition))
+      target.early_default_columns.push_back(input);
+  }
+}
+
 }  // namespace
 
 InsertPlan InsertBinder::bind_insert(const ast::InsertStatement& statement) {
@@ -38,6 +73,7 @@ InsertPlan InsertBinder::bind_insert(const ast::InsertStatement& statement) {
   const Relation relation = make_relation(bind_insert_table(statement, insert));
   if (statement.file != nullptr) {
     bind_local_file(*statement.file, relation, insert);
+    add_early_defaults(*plan_.tables[insert.target.table].definition, insert);
     return insert;
   }
   bind_insert_columns(statement, relation, insert);
@@ -45,6 +81,7 @@ InsertPlan InsertBinder::bind_insert(const ast::InsertStatement& statement) {
     bind_insert_query(statement, relation, insert);
   } else {
     bind_insert_rows(statement, relation, insert);
+    add_early_defaults(*plan_.tables[insert.target.table].definition, insert);
     for (const TableReference* use : binders_.writes.list_other_uses(insert.target.table)) {
       (use->alias == use->name ? insert.reads_target : insert.reads_aliased_target) =
           insert.row_count > 1;

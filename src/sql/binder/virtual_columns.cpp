@@ -1,5 +1,6 @@
 // A VIRTUAL column is stored with its row, as the writing session computed it. One that depends on
-// the time zone, the clock or the session is computed again for each reader.
+// the time zone, the clock or the session is computed again for each reader, and so is one that
+// release 0.3.0 or earlier may have computed differently.
 
 #include <absl/cleanup/cleanup.h>
 
@@ -29,14 +30,30 @@ class UnassignedRowNode final : public Expression {
   }
 };
 
-Value convert_to_column(const Arguments& arguments) {
-  Diagnostics ignored_warnings;
-  ConversionContext context = arguments.context;
-  context.diagnostics = &ignored_warnings;
-  context.are_warnings_errors = false;
-  return convert_for_assignment(arguments.values.back(), arguments.get_type(arguments.size() - 1),
-                                arguments.node.type(), {}, context);
-}
+// Its arguments are the computed value, the stored one and, below an outer join, the row's key.
+class VirtualColumnNode final : public Expression {
+ public:
+  VirtualColumnNode(ExpressionType type, ExpressionList arguments)
+      : Expression(ExpressionKind::kVirtualColumn, std::move(type), std::move(arguments),
+                   Volatility::kPerRow) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    if (arguments().size() > 2 && arguments()[2]->evaluate(context).is_null()) return {};
+    // As in MariaDB, reading a row that a write has accepted neither warns nor fails.
+    Diagnostics ignored_warnings;
+    const ScopedValue diagnostics(context.diagnostics, &ignored_warnings);
+    const ScopedValue strictness(context.are_warnings_errors, false);
+    const Expression& computed = *arguments()[0];
+    try {
+      const Value value = computed.evaluate(context);
+      return value.is_null() ? value
+                             : convert_for_assignment(value, computed.type(), type(), {}, context);
+    } catch (const SqlError& error) {
+      if (error.number() != ErrorNumber::kValueOutOfRange) throw;
+    }
+    return arguments()[1]->evaluate(context);  // The writer had NO_UNSIGNED_SUBTRACTION.
+  }
+};
 
 bool is_illegal_mix(const SqlError& error) {
   return error.number() >= ErrorNumber::kIllegalMixOfTwoCollations &&
@@ -56,6 +73,8 @@ ExpressionPtr TableExpressionBinder::bind_table_expression(const std::string& te
                           .has_time_zone_transitions = context_.typing.has_time_zone_transitions,
                           .has_legacy_rules = definition.has_legacy_expressions,
                           .is_table_expression = true};
+    if (!is_index_expression)
+      options.division_scale_increment = definition.division_scale_increment;
     options.sql_mode.flags &= ~SqlMode::kSyntaxFlags;
     const ScopedValue factory(factory_, ExpressionFactory(options));
     const ScopedValue stored_text(
@@ -95,16 +114,16 @@ void TableExpressionBinder::recompute_virtual_columns(NamedTable& table, const S
                                                       bool is_nullable) {
   for (const std::uint32_t index : list_recomputed_columns(*source.definition)) {
     const ColumnDefinition& definition = source.definition->columns[index];
-    ExpressionList arguments = {std::make_shared<UnassignedRowNode>(bind_table_expression(
-        definition.generated_expression, *source.definition, make_relation(table)))};
-    // The key of a row that an outer join has added is NULL, which makes the function NULL.
-    if (is_nullable) {
-      arguments.insert(arguments.begin(),
-                       std::make_shared<SlotNode>(source.get_row_key_slot(), ExpressionType()));
-    }
     NamedColumn& column = table.columns[index];
-    column.expression = make_function(column.description.type, std::move(arguments),
-                                      convert_to_column, {.volatility = Volatility::kPerRow});
+    ExpressionList arguments = {
+        std::make_shared<UnassignedRowNode>(bind_table_expression(
+            definition.generated_expression, *source.definition, make_relation(table))),
+        column.expression};
+    // The key of a row that an outer join has added is NULL.
+    if (is_nullable)
+      arguments.push_back(std::make_shared<SlotNode>(source.get_row_key_slot(), ExpressionType()));
+    column.expression =
+        std::make_shared<VirtualColumnNode>(column.expression->type(), std::move(arguments));
   }
 }
 

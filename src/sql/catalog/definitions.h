@@ -140,6 +140,8 @@ enum class TableKind : std::uint8_t {
 // The structure of a table, without anything that identifies its database or its storage. Equal
 // definitions are one object in memory (intern_definition), and so share cached plans.
 struct TableDefinition {
+  static constexpr int kDefaultDivisionScaleIncrement = 4;
+
   std::string name;
   TableKind kind = TableKind::kBase;
   std::vector<ColumnDefinition> columns;
@@ -159,6 +161,8 @@ struct TableDefinition {
   bool has_legacy_expressions = false;
   // An expression may have another result in release 0.3.0, which must not open the table.
   bool requires_current_expressions = false;
+  // The div_precision_increment of the session that gave the table its first division.
+  int division_scale_increment = kDefaultDivisionScaleIncrement;
 
   // Whether stored rows may still hold the values of dropped columns.
   bool has_dropped_fields() const { return field_count > columns.size(); }

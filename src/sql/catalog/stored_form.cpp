@@ -17,8 +17,11 @@ constexpr std::uint32_t kDatabaseFormatVersion = 1;
 constexpr std::uint32_t kTableFormatVersion = 2;
 // Versions 3 and 4 have the same fields. 4 marks what an earlier reader would ignore: triggers,
 // spatial types and TableDefinition::requires_current_expressions.
-constexpr std::uint32_t kLatestTableFormatVersion = 4;
+constexpr std::uint32_t kExtendedTableFormatVersion = 4;
+// Marks a TableDefinition::division_scale_increment that release 0.4.0 would ignore.
+constexpr std::uint32_t kLatestTableFormatVersion = 5;
 constexpr std::uint32_t kProgramFormatVersion = 1;
+constexpr std::uint32_t kMaxDivisionScaleIncrement = 38;
 
 void require(bool condition, std::string_view subject) {
   if (!condition) {
@@ -175,6 +178,8 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_comment(definition.comment);
   message.set_has_current_expressions(!definition.has_legacy_expressions);
   message.set_requires_current_expressions(definition.requires_current_expressions);
+  if (definition.division_scale_increment != TableDefinition::kDefaultDivisionScaleIncrement)
+    message.set_division_scale_increment(definition.division_scale_increment);
   message.set_view_query_text(definition.view.query_text);
   message.set_view_has_qualified_columns(definition.view.has_qualified_columns);
   message.set_view_is_materialized(definition.view.is_materialized);
@@ -201,6 +206,10 @@ TableDefinition decode_definition(std::string_view bytes) {
                message.view_has_qualified_columns(), message.view_is_materialized()},
       .has_legacy_expressions = !message.has_current_expressions(),
       .requires_current_expressions = message.requires_current_expressions()};
+  if (message.has_division_scale_increment()) {
+    require(message.division_scale_increment() <= kMaxDivisionScaleIncrement, "division scale");
+    definition.division_scale_increment = static_cast<int>(message.division_scale_increment());
+  }
   for (const stored::Column& column : message.columns()) {
     require(definition.kind != TableKind::kBase || column.field_index() < message.field_count(),
             "field index");
@@ -264,10 +273,12 @@ DefinitionPool& get_definition_pool() {
 }
 
 std::uint32_t select_format_version(const Table& table) {
+  if (table.definition->division_scale_increment != TableDefinition::kDefaultDivisionScaleIncrement)
+    return kLatestTableFormatVersion;
   const auto is_spatial = [](const ColumnDefinition& column) { return column.type.is_geometry(); };
   return table.definition->requires_current_expressions || !table.triggers.empty() ||
                  std::ranges::any_of(table.definition->columns, is_spatial)
-             ? kLatestTableFormatVersion
+             ? kExtendedTableFormatVersion
              : kTableFormatVersion;
 }
 

@@ -275,6 +275,12 @@ void TableEditor::update_expression_rules() {
   const bool changes_rules =
       definition_.collation != original_.collation || (is_legacy && declares_collation_);
   definition_.has_legacy_expressions = is_legacy && !changes_rules;
+  // The value never changes while stored quotients may depend on it.
+  definition_.division_scale_increment =
+      !has_division(definition_) ? TableDefinition::kDefaultDivisionScaleIncrement
+      : has_division(original_)
+          ? original_.division_scale_increment
+          : static_cast<int>(context_.get_variables().division_scale_increment);
   const auto is_affected = [is_legacy](const ColumnDefinition& column) {
     return (is_legacy && column.is_generated()) ||
            may_depend_on_table_collation(column.check_expression) ||

@@ -260,7 +260,9 @@ TableDraft TableEditor::apply_key_changes(ast::List<Change> changes) {
   }
   update_expression_rules();
   update_index_expressions();
-  definition_.requires_current_expressions = has_corrected_expressions(definition_);
+  // An alteration may keep outdated values, which readers recompute only while the flag is absent.
+  definition_.requires_current_expressions =
+      has_corrected_expressions(definition_) && list_outdated_virtual_columns(original_).empty();
   normalize_indexes(context_, definition_,
                     original_.has_clustered_index() && !definition_.has_clustered_index());
   validate_volatile_columns(definition_, original_);

@@ -9,10 +9,6 @@
 namespace tenantdb::sql {
 namespace {
 
-bool is_column(const Expression& operand) {
-  return operand.kind() == ExpressionKind::kColumn;
-}
-
 bool is_exact_number(const ExpressionType& type) {
   return type.is_numeric() && !type.is_floating();
 }
@@ -38,18 +34,18 @@ bool prefers_exact_domain(const Expression& number, const Expression& other) {
     return number.type().id != TypeId::kDecimal || other.type().traits.is_hex_literal ||
            (other.is_typed_as_constant() && !number.is_typed_as_constant());
   }
-  return number.type().id == TypeId::kBigInt && is_column(number) && other.is_statement_constant();
+  return number.type().id == TypeId::kBigInt && number.is_column() && other.is_statement_constant();
 }
 
 bool is_bit_column_with_bytes(const Expression& column, const Expression& other) {
-  return column.type().id == TypeId::kBit && is_column(column) && other.is_statement_constant() &&
+  return column.type().id == TypeId::kBit && column.is_column() && other.is_statement_constant() &&
          other.type().is_string() && other.type().get_charset() == Charset::kBinary &&
          !other.type().traits.is_hex_literal;
 }
 
 // Comparisons and IN take the date's year. BETWEEN and CASE do not.
 bool is_year_column_with_date(const Expression& column, const Expression& other) {
-  return column.type().id == TypeId::kYear && is_column(column) && other.is_statement_constant() &&
+  return column.type().id == TypeId::kYear && column.is_column() && other.is_statement_constant() &&
          other.type().is_temporal() && other.type().id != TypeId::kTime;
 }
 
@@ -70,8 +66,8 @@ ExpressionType get_pair_domain(const Expression& left, const Expression& right,
   if (left_type.is_temporal()) return get_temporal_domain(left, right, options);
   if (right_type.is_temporal()) return get_temporal_domain(right, left, options);
   if (left_type.has_collation() && right_type.has_collation()) return Type(TypeId::kVarchar);
-  if ((left_type.id == TypeId::kYear && is_column(left) && right.is_statement_constant()) ||
-      (right_type.id == TypeId::kYear && is_column(right) && left.is_statement_constant())) {
+  if ((left_type.id == TypeId::kYear && left.is_column() && right.is_statement_constant()) ||
+      (right_type.id == TypeId::kYear && right.is_column() && left.is_statement_constant())) {
     return make_year_type();
   }
   if (is_bit_column_with_bytes(left, right) || is_bit_column_with_bytes(right, left)) {
@@ -234,11 +230,11 @@ ExpressionType get_between_domain(const Call& call) {
   const Expression& operand = *call.arguments[0];
   const bool may_use_index = !call.factory.options().is_table_expression &&
                              std::ranges::any_of(call.arguments, [](const ExpressionPtr& argument) {
-                               return is_column(*argument) && argument->type().traits.is_indexed;
+                               return argument->is_column() && argument->type().traits.is_indexed;
                              });
   if (call.factory.options().has_legacy_rules || may_use_index ||
       (domain.id != TypeId::kDecimal && domain.id != TypeId::kDouble) ||
-      (is_column(operand) && operand.type().is_integer())) {
+      (operand.is_column() && operand.type().is_integer())) {
     return domain;
   }
   std::optional<TypeId> combined;

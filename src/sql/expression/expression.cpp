@@ -17,7 +17,7 @@ Expression::Expression(ExpressionKind kind, ExpressionType type, ExpressionList 
       volatility_(volatility),
       type_(std::move(type)),
       arguments_(std::move(arguments)) {
-  type_.is_zerofill = type_.is_zerofill && kind == ExpressionKind::kColumn;
+  type_.is_zerofill = type_.is_zerofill && is_column();
   type_.traits.prints_value_digits =
       type_.traits.prints_value_digits && kind != ExpressionKind::kOther;
   std::uint64_t node_count = 1;

@@ -38,6 +38,7 @@ enum class ExpressionKind : std::uint8_t {
   kLike,     // Operand and pattern, with the escape character '\'. Others are kOther.
   kIsNull,
   kIsNotNull,
+  kVirtualColumn,  // One that its readers compute; defined by the binder.
   kOther,
 };
 
@@ -102,6 +103,9 @@ class Expression {
   const ExpressionType& type() const { return type_; }
   const ExpressionList& arguments() const { return arguments_; }
   Volatility volatility() const { return volatility_; }
+  bool is_column() const {
+    return kind_ == ExpressionKind::kColumn || kind_ == ExpressionKind::kVirtualColumn;
+  }
   bool is_statement_constant() const { return volatility_ == Volatility::kPerStatement; }
 
  protected:

@@ -543,7 +543,7 @@ AggregatePtr make_aggregate(const ExpressionFactory& factory, AggregateCall call
   if (definition->name == "group_concat" && (call.is_distinct || !call.order_by.empty())) {
     for (std::size_t index = 0; index < call.arguments.size(); ++index) {
       ExpressionPtr& argument = call.arguments[index];
-      if (argument->kind() == ExpressionKind::kColumn && argument->type().id == TypeId::kBit &&
+      if (argument->is_column() && argument->type().id == TypeId::kBit &&
           !std::ranges::binary_search(call.merged_bit_indexes, index))
         argument = factory.make_cast(argument, make_integer_type(TypeId::kBigInt, true));
     }

@@ -95,7 +95,7 @@ struct WriteTarget {
   ExpressionList column_expressions;
   std::vector<CheckRule> checks;
   std::vector<GeneratedColumn> generated_columns;  // Each follows those that it reads.
-  // The columns with a constant default expression that the default of an earlier column reads.
+  // The columns with a constant default expression that a default or an inserted value reads.
   std::vector<std::uint32_t> early_default_columns;
   RowDecoder decoder;  // Of all columns.
   std::optional<std::uint32_t> auto_increment_column;

@@ -1,0 +1,23 @@
+-- A VIRTUAL column that its readers compute behaves as any column of its type.
+CREATE TABLE t (id INT PRIMARY KEY, created TIMESTAMP NULL, created_year YEAR AS (YEAR(created)), created_month INT(2) ZEROFILL AS (MONTH(created)), flags SET('p', 'q') AS (MONTH(created)), serial_number BIGINT AS (MONTH(created) + 9007199254740992));
+INSERT INTO t (id, created) VALUES (1, '2001-01-15'), (2, '2002-02-15'), (3, NULL);
+SELECT id FROM t WHERE created_year = 1;
+SELECT id FROM t WHERE created_year IN ('01', 2);
+SELECT id FROM t WHERE created_year BETWEEN 1 AND 2;
+SELECT id FROM t WHERE created_year < DATE'2002-06-01';
+SELECT id, CONCAT(created_month), created_month LIKE '0%', FIND_IN_SET('q', flags) FROM t;
+SELECT id FROM t WHERE serial_number = 9007199254740993e0;
+SELECT t.id, CONCAT(following.created_month) FROM t LEFT JOIN t following ON following.id = t.id + 1;
+DELETE FROM t WHERE created_year = 2;
+SELECT id FROM t;
+CREATE TABLE labels (created TIMESTAMP NULL, label VARCHAR(9), total INT AS (MONTH(created) + label), revision INT);
+INSERT IGNORE INTO labels (created, label) VALUES ('2001-01-15', '1a');
+SELECT total FROM labels;
+INSERT INTO t (id) SELECT total + 10 FROM labels;
+CREATE TABLE tokens (created TIMESTAMP NULL, small TINYINT AS (YEAR(created)));
+INSERT INTO tokens (created) VALUES ('2001-01-15') RETURNING small;
+SET sql_mode = 'NO_UNSIGNED_SUBTRACTION';
+CREATE TABLE offsets (created TIMESTAMP NULL, amount INT UNSIGNED, remainder BIGINT AS (amount - MONTH(created)));
+INSERT INTO offsets (created, amount) VALUES ('2001-05-15', 1);
+SET sql_mode = DEFAULT;
+SELECT remainder FROM offsets;
