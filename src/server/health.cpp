@@ -26,7 +26,8 @@ DegradedAccount describe_owner(const cluster::CopyStatus& owner, std::string_vie
   DegradedAccount account{.name = owner.record.name,
                           .problem = problem,
                           .detail = owner.detail,
-                          .commits_alone = owner.record.commits_alone};
+                          .commits_alone = owner.record.commits_alone,
+                          .is_serving = owner.serving};
   if (owner.record.witness) {
     account.witness = owner.record.witness->location.server;
     account.id = owner.record.id;

@@ -18,6 +18,7 @@ struct DegradedAccount {
   std::string detail;
   std::optional<std::string> witness;  // Its server.
   bool commits_alone = false;
+  bool is_serving = false;
   AccountId id{};
   Sequence witness_start{};
 };

@@ -414,9 +414,10 @@ json::object Service::describe_status() const {
       summarize_copies(node_->list_copies(), configuration_.cluster.copy_count);
   json::array degraded_accounts;
   for (const DegradedAccount& account : copies.degraded_accounts) {
-    // The commits before the witness's log that the archive still lacks.
+    // The commits before the witness's log that the archive still lacks. The archiver knows
+    // that only for an account that serves.
     std::optional<std::uint64_t> archive_gap;
-    if (account.witness && archiver_) {
+    if (account.witness && account.is_serving && archiver_) {
       const Sequence archived = archiver_->get_archived_sequence(account.id);
       archive_gap =
           to_number(account.witness_start) - to_number(std::min(archived, account.witness_start));

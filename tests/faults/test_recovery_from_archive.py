@@ -131,3 +131,14 @@ def test_recovery_starts_from_the_snapshot_of_an_erasure(make_cluster, tmp_path)
     erase_server(cluster.servers[0])
     standby.start()
     assert recover_rows(cluster, account, standby) == ROW_COUNT + 1
+
+
+def test_status_shows_no_archive_gap_for_an_account_that_does_not_serve(make_cluster, tmp_path):
+    cluster, account, _ = start_without_standby(make_cluster, tmp_path, {})
+    witness = cluster.get_server(wait_until(lambda: read_placement(cluster).get("witness")))
+    insert_archived_rows(cluster, account, [1])
+    cluster.servers[0].kill()
+    witness.kill()
+    cluster.servers[0].start()
+    entry, = cluster.run_json("status")["degraded_accounts"]
+    assert (entry["problem"], entry["archive_gap"]) == ("not_serving", None)
