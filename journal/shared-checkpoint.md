@@ -43,7 +43,7 @@ tail. Making `applied` lag on closed copies was rejected, because feeds, moves, 
 raises `applied` at once, and its open replays the tail. No caller changed.
 
 The price is that a closed copy's checks of a commit, and of its own files, wait for its next open: at 256 KiB, after 24 hours, at
-repeated reads on its owner, or at a takeover. Its sizes in `account list` also lack the tail.
+repeated reads on its owner, or at a takeover. Its sizes in `top --by-size` also lack the tail.
 
 ## Eviction
 

@@ -14,5 +14,8 @@
   character of `LIKE`: there, `CONVERT('a_' USING sjis) LIKE 'a\_'` is false.
   An independent check reproduced that, and that MariaDB misses and duplicates a key with `0x5C` in the same way. It
   still kept the bug open, because a search that worked before an import fails after it.
+  A third build gave `0x815F` the weight of `0x5C`, which changes no row. A scan then found the imported row, but index keys are weights: on a table of 0.4.0, lookups
+  missed even its exact bytes, the primary key took a duplicate, and `REPAIR TABLE` failed with error 1062 where both codes exist.
+  Not built: MariaDB's conversion for whole new accounts. It would avoid the mix of codes, but conversions and cached plans know no account.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[sjis_backslash_has_other_code]`
 - Cost: None.

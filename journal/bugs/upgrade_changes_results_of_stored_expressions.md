@@ -20,5 +20,5 @@
   [Alterations that MariaDB runs in place](table_copy_recomputes_stored_columns.md) now keep such `STORED` values and
   skip such checks. Widening a column recomputes it.
 - Test: `tests/integration/test_account_repair.py`, `tests/integration/test_former_results.py`; for the rest,
-  `test_values_are_current_without_a_repair`, which is expected to fail
+  `test_values_are_current_without_a_repair` on a `STORED` column, which is expected to fail
 - Cost: Each read of such a `VIRTUAL` column evaluates its expression, also after a repair.
