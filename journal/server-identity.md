@@ -69,8 +69,8 @@ The simulator's `ReplacementTest` crashes the clone and the peers at 18 moments 
 | The original commits after the image was taken, before its lease ends | It was the rightful owner. This is [a recent disk image](../docs/replication.md#restarts-old-disks-and-damage). |
 | The original, and every peer that it reaches, is cut off from etcd; a cluster's only server has no peers | They cannot tell that from an outage of etcd, through which they must commit. The successor cannot tell it from their failure. |
 | An account that should have a standby has none | Its owner must serve promptly after a reboot, so it has no lease |
-| A hypervisor stops all clocks of the original | [It cannot know of the pause](bugs/suspended_original_serves_beside_its_clone.md), and serves until its next request to etcd. |
-| The clone includes the memory | Both are the same process to every observer |
+| A hypervisor stops all clocks of the original | [It does not detect the pause](bugs/paused_original_serves_beside_its_clone.md), and serves until its next request to etcd. |
+| The clone includes the memory | Both have one incarnation, and the server does not read the VM Generation ID |
 
 ## Reports of replaced disks
 

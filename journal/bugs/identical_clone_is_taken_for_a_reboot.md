@@ -23,6 +23,8 @@
   A lease would not help an account that commits alone. Its owner reaches no server that takes a witness, so as a rule its peers are silent. If it then loses etcd too, it has the same inputs
   whether etcd is down or a clone has started. A lease that ends there would stop a cluster of two with one dead server in every outage of etcd, and one that is extended protects nothing.
   While the original does reach etcd, it stops at its next read of the incarnation key, within 3 s, and reports its heads. Closing those 3 s would delay every reboot of such an owner by as much.
+
+  A third independent check agrees for the default settings. It noted that an optional lease without extension would close the case, for an operator who accepts that each outage of etcd stops these accounts. That setting does not exist.
 - Test: In `tests/integration/test_replaced_servers.py`, `test_hung_original_acknowledges_nothing_once_an_identical_clone_serves`
   and `test_account_stops_when_the_original_reports_commits_that_its_clone_lacks`, which also follows the documented recovery. 
   `test_only_server_that_is_cut_off_from_etcd_stops_for_its_clone` demands prevention, and is expected to fail. `ReplacementTest.IdenticalCloneNeverServesBesideItsOriginal` and `AccountStopsOnceTheOriginalReportsACommitThatItsCloneLacks`.

@@ -31,6 +31,8 @@
   | The commit, until another machine has recorded it | Commits would stop with etcd or with that machine. With a machine that can also take over, this is `replication.copies = 2`, the default. |
 
   More frequent watermarks, in etcd or on peers, would only shorten the 5 s, which last as long as an outage of their holder.
+
+  An independent check agrees for power failures. If only the process has ended, the argument does not hold: a copy of the WAL's end mark in `/run` would survive the restore of the image, and reveal it. That has not been built.
 - Test: `tests/integration/test_disk_faults.py::test_copy_of_the_data_directory_is_trusted_only_after_a_stop`,
   `test_gateway_proves_that_a_recent_image_lacks_commits` and
   `test_recent_image_that_keeps_the_birth_times_is_detected` there, whose case `kill` is expected to fail. `ReplacementTest.ArchivedSegmentRevealsAnOldImage`.

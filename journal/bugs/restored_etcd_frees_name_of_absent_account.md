@@ -27,6 +27,8 @@
   refused, an owner that is lost during an outage of etcd would never be replaced without an operator.
   [An independent check](../independent-checks-0.4.md#verdicts-on-the-open-losses) agrees for two servers. With more, the standby now
   [asks the owner's ring successors first](../rollback-check.md), and so does a replaced owner before it removes its standby.
+
+  A further independent check agrees for block-level images. For copied files, it noted that a check of their birth times before etcd starts would detect the copy. That has not been built.
 - Test: In `tests/integration/test_directory_conflicts.py`,
   `test_name_stays_reserved_in_a_backup_that_no_running_server_contradicts` and
   `test_creation_waits_for_a_server_only_after_etcd_and_the_creator_restart` pass.

@@ -8,11 +8,7 @@
 - Cause: The lease used `CLOCK_MONOTONIC`, which stops during a suspension.
 - Fix: It uses `CLOCK_BOOTTIME`, and a suspension voids all earlier renewals. The wall clock was rejected: a step during an outage of etcd would stop every account with one copy.
 
-  Two cases remain part of [the open bug](identical_clone_is_taken_for_a_reboot.md).
-
-  | Case | Why no design does better |
-  |---|---|
-  | A hypervisor stops all of the guest's clocks | Compare a run with such a pause and a clone with a run that has neither. Between the pause and its next message from another server or etcd, the original has the same inputs in both. It acknowledges in the second, so it does in the first, unless each commit waits for another machine. That is a second copy, or a dependency of commits on etcd. |
-  | The clone includes the memory | Both have the same state and keys, so each is the one process to every observer. Only a message for each commit would order them. |
+  A hypervisor that stops all of the guest's clocks, and a clone that includes the memory, are [an open bug](paused_original_serves_beside_its_clone.md).
+  They were first argued to have no fix. An independent check did not agree.
 - Test: `ReplacementTest.SuspendedOriginalDoesNotServeBesideItsClone`, in the simulator. No real machine was suspended.
 - Cost: After any suspension, accounts with one copy wait for one answer of etcd.

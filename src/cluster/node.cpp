@@ -310,8 +310,8 @@ void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> 
                                 replication.store.get_identity().is_copy_of_open_wal;
   for (const auto& [is_replica, servers, index] : order) {
     auto& [record, copies, may_be_outdated] = assignments[index];
-    may_be_outdated |=
-        has_copied_files && !is_replica && record.copy_count == 1 && record.standbys.empty();
+    may_be_outdated |= has_copied_files && !is_replica && record.standbys.empty() &&
+                       (record.copy_count == 1 || record.commits_alone);
     const CopyHealth health =
         server.disk.is_rolled_back || may_be_outdated ? CopyHealth::kOutdated : CopyHealth::kIntact;
     if (!context.stopped.is_set()) {
@@ -542,8 +542,7 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
                                                            const AccountSeed& seed) {
   TDB_TRY(validate_name("account",
                         seed.drop_time ? name.substr(0, name.find(kDroppedNameSeparator)) : name));
-  TDB_TRY(replication.check_admission());
-  TDB_TRY(registration.check_disk_confirmation());
+  TDB_TRY(replication.check_admission(/*is_only_copy=*/true));
   const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
   std::vector<DirectoryEntry> name_entries;
   TDB_TRY(retry_until(deadline, [&]() -> Result<void> {

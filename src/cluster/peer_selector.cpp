@@ -24,8 +24,8 @@ PeerSelector::PeerSelector(Runtime& runtime, Directory& directory, AddressBook& 
       successors_(runtime, directory, addresses, identity_.name, options_) {}
 
 Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& excluded_servers,
-                                              bool requires_other_zone,
-                                              bool requires_member_lists) {
+                                              bool requires_other_zone, bool requires_member_lists,
+                                              bool requires_confirmed_disk) {
   TDB_ASSIGN(const auto listing, successors_.get_listing(get_placement_cache_duration()));
   const std::lock_guard guard(mutex_);
   if (std::ranges::all_of(listing->servers, &ServerRecord::draining)) {
@@ -45,7 +45,7 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
              (requires_member_lists && !server.supports_member_lists) ||
              (requires_other_zone && server.identity.zone == identity_.zone);
     });
-    if (options_.copy_count == 1) {
+    if (requires_confirmed_disk) {
       remove_unconfirmed_disks(servers, wall_time);
     }
     if (std::optional<std::string> peer =

@@ -26,7 +26,8 @@ class PeerSelector {
   // Fails with kNotFound if every other server is draining or there is none, with
   // kResourceExhausted if no other server can take a copy now, or with a directory error.
   Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers,
-                                  bool requires_other_zone, bool requires_member_lists = false);
+                                  bool requires_other_zone, bool requires_member_lists = false,
+                                  bool requires_confirmed_disk = false);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
   // The same, among those that can hold a witness and are not excluded. Commits wait for it, so it

@@ -234,6 +234,30 @@ def test_recovery_of_a_lost_server_includes_accounts_that_wait_for_its_witness(m
     assert not find_missing_ids(account, [1])
 
 
+def test_recovery_of_a_lost_server_includes_accounts_that_wait_for_a_replaced_member(make_cluster):
+    cluster = make_cluster(settings=SLOW_REPAIR | {"replication.restore_delay": "10min"})
+    account, owner = create_shop(cluster), cluster.get_server("s0")
+    standby = cluster.get_server(get_placement(cluster)["standby"])
+    witness = cluster.get_server("s2" if standby.name == "s1" else "s1")
+    # With this image, the witness has no log, as after a crash before the first attach.
+    witness.pause()
+    image_directory = shutil.copytree(witness.data_directory, witness.directory / "image")
+    witness.resume()
+    destroy_server(standby)
+    account.execute("INSERT INTO shop.orders VALUES (1)")
+    wait_until(lambda: get_placement(cluster)["witness"])
+    owner.kill()
+    witness.kill()
+    shutil.rmtree(witness.data_directory)
+    image_directory.rename(witness.data_directory)
+    witness.start()
+    owner.start()
+    results = cluster.run_json(
+        "account", "recover", "--lost-server", standby.name, "--accept-data-loss")["accounts"]
+    assert [(row["name"], row["server"]) for row in results] == [("shop", "s0")]
+    assert not find_missing_ids(account, [1])
+
+
 def test_recovery_of_a_lost_server_needs_only_one_complete_copy(make_cluster):
     cluster = make_cluster(server_count=3, copies=3, settings=SLOW_REPAIR)
     account = create_shop(cluster)

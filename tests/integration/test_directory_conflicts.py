@@ -410,9 +410,13 @@ def test_drain_leaves_a_copy_on_a_confirmed_disk(make_cluster):
     assert drain.wait(60) == 0
 
 
-def test_unconfirmed_disk_gets_no_only_copy(make_cluster):
-    cluster = make_cluster(server_count=2, copies=1)
+@pytest.mark.parametrize("default_copy_count", [1, 2])
+def test_unconfirmed_disk_gets_no_only_copy(make_cluster, default_copy_count):
+    cluster = make_cluster(server_count=2, copies=default_copy_count)
     account, server = cluster.create_account(server="s0"), cluster.servers[1]
+    if default_copy_count > 1:
+        cluster.run("account", "placement", account.name, "--copies", 1)
+        wait_until(lambda: not account.get_status()["standby"])
     server.kill()
     unmount_volume(server)
     for _ in range(2):
@@ -426,6 +430,30 @@ def test_unconfirmed_disk_gets_no_only_copy(make_cluster):
     server.restart()
     account.move_to("s1")
     cluster.create_account(server="s1")
+
+
+@pytest.mark.parametrize("mounts_volume", [False, True])
+def test_owner_on_an_unconfirmed_disk_keeps_its_standby_with_one_copy(make_cluster, mounts_volume):
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
+    server = cluster.servers[1]
+    server.kill()
+    unmount_volume(server)
+    server.start()
+    account = cluster.create_account(server="s0")
+    wait_until_healthy(cluster)
+    account.move_to("s1")
+    cluster.run("account", "placement", account.name, "--copies", 1)
+    time.sleep(2)
+    account.execute("CREATE DATABASE shop")
+    assert account.get_status()["standby"] == "s0"
+    if mounts_volume:
+        server.kill()
+        mount_volume(server)
+        server.start()
+    else:
+        cluster.run("drain", "s1", "--cancel")
+    wait_until(lambda: not account.get_status()["standby"])
+    account.execute("USE shop")
 
 
 def test_drain_of_the_last_other_server_waits_for_the_owners_disk(make_cluster):

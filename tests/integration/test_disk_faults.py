@@ -130,12 +130,18 @@ def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
     assert count_orders(account) == 1
 
 
-def test_copied_files_stop_only_the_account_with_one_copy(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
-    account = create_orders(cluster)
-    server = cluster.get_server(account.get_owner())
-    cluster.create_account(server=server.name)
-    cluster.run("account", "placement", account.name, "--copies", 1)
+@pytest.mark.parametrize("commits_alone", [False, True])
+def test_copied_files_stop_only_the_account_with_one_copy(
+    make_cluster: MakeCluster, commits_alone: bool
+) -> None:
+    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE if commits_alone else {})
+    account = create_orders(cluster, server="s0")
+    server = cluster.get_server("s0")
+    if commits_alone:
+        cluster.get_server("s1").kill()
+    else:
+        cluster.create_account(server=server.name)
+        cluster.run("account", "placement", account.name, "--copies", 1)
     wait_until(lambda: not account.get_status()["standby"])
     server.pause()
     image_directory = shutil.copytree(server.data_directory, server.directory / "image")

@@ -15,6 +15,7 @@
 #include <algorithm>
 #include <array>
 #include <iostream>
+#include <optional>
 #include <vector>
 
 #include "search.h"
@@ -182,7 +183,16 @@ class MemberModel {
     return steps_;
   }
 
+  // Makes the search continue past every other violation.
+  void select_violation(Violation violation) { selected_violation_ = violation; }
+
   Violation find_violation(const State& state) const {
+    const Violation violation = find_any_violation(state);
+    return violation == selected_violation_.value_or(violation) ? violation : Violation::kNone;
+  }
+
+ private:
+  Violation find_any_violation(const State& state) const {
     for (Byte index = 0; index < kServerCount; ++index) {
       const Server& server = state.servers[index];
       const bool can_read =
@@ -203,7 +213,6 @@ class MemberModel {
                                                              : Violation::kNone;
   }
 
- private:
   bool has_rule(MemberRule rule) const { return rule != removed_rule_; }
 
   State& add_step(const State& state, Byte index, const char* description) {
@@ -633,6 +642,7 @@ class MemberModel {
 
   const int standby_count_;
   const MemberRule removed_rule_;
+  std::optional<Violation> selected_violation_;
   std::vector<Step<State>> steps_;
 };
 
@@ -665,6 +675,15 @@ TEST(MemberModelTest, WitnessJoinsLeavesAndEnablesATakeover) {
                        {MemberRule::kStoreDurableSequence, Violation::kLostCommit},
                        {MemberRule::kAskReplacedMemberWithoutLog, Violation::kLostCommit},
                        {MemberRule::kAskReplacedMemberAfterShortLog, Violation::kLostCommit}});
+}
+
+// The shortest trace without this rule ends in kSingleDisk.
+TEST(MemberModelTest, TakeoverWithoutAFetchLosesACommit) {
+  MemberModel model(1, MemberRule::kFetchBeforeServing);
+  model.select_violation(Violation::kLostCommit);
+  const SearchResult result =
+      search_states(model, model.make_initial_state({.writes = 2, .requests = 3, .restarts = 1}));
+  EXPECT_EQ(result.violation, Violation::kLostCommit);
 }
 
 TEST(MemberModelTest, TwoStandbysWithAHandover) {

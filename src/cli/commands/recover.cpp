@@ -135,13 +135,22 @@ Result<std::string> choose_survivor(const cluster::AccountRecord& record,
   return servers_by_rank.rbegin()->second;
 }
 
-// The accounts whose owner, standby or only witness is on `server`.
+// The accounts whose owner, standby or only witness is on `server`, or the member that this witness
+// has replaced, for which a restarted owner may wait.
 Result<std::vector<cluster::AccountRecord>> list_dependent_accounts(const ClusterClient& cluster,
                                                                     const std::string& server) {
   const auto is_dependent = [&](const cluster::AccountRecord& record) {
     const cluster::CopyRole role = cluster::get_role(record, server);
-    return role == cluster::CopyRole::kOwner || role == cluster::CopyRole::kStandby ||
-           (record.witness && record.witness->location.server == server && record.standbys.empty());
+    if (role == cluster::CopyRole::kOwner || role == cluster::CopyRole::kStandby) {
+      return true;
+    }
+    if (!record.witness || !record.standbys.empty()) {
+      return false;
+    }
+    const std::optional<cluster::ReplacedMember>& member = record.witness->replaced_member;
+    return record.witness->location.server == server ||
+           (member && member->location.server == server && !record.needs_recovery &&
+            !record.is_owner_incomplete);
   };
   return list_matching_accounts(cluster, is_dependent);
 }

@@ -324,6 +324,7 @@ std::string encode_record(const ServerRecord& record) {
   message.set_disk_rolled_back(record.disk.is_rolled_back);
   message.set_disk_incarnation(to_number(record.disk.incarnation));
   message.set_disk_confirmation_time_us(record.disk.confirmation_time.time_since_epoch().count());
+  message.set_disk_first_incarnation(to_number(record.disk.first_incarnation));
   for (const DiskRecord& disk : record.former_disks) {
     wire::Disk& element = *message.add_former_disks();
     element.set_store_id(disk.store_id);
@@ -331,6 +332,7 @@ std::string encode_record(const ServerRecord& record) {
     element.set_is_rolled_back(disk.is_rolled_back);
     element.set_incarnation(to_number(disk.incarnation));
     element.set_confirmation_time_us(disk.confirmation_time.time_since_epoch().count());
+    element.set_first_incarnation(to_number(disk.first_incarnation));
     element.MergeFromString(disk.unknown_fields);
   }
   return message.SerializeAsString();
@@ -343,7 +345,7 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
     former_disks.push_back({disk.store_id(), Lsn{disk.wal_watermark()}, disk.is_rolled_back(),
                             Incarnation{disk.incarnation()},
                             WallTime(std::chrono::microseconds(disk.confirmation_time_us())),
-                            get_unknown_fields(disk)});
+                            Incarnation{disk.first_incarnation()}, get_unknown_fields(disk)});
   }
   return ServerRecord{
       .identity = {.name = message.name(),
@@ -372,7 +374,8 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
       .directory_term = message.directory_term(),
       .disk = {message.store_id(), Lsn{message.wal_watermark()}, message.disk_rolled_back(),
                Incarnation{message.disk_incarnation()},
-               WallTime(std::chrono::microseconds(message.disk_confirmation_time_us()))},
+               WallTime(std::chrono::microseconds(message.disk_confirmation_time_us())),
+               Incarnation{message.disk_first_incarnation()}},
       .former_disks = std::move(former_disks),
       .unknown_fields = get_unknown_fields(message)};
 }

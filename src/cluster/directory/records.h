@@ -239,6 +239,8 @@ struct DiskRecord {
   // The disk has taken the place of another, and until then counts as a possible mount point of a
   // missing volume.
   WallTime confirmation_time{};
+  // Of the first process that has noted its start on the disk. 0 if unknown.
+  Incarnation first_incarnation{};
   std::string unknown_fields;
 };
 

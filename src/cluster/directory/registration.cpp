@@ -123,7 +123,9 @@ void Registration::record_start() {
   const Incarnation incarnation = writer_.get_incarnation();
   if (record_.disk.incarnation != incarnation &&
       files_.write_number(kStartFile, to_number(incarnation)).ok()) {
-    record_.disk.incarnation = incarnation;
+    if (std::exchange(record_.disk.incarnation, incarnation) == Incarnation{}) {
+      record_.disk.first_incarnation = incarnation;
+    }
     std::ignore = write_record(record_);
   }
 }

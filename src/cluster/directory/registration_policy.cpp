@@ -190,6 +190,7 @@ ServerRecord make_first_registration(const RegistrationFacts& facts, WallTime no
     const DiskRecord* disk = find_registered_disk(facts);
     record.disk.confirmation_time =
         disk != nullptr ? disk->confirmation_time : now + kDiskConfirmationDelay;
+    record.disk.first_incarnation = disk != nullptr ? disk->first_incarnation : Incarnation{};
   }
   return record;
 }

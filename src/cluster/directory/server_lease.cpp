@@ -16,6 +16,9 @@ constexpr std::size_t kPeerCount = 4;
 constexpr Duration kPollInterval = 200ms;
 // Above the interval of the registration's own reads, so a healthy cluster sends nothing.
 constexpr Duration kRenewalAge = kServerLeaseDuration / 2;
+// Requests overlap, since each takes `kReadTimeout` during an outage, and a pause can use only what
+// is left of the lease.
+constexpr Duration kRenewalInterval = 2 * kPollInterval;
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kRelayTimeout = kReadTimeout + 500ms;
 // The margin covers any plausible clock drift.
@@ -67,11 +70,19 @@ void ServerLease::start_renewals(TaskGroup& tasks, Event& stopped) {
 }
 
 void ServerLease::run_renewals(Event& stopped) {
+  TaskGroup renewals(runtime_);
+  TimePoint next_renewal_time = TimePoint::min();
   for (bool was_held = true; !stopped.wait_until(runtime_.now() + kPollInterval);) {
     detect_suspension();
-    if (const TimePoint now = runtime_.now(); now >= get_renewal_time() + kRenewalAge) {
-      renew_lease();
-    } else if (now >= refresh_time_ && now < writer_.get_verification_time() + kReadTimeout) {
+    const TimePoint now = runtime_.now();
+    const TimePoint verification_time = writer_.get_verification_time();
+    if (now >= std::min(verification_time, get_renewal_time()) + kRenewalAge) {
+      if (now >= next_renewal_time) {
+        next_renewal_time = now + kRenewalInterval;
+        renewals.spawn("lease renewal",
+                       [this, addresses = peer_addresses_] { renew_lease(addresses); });
+      }
+    } else if (now >= refresh_time_ && now < verification_time + kReadTimeout) {
       refresh_peers();
     }
     if (std::exchange(was_held, is_held()) && !is_held()) {
@@ -98,14 +109,14 @@ void ServerLease::refresh_peers() {
   refresh_time_ = runtime_.now() + (peer_addresses_.empty() ? kRenewalAge : 60s);
 }
 
-void ServerLease::renew_lease() {
+void ServerLease::renew_lease(const std::vector<std::string>& peer_addresses) {
   const TimePoint start_time = runtime_.now();
   // This process takes part like a peer, so a server without peers extends its own lease.
-  std::vector<Result<std::string>> answers(peer_addresses_.size() + 1, std::string());
+  std::vector<Result<std::string>> answers(peer_addresses.size() + 1, std::string());
   TaskGroup requests(runtime_);
-  for (std::size_t index = 0; index < peer_addresses_.size(); ++index) {
+  for (std::size_t index = 0; index < peer_addresses.size(); ++index) {
     requests.spawn("lease request", [&, index] {
-      answers[index + 1] = rpc_.call(peer_addresses_[index], net::Lane::kControl, kRelayMethod,
+      answers[index + 1] = rpc_.call(peer_addresses[index], net::Lane::kControl, kRelayMethod,
                                      server_, start_time + kRelayTimeout);
     });
   }
@@ -126,10 +137,12 @@ void ServerLease::renew_lease() {
       return;
     }
   }
-  const bool is_isolated = silent_count > 0 && silent_count == peer_addresses_.size();
+  const bool is_isolated = silent_count > 0 && silent_count == peer_addresses.size();
   if (is_confirmed || (!is_isolated && is_held())) {
     TDB_PROBE("cluster.lease_extended");
-    extension_time_ = start_time;
+    for (TimePoint time = extension_time_;
+         time < start_time && !extension_time_.compare_exchange_weak(time, start_time);) {
+    }
   }
 }
 

@@ -35,7 +35,7 @@ class ServerLease {
   void run_renewals(Event& stopped);
   void detect_suspension();
   void refresh_peers();
-  void renew_lease();
+  void renew_lease(const std::vector<std::string>& peer_addresses);
   Result<std::string> relay_incarnation(std::string_view server);
 
   Runtime& runtime_;

@@ -81,12 +81,12 @@ struct ReplicationContext {
   }
 
   // Fails with kPermissionDenied while this server takes no further copies or accounts.
-  Result<void> check_admission() const {
+  Result<void> check_admission(bool is_only_copy) const {
     if (is_draining || is_handing_over) {
       return make_error(ErrorCode::kPermissionDenied, "the server is {}: server={}",
                         is_draining ? "draining" : "stopping", identity.name);
     }
-    return options.copy_count == 1 ? registration.check_disk_confirmation() : Result<void>();
+    return is_only_copy ? registration.check_disk_confirmation() : Result<void>();
   }
 };
 

@@ -279,7 +279,7 @@ Result<void> IncomingFeed::append_records(std::string_view records, Sequence com
 }
 
 Result<void> IncomingFeed::run_probe(Sequence sequence, std::string_view transactions_ahead) {
-  TDB_TRY(context_.check_admission());
+  TDB_TRY(context_.check_admission(is_only_copy_));
   TDB_ASSIGN(const auto account, get_account());
   // Another probe follows at once, so this one need not predict the pause.
   if (txn::AdvanceExport::is_full(transactions_ahead)) {
@@ -327,7 +327,7 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
     } while (received.has_error(ErrorCode::kTimeout) && !is_closed_);
     TDB_TRY(received);
     if (request.has_reserve_bytes()) {
-      TDB_TRY(context_.check_admission());
+      TDB_TRY(context_.check_admission(is_only_copy_));
       TDB_ASSIGN(slot, context_.transfers.acquire_receive_slot(request.is_repair()
                                                                    ? TransferPurpose::kRepair
                                                                    : TransferPurpose::kPlacement));
@@ -416,7 +416,7 @@ Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request
 }
 
 Result<void> IncomingFeed::create_copy(std::optional<changelog::Head> snapshot_head) {
-  TDB_TRY(context_.check_admission());
+  TDB_TRY(context_.check_admission(is_only_copy_));
   const auto host = host_.lock();
   if (!host) {
     return make_error(ErrorCode::kCancelled, "the feed has ended: account={}", account_name_);

@@ -41,6 +41,8 @@ class IncomingFeed final : public Link::Endpoint,
   void set_future_replicas(std::vector<std::string> servers) {
     future_replicas_ = std::move(servers);
   }
+  // Whether the account is set to one copy. Call it before the link has this feed.
+  void set_only_copy(bool is_only_copy) { is_only_copy_ = is_only_copy; }
   // Makes a witness's reports include `budget`. Call it before the link has this feed.
   void set_witness_budget(std::shared_ptr<const WitnessBudget> budget) {
     witness_budget_ = std::move(budget);
@@ -97,6 +99,7 @@ class IncomingFeed final : public Link::Endpoint,
   ReplicationContext& context_;
   const std::shared_ptr<IncomingLink> link_;
   const std::string account_name_;
+  bool is_only_copy_ = false;
   std::vector<std::string> future_replicas_;
   std::shared_ptr<const WitnessBudget> witness_budget_;
   const std::weak_ptr<Host> host_;

@@ -236,9 +236,13 @@ Result<bool> may_have_lost_log(ReplicationContext& context, const Witness& witne
   TDB_ASSIGN(const DirectoryEntry entry,
              context.directory.read_entry(make_server_key(witness.location.server)));
   TDB_ASSIGN(const ServerRecord server, decode_server(entry));
-  return context.runtime.get_wall_time() < server.disk.confirmation_time &&
-         (server.disk.incarnation == Incarnation{} ||
-          get_start_revision(server.disk.incarnation) > witness.replaced_member->revision);
+  const DiskRecord& disk = server.disk;
+  if (disk.first_incarnation != Incarnation{}) {
+    return get_start_revision(disk.first_incarnation) > witness.replaced_member->revision;
+  }
+  return context.runtime.get_wall_time() < disk.confirmation_time &&
+         (disk.incarnation == Incarnation{} ||
+          get_start_revision(disk.incarnation) > witness.replaced_member->revision);
 }
 
 // Adds the commits that have completed while the write that named the witness was in flight.
@@ -259,8 +263,10 @@ Result<void> add_replaced_members_log(ReplicationContext& context, const Account
 
 Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& record,
                              txn::Account& copy, WitnessFetch purpose) {
-  const bool may_need_replaced_member = purpose == WitnessFetch::kExtend &&
-                                        record.standbys.empty() && record.witness->replaced_member;
+  const std::optional<ReplacedMember>& replaced_member = record.witness->replaced_member;
+  const bool may_need_replaced_member = purpose >= WitnessFetch::kExtend &&
+                                        record.standbys.empty() && replaced_member &&
+                                        replaced_member->location.copy_id != copy.get_key().copy;
   Result<OpenLog> result = open_next_log(context, record, copy, purpose, record.witness->location);
   if (result.has_error(ErrorCode::kNotFound) && may_need_replaced_member) {
     // After a log has existed, the owner may have served without that member's last records.
@@ -288,18 +294,19 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
                               can_reach_sequence(context, record, copy, comparison.start);
     return is_continued ? Result<bool>(false) : make_gap_error(log);
   }
-  // Every commit after `min_owner_sequence` has waited for the witness, unless the record says that
-  // the owner may have gone on alone.
+  // Every commit after `min_sequence` has waited for the witness, unless the record says that the
+  // owner may have gone on alone. Only the witness's value includes commits during a delayed write.
+  const Sequence min_sequence =
+      std::max(record.min_owner_sequence, Sequence{log.reply.min_owner_sequence()});
   const bool has_all_commits =
       purpose == WitnessFetch::kComplete ||
       (purpose == WitnessFetch::kRecover && !record.is_undecided &&
        comparison.head >= comparison.copy_committed &&
-       (log.reply.is_current() ||
-        (comparison.head >= record.min_owner_sequence && !record.commits_alone)));
+       (log.reply.is_current() || (comparison.head >= min_sequence && !record.commits_alone)));
   if (has_all_commits || may_extend_copy(comparison)) {
     TDB_TRY(adopt_log(context, record, copy, log));
   }
-  if (may_need_replaced_member &&
+  if (may_need_replaced_member && !has_all_commits &&
       copy.get_progress().sequenced.sequence < Sequence{log.reply.min_owner_sequence()}) {
     TDB_TRY(add_replaced_members_log(context, record, copy));
   }

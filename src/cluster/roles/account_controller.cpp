@@ -116,6 +116,7 @@ void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link,
   auto feed = std::make_shared<IncomingFeed>(
       context_.replication, link, feed_id, record.name,
       std::static_pointer_cast<AccountController>(shared_from_this()));
+  feed->set_only_copy(get_copy_count(record, context_.get_options().copy_count) == 1);
   // On a failed link, the controller still learns the record.
   if (!link->get_link().add_endpoint(feed).ok()) {
     feed->close();

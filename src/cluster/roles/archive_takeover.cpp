@@ -112,7 +112,7 @@ Result<void> ArchiveTakeover::take_over(StoredWitness& witness) {
   if (replication.is_handing_over) {
     return Error{ErrorCode::kCancelled, "the server is stopping"};
   }
-  if (replication.options.copy_count == 1) {
+  if (get_copy_count(record, replication.options.copy_count) == 1) {
     TDB_TRY(replication.registration.check_disk_confirmation());
   }
   const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};

@@ -396,9 +396,11 @@ void RoleExecutor::perform(const action::ChooseServer& action) {
   std::vector<std::string> excluded_servers = context_.replication.list_unfit_peers();
   std::ranges::copy(action.excluded_servers, std::back_inserter(excluded_servers));
   start_request([&context = context_, excluded_servers, action]() -> Event {
-    return [server = context.peers.choose_peer(excluded_servers, action.requires_other_zone,
-                                               action.requires_member_lists)](
-               RoleMachine& machine) { machine.handle_server_choice(server); };
+    return [server = context.peers.choose_peer(
+                excluded_servers, action.requires_other_zone, action.requires_member_lists,
+                action.requires_confirmed_disk)](RoleMachine& machine) {
+      machine.handle_server_choice(server);
+    };
   });
 }
 

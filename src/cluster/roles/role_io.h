@@ -113,6 +113,7 @@ struct ChooseServer {  // handle_server_choice()
   std::vector<std::string> excluded_servers;
   bool requires_other_zone = false;
   bool requires_member_lists = false;  // See ServerRecord.
+  bool requires_confirmed_disk = false;
 };
 struct ChooseWitness {         // handle_witness_choice()
   std::string failed_server;   // It has just failed as a member. May be empty.

@@ -169,7 +169,11 @@ bool RoleMachine::awaits_disk_confirmation(const ReplicaView& candidate) const {
 }
 
 OwnerView RoleMachine::make_owner_view() {
-  OwnerView view{.copy_count = get_copy_count(),
+  // An unconfirmed disk may be the mount point of a missing volume, so it must not become the only
+  // copy.
+  const bool keeps_replica =
+      input_.has_unconfirmed_disk && !(record_.standbys.empty() && record_.candidates.empty());
+  OwnerView view{.copy_count = std::max(get_copy_count(), keeps_replica ? 2 : 1),
                  .is_current = is_current_,
                  .is_serving = is_serving(),
                  .witness = get_witness_state(),
@@ -332,7 +336,8 @@ void RoleMachine::choose_server() {
         return get_standby_placement(standby.location) == StandbyPlacement::kNeedsOtherZone;
       }) != nullptr;
   emit(action::ChooseServer{get_copy_servers(record_), requires_other_zone,
-                            get_copy_count() > 2 && !record_.standbys.empty()});
+                            get_copy_count() > 2 && !record_.standbys.empty(),
+                            /*requires_confirmed_disk=*/get_copy_count() == 1});
 }
 
 void RoleMachine::handle_server_choice(const Result<std::string>& server) {

@@ -1,5 +1,5 @@
 // Commits complete through a member while the write that replaces it with a witness is delayed. The
-// writer then starts from an image of its disk that lacks them.
+// writer then starts from an image of its disk that lacks them, or is lost.
 
 #include <gtest/gtest.h>
 
@@ -21,20 +21,29 @@ struct Parameters {
   ReplacedMember member = ReplacedMember::kStandby;
   Duration crash_delay{};  // From the write.
   bool is_member_silent = false;
+  bool is_writer_lost = false;  // The operator then recovers on the other full copy.
 };
 
-void restart_from_image(ScriptedCluster& cluster, const Parameters& parameters) {
+void crash_writer(ScriptedCluster& cluster, const Parameters& parameters) {
   Machine* writer = &cluster.get_machine("s0");
   Machine* member = &create_shop(cluster);
   if (parameters.member == ReplacedMember::kOwner) {
     std::swap(writer, member);
-  } else if (parameters.member == ReplacedMember::kWitness) {
+  }
+  Machine& survivor = *member;
+  // The new witness then inherits no commit, so its empty log reaches the record's sequence.
+  if (parameters.is_writer_lost) {
+    cluster.insert_key("shop", "before the image").value();
+  }
+  if (parameters.member == ReplacedMember::kWitness) {
     member->cut_power(std::nullopt);
     member = &wait_for_witness(cluster);
   }
   // Afterwards, no watermark is due for several seconds.
   cluster.root.sleep_for(10s);
-  cluster.insert_key("shop", "before the image").value();
+  if (!parameters.is_writer_lost) {
+    cluster.insert_key("shop", "before the image").value();
+  }
   cluster.root.sleep_for(1s);
   const cluster::AccountRecord record = cluster.get_record("shop");
 
@@ -44,6 +53,10 @@ void restart_from_image(ScriptedCluster& cluster, const Parameters& parameters) 
   std::unique_ptr<Disk> image = writer->get_disk().take_image();
   cluster.insert_key("shop", "after the image", kValueBytes).value();
   ASSERT_EQ(cluster.get_record("shop"), record);
+  // It has not learned that its last record is committed.
+  if (parameters.is_writer_lost) {
+    survivor.cut_power(std::nullopt);
+  }
 
   Event applied;
   cluster.directory.on_account_write = [&](const auto&, const auto&, const auto&) {
@@ -53,8 +66,17 @@ void restart_from_image(ScriptedCluster& cluster, const Parameters& parameters) 
   cluster.directory.on_account_write = nullptr;
   ASSERT_NE(cluster.get_record("shop").witness, record.witness);
   cluster.root.sleep_for(parameters.crash_delay);
-  writer->cut_power(100ms);
-  writer->replace_disk(std::move(image));
+  if (parameters.is_writer_lost) {
+    writer->cut_power(std::nullopt);
+    survivor.start();
+    cluster.root.sleep_for(3s);
+    if (!wait_until_writable(cluster, 1s)) {
+      recover_shop(cluster, survivor);
+    }
+  } else {
+    writer->cut_power(100ms);
+    writer->replace_disk(std::move(image));
+  }
   if (parameters.is_member_silent) {
     member->cut_power(20s);
   }
@@ -62,20 +84,34 @@ void restart_from_image(ScriptedCluster& cluster, const Parameters& parameters) 
   EXPECT_EQ(cluster.count_missing_keys("shop", {"before the image", "after the image"}), 0);
 }
 
-class DelayedWriteTest : public testing::TestWithParam<ReplacedMember> {};
-
-TEST_P(DelayedWriteTest, ImageOfTheWriterLosesNoCommit) {
+Scenario make_delayed_write_scenario() {
   Scenario scenario = make_scenario(4);
   scenario.cluster.directory_timeout = 2 * kWriteDelay;
   scenario.network.bytes_per_second = 2 << 20;
+  return scenario;
+}
+
+class DelayedWriteTest : public testing::TestWithParam<ReplacedMember> {};
+
+TEST_P(DelayedWriteTest, ImageOfTheWriterLosesNoCommit) {
   for (const Duration crash_delay : {0ms, 50ms}) {
     for (const bool is_member_silent : {false, true}) {
       SCOPED_TRACE(fmt::format("crash_delay_ms={} is_member_silent={}",
                                to_milliseconds(crash_delay), is_member_silent));
-      ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
-        restart_from_image(cluster, {GetParam(), crash_delay, is_member_silent});
+      ScriptedCluster::run(make_delayed_write_scenario(), [&](ScriptedCluster& cluster) {
+        crash_writer(cluster, {GetParam(), crash_delay, is_member_silent});
       });
     }
+  }
+}
+
+TEST_P(DelayedWriteTest, RecoveryWithoutTheWriterLosesNoCommit) {
+  for (Duration crash_delay{}; crash_delay <= 300ms; crash_delay += 25ms) {
+    SCOPED_TRACE(fmt::format("crash_delay_ms={}", to_milliseconds(crash_delay)));
+    ScriptedCluster::run(make_delayed_write_scenario(), [&](ScriptedCluster& cluster) {
+      crash_writer(cluster,
+                   {.member = GetParam(), .crash_delay = crash_delay, .is_writer_lost = true});
+    });
   }
 }
 
@@ -101,6 +137,24 @@ TEST(ReplacedMemberTest, RebootOfTheOwnerAndTheWitnessNeedsNoOtherServer) {
       EXPECT_EQ(writer.count_missing_keys(), 0);
     });
   }
+}
+
+TEST(ReplacedMemberTest, ConfirmationOfTheWitnessDiskDoesNotHideTheLossOfItsLog) {
+  ScriptedCluster::run(make_scenario(3), [](ScriptedCluster& cluster) {
+    create_shop(cluster).cut_power(std::nullopt);
+    Machine& witness = wait_for_witness(cluster);
+    cluster.get_machine("s0").cut_power(10s);
+    witness.cut_power(100ms);
+    witness.replace_disk(std::make_unique<Disk>(cluster.scheduler, cluster.scenario.disk));
+    cluster.root.sleep_for(5s);
+    cluster
+        .call_node(witness.get_name(),
+                   [](cluster::Node& node, TimePoint deadline) {
+                     return node.set_draining(false, deadline);
+                   })
+        .value();
+    EXPECT_TRUE(wait_until_writable(cluster));
+  });
 }
 
 }  // namespace

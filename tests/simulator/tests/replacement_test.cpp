@@ -54,8 +54,9 @@ bool can_read(ScriptedCluster& cluster, const std::string& host) {
 
 // Starts an image of s0 that claims its machine and address, and cannot reach it.
 Machine& start_identical_clone(ScriptedCluster& cluster) {
-  Machine& clone = cluster.machines.emplace_back("clone", cluster.scenario, cluster.scheduler,
-                                                 cluster.fabric, cluster.directory);
+  Machine& clone =
+      cluster.machines.emplace_back("clone", cluster.scenario, cluster.scheduler, cluster.fabric,
+                                    cluster.directory, &cluster.objects);
   clone.set_server_name("s0");
   clone.set_advertised_host("s0");
   cluster.fabric.block_link("clone", "s0");
@@ -151,18 +152,74 @@ TEST(ReplacementTest, LeaseOfASingleCopyAccountDelaysNothingElse) {
   });
 }
 
+// The delays shift the pause against the renewals.
+TEST(ReplacementTest, LeaseSurvivesAShortPauseDuringAnOutageOfTheDirectory) {
+  for (const std::string paused_server : {"s0", "s1"}) {
+    ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
+      create_single_copy_account(cluster);
+      cluster.cut_off_directory();
+      cluster.root.sleep_for(10s);
+      for (Duration delay = 2s; delay < 7s; delay += 130ms) {
+        cluster.get_machine(paused_server).pause(5s);
+        cluster.root.sleep_for(5s + delay);
+        ASSERT_TRUE(can_read(cluster, "s0"))
+            << "paused_server=" << paused_server << " delay_ms=" << to_milliseconds(delay);
+      }
+    });
+  }
+}
+
 // The original cannot learn of its clone, since no process reaches the directory afterwards.
-TEST(ReplacementTest, SuspendedOriginalDoesNotServeBesideItsClone) {
-  ScriptedCluster::run(make_scripted_scenario(2, 1), [](ScriptedCluster& cluster) {
+void expect_fenced_original(const std::function<void(Machine&, Duration)>& stop_machine) {
+  ScriptedCluster::run(make_scripted_scenario(2, 1), [&](ScriptedCluster& cluster) {
     const AccountId id = create_single_copy_account(cluster);
-    cluster.get_machine("s0").suspend(20s);
+    stop_machine(cluster.get_machine("s0"), 20s);
     const TimePoint resume_time = cluster.root.now() + 20s;
     start_identical_clone(cluster);
     ASSERT_TRUE(cluster.wait_until([&] { return can_read(cluster, "clone"); }, 19s));
     cluster.cut_off_directory();
     cluster.root.sleep_until(resume_time);
-    EXPECT_FALSE(cluster.insert_key_locally("s0", id, "key").ok());
+    EXPECT_FALSE(cluster.insert_key_locally("s0", id, "key").ok()) << "the original has committed";
     EXPECT_FALSE(can_read(cluster, "s0"));
+  });
+}
+
+TEST(ReplacementTest, SuspendedOriginalDoesNotServeBesideItsClone) {
+  expect_fenced_original(&Machine::suspend);
+}
+
+// test_open_bugs.py expects this to fail.
+TEST(ReplacementTest, DISABLED_OriginalWithStoppedClocksDoesNotServeBesideItsClone) {
+  expect_fenced_original(
+      [](Machine& machine, Duration duration) { machine.pause(duration, /*stops_clocks=*/true); });
+}
+
+// test_open_bugs.py expects this to fail. The original's lease expires during the commit's sync.
+TEST(ReplacementTest, DISABLED_UnacknowledgedCommitOfTheOriginalDoesNotStopItsClone) {
+  Scenario scenario = make_scripted_scenario(2, 1);
+  scenario.has_object_store = true;
+  scenario.archive.store.url = "simulated";
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    const AccountId id = create_single_copy_account(cluster);
+    Machine& original = cluster.get_machine("s0");
+    cluster.insert_key("shop", "before the image").value();
+    const auto get_committed = [&] {
+      return original.list_copies(id).at(0)->get_progress().committed;
+    };
+    const Sequence sequence = get_committed();
+    cluster.isolate_host("s0");
+    start_identical_clone(cluster);
+    original.set_trigger(Action::kDiskChange, 1, [&] { original.pause(8s); });
+    bool is_acknowledged = false;
+    TaskGroup tasks(cluster.root);
+    tasks.spawn("commit",
+                [&] { is_acknowledged = cluster.insert_key_locally("s0", id, "key").ok(); });
+    cluster.root.sleep_for(60s);
+    EXPECT_GT(get_committed(), sequence);
+    original.cut_power(std::nullopt);
+    tasks.join();
+    ASSERT_FALSE(is_acknowledged);
+    EXPECT_FALSE(cluster.get_record("shop").needs_recovery) << "the clone has stopped";
   });
 }
 

@@ -453,10 +453,16 @@ TEST(WitnessTest, NoCommitIsAcknowledgedAfterAGapUnlessCommitsAloneAreAllowed) {
     SCOPED_TRACE(fmt::format("interrupts_inheritance={}", interrupts_inheritance));
     ScriptedCluster::run(make_waiting_commit_scenario(64 << 10), [&](ScriptedCluster& cluster) {
       Machine& standby = create_shop(cluster);
-      Machine& third = restart_owner_with_waiting_commit(cluster, standby, 4 << 20);
+      // A commit of `min_staged_bytes` would still be staging when the owner restarts.
+      Machine& third = restart_owner_with_waiting_commit(cluster, standby, 2 << 20);
+      const AccountId id = cluster.get_record("shop").id;
+      const Sequence sequence =
+          cluster.get_machine("s0").list_copies(id).at(0)->get_progress().committed;
       third.start();
       Machine& witness = wait_for_witness(cluster);
+      ASSERT_LT(cluster.get_record("shop").witness.value().start, sequence);
       if (interrupts_inheritance) {
+        ASSERT_LT(witness.list_copies(id).at(0)->get_progress().durable, sequence);
         replace_witness(cluster, [&] { witness.kill(3s); });
       }
       ASSERT_TRUE(wait_until_writable(cluster));
