@@ -89,12 +89,17 @@ Result<std::optional<AccountWriter::Outcome>> AccountWriter::append_segments(
 
 Result<AccountWriter::Outcome> AccountWriter::erase_history(const Outcome& previous) const {
   const Origin& origin = previous.origin;
+  TDB_TRY(account.compact_tables(account.get_progress().applied, check_cancelled));
+  TDB_ASSIGN(const AccountListing earlier_listing, repository.list_checked_account(get_id()));
   TDB_ASSIGN(const Head head, upload_snapshot(origin, /*segment_end=*/nullptr));
   TDB_TRY(repository.put_marker(make_floor_key(get_id(), origin.timeline, head.sequence)));
   TDB_ASSIGN(const AccountListing listing, repository.list_checked_account(get_id()));
   TDB_ASSIGN(Chain chain, find_chain(repository, listing, head, origin.timeline));
   TDB_TRY(delete_expired_objects(repository, get_id(), listing, chain, origin.timeline,
                                  check_cancelled));
+  // Expiry keeps those at the floor, which precede the compaction.
+  TDB_TRY(delete_snapshots_at(repository, get_id(), earlier_listing, origin.timeline, head.sequence,
+                              check_cancelled));
   return Outcome{origin, head};
 }
 

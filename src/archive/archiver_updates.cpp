@@ -138,8 +138,8 @@ Result<void> Archiver::update_account(Ownership& ownership, UpdateKind kind,
         return *appended;
       }
     } else if (kind == UpdateKind::kCheck) {
-      TDB_ASSIGN(damage,
-                 mark_damaged_objects(parts_.repository, id, state.check_number, check_cancelled));
+      TDB_ASSIGN(damage, mark_damaged_objects(parts_.repository, id, state.check_number,
+                                              parts_.is_login_record, check_cancelled));
     }
     TDB_ASSIGN(const AccountWriter::Outcome outcome, writer.update_archive());
     return kind == UpdateKind::kErase ? writer.erase_history(outcome) : outcome;

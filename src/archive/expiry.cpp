@@ -70,6 +70,9 @@ Result<void> delete_expired_objects(Repository& repository, AccountId account,
       needed_damage_keys.insert(make_damage_key(account, key));
     }
   };
+  for (const UploadMarker& marker : listing.upload_markers) {
+    add_object(marker.get_key(account), is_expired(marker.timeline, marker.sequence < chain.floor));
+  }
   absl::flat_hash_set<std::uint64_t> kept_snapshot_ids;
   for (const auto* snapshots : {&listing.snapshots, &listing.damaged_snapshots}) {
     for (const Snapshot& snapshot : *snapshots) {
@@ -112,6 +115,27 @@ Result<void> delete_expired_objects(Repository& repository, AccountId account,
   }
   if (!keys.empty()) {
     TDB_PROBE("archive.objects_expired");
+  }
+  return delete_objects(repository, keys, check_cancelled);
+}
+
+Result<void> delete_snapshots_at(Repository& repository, AccountId account,
+                                 const AccountListing& listing, Timeline timeline,
+                                 Sequence sequence, const CancellationCheck& check_cancelled) {
+  std::vector<std::string> keys;
+  for (const auto* snapshots : {&listing.snapshots, &listing.damaged_snapshots}) {
+    for (const Snapshot& snapshot : *snapshots) {
+      if (snapshot.origin.timeline == timeline && snapshot.head.sequence == sequence) {
+        keys.push_back(make_upload_marker(timeline, sequence, snapshot.get_key()).get_key(account));
+        keys.push_back(snapshot.get_key());
+      }
+    }
+  }
+  for (const auto& [key, size] : listing.objects) {
+    if (const auto part = parse_name(key, "part", 4);
+        part && Timeline{(*part)[0]} == timeline && Sequence{(*part)[1]} == sequence) {
+      keys.push_back(key);
+    }
   }
   return delete_objects(repository, keys, check_cancelled);
 }

@@ -16,5 +16,9 @@ Result<void> delete_expired_objects(Repository& repository, AccountId account,
 // If the account has a tombstone, deletes all its other objects.
 Result<void> delete_purged_objects(Repository& repository, AccountId account,
                                    const CancellationCheck& check_cancelled);
+// Deletes the snapshots of `listing` whose head is `sequence`, also the incomplete ones.
+Result<void> delete_snapshots_at(Repository& repository, AccountId account,
+                                 const AccountListing& listing, Timeline timeline,
+                                 Sequence sequence, const CancellationCheck& check_cancelled);
 
 }  // namespace tenantdb::archive

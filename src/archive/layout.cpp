@@ -71,6 +71,19 @@ std::string Confirmation::get_key(AccountId account) const {
          format_name("found", {to_number(sequence), server_hash, is_owner ? 1U : 0U});
 }
 
+std::string UploadMarker::get_key(AccountId account) const {
+  return get_account_prefix(account) +
+         format_name("uploaded", {to_number(timeline), to_number(sequence), key_hash});
+}
+
+UploadMarker make_upload_marker(Timeline timeline, Sequence sequence, std::string_view key) {
+  return {timeline, sequence, compute_hash64(key)};
+}
+
+bool AccountListing::has_object(const std::string& key) const {
+  return std::ranges::binary_search(objects, key, {}, &ObjectInfo::key);
+}
+
 std::string Supersession::get_key(AccountId account) const {
   return get_account_prefix(account) +
          format_name("superseded", {encode_time(time), to_number(successor)});
@@ -122,6 +135,9 @@ AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects)
     } else if (const auto name = parse_name(key, "name", 3)) {
       listing.name_records.push_back(
           {Timeline{(*name)[0]}, Sequence{(*name)[1]}, decode_time((*name)[2]), key});
+    } else if (const auto marker = parse_name(key, "uploaded", 3)) {
+      listing.upload_markers.push_back(
+          {Timeline{(*marker)[0]}, Sequence{(*marker)[1]}, (*marker)[2]});
     } else if (key == make_tombstone_key(account)) {
       listing.is_purged = true;
     }

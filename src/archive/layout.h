@@ -89,6 +89,16 @@ struct NameRecord {
   std::string key;
 };
 
+// Attests a snapshot's manifest or a name record, whose loss no gap would show. It is written after
+// that object, and deleted before it.
+struct UploadMarker {
+  Timeline timeline{};
+  Sequence sequence{};
+  std::uint64_t key_hash = 0;
+
+  std::string get_key(AccountId account) const;
+};
+
 // A restore has replaced an account that had no copy left to archive its drop.
 struct Supersession {
   WallTime time;
@@ -117,9 +127,11 @@ struct AccountListing {
   std::vector<LoginChanges> login_changes;
   std::vector<NameRecord> name_records;
   std::vector<Confirmation> confirmations;
+  std::vector<UploadMarker> upload_markers;
   std::vector<ObjectInfo> objects;  // Of all kinds.
 
   Sequence get_floor(Timeline timeline) const;
+  bool has_object(const std::string& key) const;
   // nullptr if no marker names `successor`.
   const Supersession* find_supersession(AccountId successor) const;
 };
@@ -150,6 +162,7 @@ struct Tip {
 
 AccountListing parse_listing(AccountId account, std::vector<ObjectInfo> objects);
 Tip find_tip(const AccountListing& listing);
+UploadMarker make_upload_marker(Timeline timeline, Sequence sequence, std::string_view key);
 
 std::string get_account_prefix(AccountId account);
 std::string get_pack_prefix(std::string_view server);

@@ -10,12 +10,8 @@ Timeline find_timeline(const Chain& chain, Sequence sequence) {
   return link == chain.links.end() ? chain.end_timeline : link->extent.origin.timeline;
 }
 
-}  // namespace
-
-Result<void> write_login_changes(Repository& repository, const CommitBatch& batch,
-                                 const LoginRecordFilter& filter) {
-  LoginChanges changes{.timeline = batch.extent.origin.timeline};
-  std::string records;
+Result<void> visit_login_records(const CommitBatch& batch, const LoginRecordFilter& filter,
+                                 absl::FunctionRef<void(const changelog::Record&)> visitor) {
   for (std::string_view rest = batch.records; filter && !rest.empty();) {
     const changelog::Record record = changelog::take_record(rest);
     // No restore has a target before the first commit.
@@ -24,17 +20,44 @@ Result<void> write_login_changes(Repository& repository, const CommitBatch& batc
     }
     TDB_ASSIGN(const bool is_selected, filter(record));
     if (is_selected) {
-      changes.first = records.empty() ? record.header.sequence : changes.first;
-      changes.last = record.header.sequence;
-      records.append(record.bytes);
+      visitor(record);
     }
     yield_if_due();
   }
+  return {};
+}
+
+}  // namespace
+
+Result<void> write_login_changes(Repository& repository, const CommitBatch& batch,
+                                 const LoginRecordFilter& filter) {
+  LoginChanges changes{.timeline = batch.extent.origin.timeline};
+  std::string records;
+  TDB_TRY(visit_login_records(batch, filter, [&](const changelog::Record& record) {
+    changes.first = records.empty() ? record.header.sequence : changes.first;
+    changes.last = record.header.sequence;
+    records.append(record.bytes);
+  }));
   if (records.empty()) {
     return {};
   }
   const std::string key = make_login_changes_key(batch.extent.origin.account, changes);
   return repository.put_object(key, repository.encode_block(records, key));
+}
+
+Result<void> repair_login_changes(Repository& repository, const Chain& chain,
+                                  const CommitBatch& batch, Sequence through,
+                                  const LoginRecordFilter& filter) {
+  bool is_complete = true;
+  TDB_TRY(visit_login_records(batch, filter, [&](const changelog::Record& record) {
+    const Sequence sequence = record.header.sequence;
+    is_complete &= sequence <= chain.floor || sequence > through ||
+                   std::ranges::any_of(chain.login_changes, [&](const LoginChanges& changes) {
+                     return changes.timeline == batch.extent.origin.timeline &&
+                            changes.first <= sequence && sequence <= changes.last;
+                   });
+  }));
+  return is_complete ? Result<void>() : write_login_changes(repository, batch, filter);
 }
 
 Result<void> visit_login_changes(Repository& repository, const Chain& chain, SequenceRange range,

@@ -16,7 +16,9 @@ Result<void> update_name_record(Repository& repository, const Origin& origin,
     time = std::max(time, listing.name_records.back().time + WallTime::duration(1));
   }
   const std::string key = make_name_record_key(origin.account, {origin.timeline, sequence, time});
-  return repository.put_and_verify(key, repository.encode_block(name, key));
+  TDB_TRY(repository.put_and_verify(key, repository.encode_block(name, key)));
+  return repository.put_marker(
+      make_upload_marker(origin.timeline, sequence, key).get_key(origin.account));
 }
 
 Result<std::optional<RecordedName>> read_recorded_name(Repository& repository,

@@ -19,11 +19,6 @@ namespace {
 
 constexpr std::size_t kAppendBytes = std::size_t{1} << 20;
 
-std::string format_time_option(WallTime time) {
-  return absl::FormatTime("--to-time %Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(time),
-                          absl::UTCTimeZone());
-}
-
 // The newest history, and its last snapshot from before `time`.
 Result<ArchivedAccount> find_state(Repository& repository, const AccountListing& listing, Tip tip,
                                    WallTime time) {
@@ -231,6 +226,8 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
   plan.name_holders[name].push_back(id);
   if (!listing.supersessions.empty() && listing.supersessions.front().time <= time &&
       !is_dropped_name(name)) {
+    plan.superseded_accounts.push_back(
+        {id, name, listing.supersessions.front().time - WallTime::duration(1)});
     return {};
   }
   if (!is_dropped_name(name)) {
@@ -317,7 +314,53 @@ Result<void> add_successor_chains(Repository& repository, ObjectsByAccount& obje
   return {};
 }
 
+void inspect_successors(ObjectsByAccount& objects, PackCatalog& catalog,
+                        SupersededAccount& account) {
+  std::map<AccountId, WallTime> restore_times;
+  find_successors(objects, account.id, restore_times);
+  account.has_used_successor = restore_times.empty();
+  for (const auto& [id, time] : restore_times) {
+    const auto is_later = [restore_time = time](WallTime commit_time) {
+      return commit_time > restore_time;
+    };
+    const AccountListing listing = parse_listing(id, objects[id]);
+    account.has_used_successor |=
+        listing.is_purged || std::ranges::any_of(listing.extents, is_later, &Extent::last_time) ||
+        std::ranges::any_of(listing.snapshots, is_later, &Snapshot::time) ||
+        std::ranges::any_of(catalog.accounts[id], is_later,
+                            [](const PackEntry& entry) { return entry.extent.last_time; });
+    if (listing.creation_time != WallTime::min()) {
+      account.last_time =
+          std::min(account.last_time, listing.creation_time - WallTime::duration(1));
+    }
+  }
+}
+
+// `latest` is the plan of the latest state, in which a live holder of a name is the last one.
+void add_name_successors(const RestorePlan& latest, const std::string& name,
+                         ArchivedAccount& account) {
+  std::multimap<WallTime, const ArchivedAccount*, std::greater<>> holders;
+  if (const auto live = latest.accounts.find(name); live != latest.accounts.end()) {
+    holders.emplace(WallTime::max(), &live->second);
+  }
+  for (auto dropped = latest.accounts.lower_bound(name + "~");
+       dropped != latest.accounts.end() && remove_drop_suffix(dropped->first) == name; ++dropped) {
+    holders.emplace(dropped->second.name_time, &dropped->second);
+  }
+  for (const auto& [time, holder] : holders) {
+    if (holder->id == account.id || time < account.name_time) {
+      break;
+    }
+    account.name_successors.push_back({holder->id, holder->chain});
+  }
+}
+
 }  // namespace
+
+std::string format_time_option(WallTime time) {
+  return absl::FormatTime("--to-time %Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(time),
+                          absl::UTCTimeZone());
+}
 
 bool ArchivedAccount::choose_earlier_base() {
   if (!base) {
@@ -340,6 +383,7 @@ std::set<std::string> ArchivedAccount::collect_extent_keys() const {
   };
   add_keys(chain);
   std::ranges::for_each(successor_chains, add_keys);
+  std::ranges::for_each(name_successors, add_keys, &NameSuccessor::chain);
   return keys;
 }
 
@@ -368,8 +412,10 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
   for (const auto& [key, error] : catalog.damage) {
     plan.errors.push_back(error);
   }
+  bool has_restored_account = false;
   for (const auto& [id, packed] : catalog.accounts) {
     const AccountListing listing = parse_listing(id, account_objects[id]);
+    has_restored_account |= listing.creation_time != WallTime::min();
     const Result<void> result =
         add_account(repository, id, listing, packed, evidence[id], time, plan);
     if (!result.ok()) {
@@ -379,9 +425,25 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
     }
     yield_if_due();
   }
+  RestorePlan latest;
+  if (time != WallTime::max() && has_restored_account) {
+    for (const auto& [id, packed] : catalog.accounts) {
+      const Result<void> result =
+          add_account(repository, id, parse_listing(id, account_objects[id]), packed, evidence[id],
+                      WallTime::max(), latest);
+      TDB_TRY(is_object_lost(result) ? Result<void>() : result);
+      yield_if_due();
+    }
+  }
   for (auto& [name, account] : plan.accounts) {
     TDB_TRY(add_successor_chains(repository, account_objects, catalog, account));
+    if (!is_dropped_name(name)) {
+      add_name_successors(latest, name, account);
+    }
     yield_if_due();
+  }
+  for (SupersededAccount& account : plan.superseded_accounts) {
+    inspect_successors(account_objects, catalog, account);
   }
   return plan;
 }

@@ -16,6 +16,12 @@ enum class SuccessorState : std::uint8_t {
   kRetained,  // Also if the account has no successor.
 };
 
+// An account that has had another one's name after it.
+struct NameSuccessor {
+  AccountId id{};
+  Chain chain;
+};
+
 struct ArchivedAccount {
   AccountId id{};  // Only in a RestorePlan.
   Chain chain;
@@ -26,6 +32,7 @@ struct ArchivedAccount {
   // Of the accounts that have replaced it after a loss, oldest first. Only in a RestorePlan.
   std::vector<Chain> successor_chains;
   SuccessorState successor_state = SuccessorState::kRetained;
+  std::vector<NameSuccessor> name_successors;  // Newest first. Only in a RestorePlan.
   std::string later_dropped_name;  // Set if its latest state is dropped, but not the restored one.
 
   // It may have later commits; see RestoreEvidence.
@@ -39,13 +46,24 @@ struct ArchivedAccount {
   std::set<std::string> collect_extent_keys() const;
 };
 
+// A lost account that a plan omits, since a restore had replaced it by the target time.
+struct SupersededAccount {
+  AccountId id{};
+  std::string name;
+  WallTime last_time;               // The latest target time that restores it.
+  bool has_used_successor = false;  // One has committed after its restore, or has been purged.
+};
+
 struct RestorePlan {
   std::map<std::string, ArchivedAccount> accounts;  // By name.
   // All accounts that had each name at the target time, or until they were superseded.
   std::map<std::string, std::vector<AccountId>> name_holders;
+  std::vector<SupersededAccount> superseded_accounts;
   std::vector<Error> errors;  // Those that no account name is known for.
 };
 
+// The argument of `restore --all` that selects `time`.
+std::string format_time_option(WallTime time);
 // Finds the accounts that existed at `time`, which is WallTime::max() for the latest state.
 Result<RestorePlan> plan_restore(Repository& repository, WallTime time);
 // The latest state of one account, with the commits that `servers` have only packed so far. It may

@@ -57,7 +57,11 @@ Result<void> write_snapshot(Repository& repository, FileSystem& file_system,
     TDB_TRY(write_part());
   }
   const std::string key = snapshot.get_key();
-  return repository.put_and_verify(key, repository.encode_block(manifest.SerializeAsString(), key));
+  TDB_TRY(
+      repository.put_and_verify(key, repository.encode_block(manifest.SerializeAsString(), key)));
+  return repository.put_marker(
+      make_upload_marker(upload.origin.timeline, snapshot.head.sequence, key)
+          .get_key(upload.origin.account));
 }
 
 Result<SnapshotManifest> read_manifest(Repository& repository, const Snapshot& snapshot) {

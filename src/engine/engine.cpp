@@ -232,6 +232,31 @@ class LayeredEngine final : public Engine {
     }
   }
 
+  Result<void> compact_all_files(Sequence through,
+                                 absl::FunctionRef<Result<void>()> check_cancelled) override {
+    constexpr Duration kPollInterval = 10ms;
+    std::unique_lock lock(flush_mutex_);
+    if (instance_ == nullptr || compacted_sequence_ >= through) {
+      return {};
+    }
+    const Sequence flushed_sequence = flushed_sequence_;
+    TDB_TRY(replace_instance());  // The snapshots keep the old one, and its open files.
+    const std::shared_ptr<Instance> instance = instance_;
+    instance->request_full_compaction();
+    lock.unlock();
+    std::optional<Result<void>> result;
+    while (!(result = instance->get_full_compaction_result())) {
+      TDB_TRY(check_cancelled());
+      resources_.runtime.sleep_for(kPollInterval);
+    }
+    lock.lock();
+    // The MANIFEST has the boundary keys of replaced files. This also ends a cancellation.
+    TDB_TRY(replace_instance());
+    TDB_TRY(*result);
+    compacted_sequence_ = std::max(compacted_sequence_, flushed_sequence);
+    return {};
+  }
+
   std::uint64_t get_old_snapshot_bytes(TimePoint flush_time) const override {
     if (!replaced_snapshots_.has_old_snapshot(flush_time) && !has_expired_snapshots_) {
       return 0;
@@ -568,6 +593,7 @@ class LayeredEngine final : public Engine {
   bool was_opened_for_writing_ = false;  // Guarded by `flush_mutex_`.
   bool is_damaged_ = false;              // Guarded by `flush_mutex_`.
   bool has_read_error_ = false;          // Guarded by `flush_mutex_`.
+  Sequence compacted_sequence_{};        // Guarded by `flush_mutex_`.
   SpinLock write_lock_;
   std::atomic<std::size_t> unflushed_bytes_ = 0;
   alignas(64) mutable SpinLock generation_lock_;

@@ -114,6 +114,10 @@ class Engine {
   // Starts to compact erased keys away, if the files hold much more than `live_bytes`, the size of
   // the flushed keys and values. That waits for the snapshots which can still read them.
   virtual void reclaim_space(std::uint64_t live_bytes) = 0;
+  // Rewrites all files, so that none has a key or value that was erased or replaced by `through`,
+  // which must be flushed. Flushes continue meanwhile, and no snapshot delays it. Suspends.
+  virtual Result<void> compact_all_files(Sequence through,
+                                         absl::FunctionRef<Result<void>()> check_cancelled) = 0;
   // A snapshot is *old* if a flush before `flush_time` has followed it. Returns an estimate of the
   // disk space that old snapshots keep from reclaim_space(). Suspends, as does the next one.
   virtual std::uint64_t get_old_snapshot_bytes(TimePoint flush_time) const = 0;

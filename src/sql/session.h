@@ -51,6 +51,7 @@ struct SessionIdentity {
   txn::SessionId session_id{};      // Unlike the 31-bit connection id, it is unique in practice.
   ClientTls tls;
   bool continues_calls = true;  // Its gateway knows Outcome::kSuspended.
+  bool is_event = false;        // Its state comes from the account's storage, not from a gateway.
 };
 
 // What the owner has established at a session's login.

@@ -313,6 +313,10 @@ class Account : public RecordExpander {
   // full scan. Commits continue meanwhile. Damage is reported as by any other read.
   // Success clears get_tolerated_damage().
   virtual Result<AccountContents> verify_contents() = 0;
+  // Rewrites the table files without the rows that the applied commits up to `through` have deleted
+  // or replaced. Commits continue meanwhile.
+  virtual Result<void> compact_tables(Sequence through,
+                                      absl::FunctionRef<Result<void>()> check_cancelled) = 0;
 
   // Snapshots.
 

@@ -152,3 +152,35 @@ def test_verify_starts_again_if_objects_are_replaced_under_it(make_cluster):
         wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
         last.rename(last.with_name(last.name.rsplit("-", 1)[0] + "-1"))  # Another nonce
     assert verification.result()["copies"][0]["origin"] == "empty"
+
+
+@pytest.mark.parametrize("kind, is_missing", [
+    ("part", True), ("snapshot", True), ("name", True), ("name", False)])
+def test_check_reports_an_object_that_only_an_earlier_time_needs(make_cluster, kind, is_missing):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    cluster.run("account", "drop", "acme")
+    wait_until_archived(cluster)
+    path = list_objects(cluster, f"accounts/*/{kind}-*")[0]
+    cluster.run("account", "undrop", "acme")
+    insert_row(account, 2)
+    wait_until_archived(cluster)
+    path.unlink() if is_missing else damage_object(path)
+    cluster.servers[0].configure({"archive.check_interval": "3s"})
+    cluster.servers[0].restart()
+    wait_until(lambda: "found damage" in read_problems(cluster), "the check reports the object")
+    wait_until_archived(cluster)
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_check_rewrites_the_copy_of_a_login_change(make_cluster, is_missing):
+    cluster = make_cluster(server_count=1, settings=SETTINGS | {
+        "archive.check_interval": "500ms", "archive.pack_age": "100ms"})
+    create_packed_shop(cluster)
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    wait_until_archived(cluster)
+    wait_until(lambda: not list_objects(cluster, "packs/*/*"), "segments have replaced the packs")
+    (path,) = list_objects(cluster, "accounts/*/logins-*")
+    contents = path.read_bytes()
+    path.unlink() if is_missing else damage_object(path)
+    wait_until(lambda: path.read_bytes() == contents, ignored=(FileNotFoundError,))

@@ -1,5 +1,6 @@
 """Which account `restore --all` gives a name, and what that account knows of its origin."""
 
+import re
 import shutil
 from datetime import datetime, timezone
 
@@ -21,13 +22,13 @@ def format_current_time():
     return datetime.now(timezone.utc).isoformat()
 
 
-def restore_lost_account(cluster, account):
+def restore_lost_account(cluster, account, *arguments):
     cluster.servers[1].kill()
     shutil.rmtree(cluster.servers[1].data_directory)
     cluster.servers[1].start()
     cluster.run("drain", "s1", "--cancel")
     cluster.run("account", "drop", account.name)
-    assert restore_all(cluster, get_url(cluster)) == {account.name: "restored"}
+    assert restore_all(cluster, get_url(cluster), *arguments) == {account.name: "restored"}
 
 
 def remove_successor_log(cluster):
@@ -72,6 +73,96 @@ def test_repeated_restore_supersedes_the_lost_account(make_cluster):
     cluster.run("account", "drop", "acme", "--purge")
     wait_until_archived(cluster)
     assert restore_all(cluster, get_url(cluster)) == {}
+
+
+@pytest.mark.parametrize("upload_interval", ["100ms", "2s"])
+def test_repeated_restore_of_a_lost_account_names_the_time_of_its_last_commits(make_cluster,
+                                                                               upload_interval):
+    """With the longer interval, the repetition starts before the drop is archived."""
+    cluster = make_cluster(server_count=2, copies=1,
+                           settings={"archive.upload_interval": upload_interval})
+    account = create_packed_shop(cluster, "s1")
+    early_time = format_current_time()
+    insert_row(account, 2)
+    wait_until_archived(cluster)
+    restore_lost_account(cluster, account, "--to-time", early_time)
+    cluster.run("account", "drop", "acme")
+    with pytest.raises(CommandError, match="account=acme: the result of its restore") as error:
+        restore_all(cluster, get_url(cluster))
+    last_time = re.search(r"--to-time (\S+Z)", str(error.value))[1]
+    restore_all(cluster, get_url(cluster), "--to-time", last_time)
+    assert read_ids(cluster, "acme") == [1, 2]
+
+    # The drop of a result that has been used is final.
+    insert_row(account, 3)
+    cluster.run("account", "drop", "acme")
+    assert set(restore_all(cluster, get_url(cluster)).values()) == {"already_restored"}
+    assert cluster.run("account", "show", "acme", check=False).returncode != 0
+
+
+DROP_COMMAND = ("account", "drop", "acme")
+SWAP_COMMANDS = [DROP_COMMAND, ("restore", "acme", "--from-account", "copy")]
+CHANGE_COMMAND = ("account", "password", "acme", "--password", "replacement")
+
+
+@pytest.mark.parametrize("commands, password", [
+    pytest.param([*SWAP_COMMANDS, CHANGE_COMMAND], "replacement", id="swap"),
+    pytest.param([DROP_COMMAND, (*SWAP_COMMANDS[1], "--password", "replacement")], "replacement",
+                 id="restore_option"),
+    pytest.param([DROP_COMMAND, ("account", "drop", "copy"),
+                  ("account", "undrop", "copy", "--as", "acme"), CHANGE_COMMAND], "replacement",
+                 id="undrop"),
+    pytest.param([*SWAP_COMMANDS, CHANGE_COMMAND,
+                  ("log", "discard", "acme", "--archive", "--accept-history-loss")], "replacement",
+                 id="erasure"),
+    pytest.param([*SWAP_COMMANDS, CHANGE_COMMAND, DROP_COMMAND,
+                  ("account", "create", "acme", "--password", "other")], "replacement",
+                 id="unrelated_holder"),
+    pytest.param([("account", "password", "copy", "--password", "other"), DROP_COMMAND],
+                 "test-password", id="no_swap")])
+def test_time_before_a_swap_has_the_later_password(make_cluster, commands, password):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    target_time = format_current_time()
+    for command in [("restore", "copy", "--from-account", "acme"), *commands]:
+        cluster.run(*command)
+        wait_until_archived(cluster)
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", target_time)
+    assert Account(target, "acme", password).execute("SELECT id FROM shop.t") == [(1,)]
+
+
+def test_successor_without_a_marker_supplies_its_password(make_cluster):
+    """The restore may have failed before it wrote the marker."""
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    account = create_packed_shop(cluster, "s1")
+    time_before_loss = format_current_time()
+    restore_lost_account(cluster, account)
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    wait_until_archived(cluster)
+    (marker,) = cluster.directory.glob("archive/accounts/*/superseded-*")
+    marker.unlink()
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", time_before_loss)
+    assert Account(target, "acme", "replacement").execute("SELECT id FROM shop.t") == [(1,)]
+
+
+def test_swap_keeps_the_later_passwords_of_other_logins(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    account = create_packed_shop(cluster)
+    account.execute(*(f"GRANT SELECT ON shop.* TO {name} IDENTIFIED BY 'replaced'"
+                      for name in ("early", "late")))
+    target_time = format_current_time()
+    sequence = account.get_status()["sequence"]
+    account.execute("ALTER USER early IDENTIFIED BY 'test-password'")
+    cluster.run("restore", "copy", "--from-account", "acme", "--to-sequence", sequence)
+    for command in SWAP_COMMANDS:
+        cluster.run(*command)
+    account.execute("ALTER USER late IDENTIFIED BY 'test-password'")
+    wait_until_archived(cluster)
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", target_time)
+    assert read_ids(target, "early") == read_ids(target, "late") == [1]
 
 
 def test_restored_account_knows_its_origin(make_cluster, tmp_path):

@@ -13,8 +13,8 @@ import pymysql
 import pytest
 
 from harness import CommandError, query_rows, wait_until
-from harness.archive import (create_shop, damage_object, insert_row, read_ids, restore_all,
-                             wait_until_archived)
+from harness.archive import (create_shop, damage_object, hand_over, insert_row, read_ids,
+                             restore_all, wait_until_archived)
 from harness.reply_proxy import ReplyProxy
 
 MIN_OMITTED_AGE_SECONDS = 5
@@ -428,16 +428,42 @@ def test_purge_during_an_outage_is_completed_after_a_crash(make_source, director
     assert not any(directory.glob("packs/*/*"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/erasure_snapshot_keeps_deleted_rows.md")
-def test_snapshot_of_an_erasure_has_no_deleted_row(make_source, directory):
-    cluster = make_source(1)
+@pytest.mark.parametrize("has_open_transaction", [False, True])
+def test_no_snapshot_after_an_erasure_has_a_deleted_row(make_source, make_cluster, directory,
+                                                        has_open_transaction):
+    cluster = make_source(2)
     account = create_shop(cluster, "acme")
-    secret = secrets.token_hex(16)
+    key, value = secrets.token_hex(16), secrets.token_hex(16)
     erase = ("log", "discard", "acme", "--archive", "--accept-history-loss")
-    account.execute(f"INSERT INTO shop.t VALUES (1, '{secret}')")
-    cluster.run(*erase)  # Its snapshot flushes the row to a table file.
-    account.execute("DELETE FROM shop.t")
-    cluster.run(*erase)
+
+    def upload_snapshots():
+        for command in ("drop", "undrop"):
+            cluster.run("account", command, "acme")
+            wait_until_archived(cluster)
+
+    def has_deleted_row():
+        return any(contains_secret(directory, text, ["accounts/*/part-*"]) for text in (key, value))
+
+    insert_row(account, 1)
+    account.execute("CREATE TABLE shop.users (email CHAR(32) PRIMARY KEY, v TEXT)",
+                    f"INSERT INTO shop.users VALUES ('{key}', '{value}')")
+    cluster.run(*erase)  # Both copies flush the row to a table file.
+    assert has_deleted_row()
+    with account.connect() as connection:
+        if has_open_transaction:
+            query_rows(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+        account.execute("DELETE FROM shop.users")
+        if not has_open_transaction:
+            upload_snapshots()  # They have the sequence of the erasure's snapshot.
+        cluster.run(*erase)
+        if has_open_transaction:
+            assert query_rows(connection, "SELECT v FROM shop.users") == [(value,)]
     wait_until_archived(cluster)
-    assert not contains_secret(directory, secret, ["accounts/*/part-*"])
+    assert not has_deleted_row()
+
+    hand_over(account)
+    upload_snapshots()
+    assert not has_deleted_row()
+    target = make_cluster(server_count=1)
+    restore_all(target, f"file://{directory}")
+    assert read_ids(target, "acme") == [1]

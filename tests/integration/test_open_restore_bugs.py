@@ -1,10 +1,9 @@
-"""Restores must return no outdated state and no false error. Open cases name their records."""
+"""Restores must return no outdated state and no false error."""
 
 import fcntl
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from datetime import datetime, timezone
 
 import pymysql
@@ -19,10 +18,6 @@ from test_restored_events import wait_for_due_events
 
 SETTINGS = {"archive.upload_interval": "100ms"}
 GRANT_STATEMENT = "GRANT SELECT ON shop.* TO app IDENTIFIED BY 'test-password'"
-
-
-def mark_open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def list_objects(cluster, pattern):
@@ -393,45 +388,3 @@ def test_erased_row_is_not_restored(make_cluster, erasure_command, is_lost):
         with connection:
             rows = query_rows(connection, "SELECT id FROM shop.t")
         assert not rows, f"the erased row is readable: password={password}"
-
-
-@mark_open_bug("restore_all_revives_password_after_swap")
-def test_time_before_a_swap_has_the_later_password(make_cluster):
-    cluster = make_cluster(server_count=1, settings=SETTINGS)
-    create_packed_shop(cluster)
-    target_time = datetime.now(timezone.utc).isoformat()
-    cluster.run("restore", "copy", "--from-account", "acme")
-    cluster.run("account", "drop", "acme")
-    cluster.run("restore", "acme", "--from-account", "copy")
-    cluster.run("account", "password", "acme", "--password", "replacement")
-    wait_until_archived(cluster)
-    target = make_cluster(server_count=1)
-    run_restore(target, cluster.directory / "archive", "--to-time", target_time).check_returncode()
-    with suppress(pymysql.OperationalError):
-        assert not read_ids(target, "acme"), "the replaced password is valid"
-
-
-@mark_open_bug("latest_restore_abandons_event_run")
-def test_restore_of_the_latest_state_continues_a_run(make_cluster):
-    cluster = make_cluster(server_count=1)
-    account = create_shop(cluster, "acme")
-    with account.connect() as connection:
-        query_rows(connection, "DO GET_LOCK('gate', 0)")
-        query_rows(connection, "CREATE EVENT shop.e ON SCHEDULE AT NOW() + INTERVAL 1 SECOND"
-                   " DO BEGIN INSERT INTO t (id) VALUES (1); DO GET_LOCK('gate', 600);"
-                   " INSERT INTO t (id) VALUES (2); END")
-        wait_until(lambda: read_ids(cluster, "acme") == [1], "the run has committed")
-        cluster.run("restore", "copy", "--from-account", "acme")
-    wait_for_due_events(Account(cluster, "copy", account.password))
-    assert read_ids(cluster, "copy") == [1, 2]
-
-
-@mark_open_bug("repeated_restore_of_lost_account_misses_latest_state")
-def test_repeated_restore_of_a_lost_account_has_its_last_commits(make_cluster):
-    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
-    restore_lost_account(cluster, create_packed_shop(cluster, "s1"))
-    cluster.run("account", "drop", "acme")
-    wait_until_archived(cluster)
-    result = run_restore(cluster, cluster.directory / "archive")
-    assert result.returncode != 0 or cluster.run(
-        "account", "show", "acme", check=False).returncode == 0

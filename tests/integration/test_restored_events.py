@@ -73,3 +73,20 @@ def test_in_place_restore_ends_a_run_and_keeps_the_schedule(cluster, scope):
     wait_until(lambda: len(read_rows(account, "SELECT * FROM shop.ticks")) >= tick_count + 2)
     account.execute("DROP EVENT shop.tick", "DROP EVENT shop.cleanup")
     assert read_ids(cluster, account.name) == [1]
+
+
+def test_restore_of_the_latest_state_continues_a_run(make_cluster):
+    cluster = make_cluster(server_count=1)
+    account = create_shop(cluster, "acme")
+    # The run stores a large value apart from its other state.
+    account.execute("""
+        CREATE EVENT shop.e ON SCHEDULE AT NOW() + INTERVAL 1 SECOND DO BEGIN
+            DECLARE large_value TEXT DEFAULT REPEAT('x', 5000);
+            INSERT INTO t (id) VALUES (1);
+            WHILE NOT EXISTS (SELECT * FROM t WHERE id = 2) DO DO SLEEP(0.05); END WHILE;
+            INSERT INTO t (id) VALUES (LENGTH(large_value));
+        END""")
+    wait_until(lambda: read_ids(cluster, "acme") == [1], "the run has committed")
+    cluster.run("restore", "copy", "--from-account", "acme")
+    insert_row(Account(cluster, "copy", account.password), 2)
+    wait_until(lambda: read_ids(cluster, "copy") == [1, 2, 5000], "the run has ended")

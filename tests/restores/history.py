@@ -27,6 +27,7 @@ OPERATION_COUNTS = {
     "purge_account": 1, "damage_live_object": 1}
 # A damaged object of these kinds is in the report of the next check.
 CHECKED_KINDS = ("commits", "snapshot", "part", "pack", "logins")
+ALL_KINDS = (*CHECKED_KINDS, "name")
 
 
 def get_kind(key):
@@ -48,8 +49,27 @@ def is_redundant(key, keys):
         for other in keys if other.startswith(f"{directory}/commits-") and other != key)
 
 
+def is_in_damaged_snapshot(key, keys):
+    """Whether `key` is the manifest of a snapshot that lacks a part."""
+    return get_kind(key) == "snapshot" and parse_fields(key)[7] != sum(
+        get_kind(other) == "part" and parse_fields(other)[2] == parse_fields(key)[6]
+        for other in keys)
+
+
+def is_replaced(key, keys):
+    """Whether other objects have the commits or login changes of the deleted object `key`."""
+    kind, fields, directory = get_kind(key), parse_fields(key), key.rpartition("/")[0]
+    others = [parse_fields(other) for other in keys if other.startswith(f"{directory}/{kind}-")]
+    if kind == "commits":
+        return all(any(other[4] < sequence <= other[0] for other in others)
+                   for sequence in range(fields[4] + 1, fields[0] + 1))
+    return kind == "logins" and all(any(other[1] <= sequence <= other[2] for other in others)
+                                    for sequence in fields[1:])
+
+
 class History:
-    def __init__(self, make_cluster, store, settings, generator: random.Random) -> None:
+    def __init__(self, make_cluster, store, settings, generator: random.Random,
+                 source_settings=None) -> None:
         """`settings` are for this cluster and for the targets of its restores."""
         self._make_cluster = make_cluster
         self._settings = settings
@@ -63,7 +83,7 @@ class History:
             "archive.pack_age": generator.choice(["500ms", "2s"]),
             "archive.segment_size": generator.choice(["4KiB", "64KiB"]),
             "archive.check_interval": f"{CHECK_INTERVAL_SECONDS}s", "change_log.min_age": "0s",
-            "change_log.retention_age": f"{RETENTION_SECONDS}s"})
+            "change_log.retention_age": f"{RETENTION_SECONDS}s"} | (source_settings or {}))
 
     def run_operations(self, count: int) -> None:
         while len(self._list_accounts()) < 2:
@@ -172,6 +192,33 @@ class History:
 
         self.counts[wait_until(poll_status, f"the check reports {key}", 30)] += 1
 
+    def prepare_all_kinds(self) -> None:
+        """Makes the archive hold objects of each kind."""
+        self.create_account()
+        for operation in (self.commit_rows, self.change_password, self.drop_account,
+                          self.undrop_account, self.move_account, self.commit_rows):
+            operation()
+        self.model.record_checkpoint(time.time())
+
+    def delete_live_object(self, kind: str) -> None:
+        """Returns once a check has reported or repaired the loss. Requires: nothing expires."""
+        self.wait_until_archived()
+        wait_until(lambda: not read_problems(self.cluster), "the earlier report has ended")
+        keys = self.store.list_keys()
+        key = self._choose_item([key for key in keys if get_kind(key) == kind
+                                 and not is_redundant(key, keys)
+                                 and not is_in_damaged_snapshot(key, keys)])
+        assert key, f"the archive has no object of {kind=}"
+        self._delete_object(key)
+
+        def poll_status():
+            result = self.cluster.run("archive", "status", "--check", check=False)
+            if result.returncode != 0 and re.search("found damage|archive lacks", result.stdout):
+                return "loss_reported"
+            return is_replaced(key, self.store.list_keys()) and "loss_repaired"
+
+        self.counts[wait_until(poll_status, f"the check reports or repairs {key}", 30)] += 1
+
     def stop_cluster(self) -> None:
         """Waits for states that attest all commits, since a loss of later ones looks like lag."""
         self.wait_until_archived()
@@ -183,8 +230,7 @@ class History:
         self._stop_time = time.time()
 
     def damage_stored_object(self) -> None:
-        kinds = (*CHECKED_KINDS, "name")
-        keys = [key for key in self.store.list_keys() if get_kind(key) in kinds]
+        keys = [key for key in self.store.list_keys() if get_kind(key) in ALL_KINDS]
         if key := self._choose_item(keys):
             self._random.choice([self._corrupt_object, self._delete_object])(key)
 

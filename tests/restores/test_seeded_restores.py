@@ -11,7 +11,7 @@ import pytest
 
 from harness.s3_proxy import FailingProxy
 from harness.s3_server import S3Server
-from restores.history import History
+from restores.history import ALL_KINDS, History
 from restores.model import Model, ModelAccount, RestoreResult
 from restores.stores import DirectoryStore, S3Store
 
@@ -58,6 +58,22 @@ def test_restores_equal_the_recorded_states(make_cluster, make_store, tmp_path, 
             history.damage_stored_object()
             history.check_restore(generator.choice([None, history.choose_checkpoint()]))
     print(dict(first.counts + second.counts))
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+@pytest.mark.parametrize("make_store", ["directory", "s3"], indirect=True)
+def test_check_reports_or_repairs_each_missing_object(make_cluster, make_store, seed):
+    generator = random.Random(seed)
+    # No object expires or leaves with its pack, and each report outlasts a slow poll.
+    history = History(make_cluster, make_store("first"), {}, generator, {
+        "change_log.retention_age": "1h", "archive.pack_age": "1h", "archive.check_interval": "2s"})
+    for _ in range(2):
+        history.prepare_all_kinds()
+    for kind in generator.sample(ALL_KINDS, len(ALL_KINDS)):
+        history.delete_live_object(kind)
+    history.stop_cluster()
+    assert not history.check_restore(None), "the cluster has replaced its missing objects"
+    print(dict(history.counts))
 
 
 ROWS = {1: "value"}

@@ -1,6 +1,7 @@
 #include <map>
 #include <set>
 
+#include "archive/commit_batch.h"
 #include "base/task_group.h"
 #include "cli/commands/commands.h"
 #include "cli/context.h"
@@ -126,6 +127,28 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   return options.is_check ? check_report(report) : Result<void>();
 }
 
+// Until its drop is archived, a restore from the cluster's own archive would take an account for a
+// lost one. Its name is uploaded first, so the timeout need not cover its snapshot.
+void wait_for_archived_drops(const ClusterClient& client,
+                             const std::vector<cluster::ServerRecord>& servers) {
+  constexpr Duration kTimeout = 20s;
+  constexpr Duration kPollInterval = 100ms;
+  const auto is_pending_drop = [](const json::value& account) {
+    const std::string name = get_text(account.as_object(), "name");
+    return name != archive::remove_drop_suffix(name) &&
+           account.at("lag_seconds").to_number<double>() > 0;
+  };
+  Runtime& runtime = client.get_runtime();
+  for (const TimePoint deadline = runtime.now() + kTimeout; runtime.now() < deadline;
+       runtime.sleep_for(kPollInterval)) {
+    const Report report =
+        merge_responses(servers, client.call_servers(servers, {"archive/status"}));
+    if (std::ranges::none_of(report.accounts, is_pending_drop)) {
+      return;
+    }
+  }
+}
+
 }  // namespace
 
 std::string describe_pending_erasure(AccountId account_id) {
@@ -141,6 +164,7 @@ Result<void> restore_all_accounts(Context& context, const std::string& url,
   if (servers.empty()) {
     return Error{ErrorCode::kFailedPrecondition, "the cluster has no server"};
   }
+  wait_for_archived_drops(*client, servers);
   // The other servers get no shard, and only complete the accounts that they own.
   std::vector<cluster::ServerRecord> creators = servers;
   cluster::remove_unconfirmed_disks(creators, client->get_runtime().get_wall_time());

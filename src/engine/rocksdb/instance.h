@@ -97,6 +97,10 @@ class Instance {
 
   // See Engine::reclaim_space(). Blocks.
   void reclaim_space(std::uint64_t live_bytes);
+  // Makes the next compaction merge all files into the last level. The result is nullopt until
+  // then.
+  void request_full_compaction();
+  std::optional<Result<void>> get_full_compaction_result();
   // After a compaction has run out of disk space, the instance starts no other. Returns whether
   // enough has changed since then for a new instance to try again.
   bool is_compaction_retry_due();
@@ -135,7 +139,9 @@ class Instance {
   Result<void> open_writable();
   Result<void> link_live_files(const std::string& output_directory,
                                std::vector<SnapshotFile>& files);
-  // These five block.
+  // These block.
+  rocksdb::Status compact_files(const CompactionPlan& plan);
+  void run_full_compaction();
   std::optional<CompactionPlan> plan_compaction();
   bool needs_rocksdb_job();
   void resume_deferred_job();
@@ -157,6 +163,7 @@ class Instance {
   std::atomic<std::size_t> backlog_file_count_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = std::numeric_limits<std::uint64_t>::max();
   std::atomic<bool> is_reclamation_due_ = false;
+  std::atomic<bool> is_full_compaction_due_ = false;
   std::atomic<std::uint64_t> reclaimable_bytes_ = 0;
   CompactionAttempt attempt_;  // Used by the running compaction only.
   JobQueue jobs_;
@@ -165,6 +172,7 @@ class Instance {
 
   SpinLock lock_;
   Result<void> damage_ TDB_GUARDED_BY(lock_);
+  std::optional<Result<void>> full_compaction_result_ TDB_GUARDED_BY(lock_);
   std::optional<CompactionAttempt> cancelled_attempt_ TDB_GUARDED_BY(lock_);
   std::uint64_t layout_number_ TDB_GUARDED_BY(lock_) = 0;
   std::vector<std::unique_ptr<CachedIterator>> idle_iterators_ TDB_GUARDED_BY(lock_);

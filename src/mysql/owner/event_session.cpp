@@ -51,7 +51,8 @@ Result<void> EventSession::run_session() {
   header_.identity = {.login_name = runner_.get_login_name(),
                       .client_host = "localhost",
                       .connection_id = run.connection_id,
-                      .session_id = run.session_id};
+                      .session_id = run.session_id,
+                      .is_event = true};
   handle_.get_activity().set_database(event_.database.name);
   handle_.get_activity().set_statement(run.event->body, context_.runtime.now(), kStatementNumber);
   OwnerServices services(context_, header_, handle_, transactions_);

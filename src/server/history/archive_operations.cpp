@@ -239,6 +239,8 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
   }
   std::vector<OperationResult> results(names.size(), json::object());
   json::array problems;
+  TDB_ASSIGN(const auto discarded, list_discarded_restores(server, *repository, plan));
+  plan.errors.insert(plan.errors.end(), discarded.begin(), discarded.end());
   for (const Error& error : plan.errors) {
     problems.emplace_back(error.message);
   }

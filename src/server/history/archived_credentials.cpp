@@ -3,6 +3,7 @@
 #include "archive/account_history.h"
 #include "base/task_group.h"
 #include "server/history/uploaded_snapshot.h"
+#include "sql/inspect/restore_origin.h"
 #include "txn/replay.h"
 
 namespace tenantdb::server {
@@ -18,13 +19,38 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
         repository, chain, after,
         [&](const changelog::Record& record) { return changes.add_record(record); });
   };
-  const auto add_snapshot = [&](const archive::Snapshot& snapshot) -> Result<void> {
-    UploadedSnapshot files(server);
-    TDB_TRY(files.download_files(repository, snapshot, request));
-    // The replay applies no record, so it never calls this expander.
-    archive::AccountHistory expander(&repository, restored, /*pack_servers=*/{});
-    TDB_ASSIGN(const auto replay, server.store.open_replay(expander, files.get_directory()));
-    return changes.add_snapshot(replay->get_snapshot());
+  const auto visit_snapshot =
+      [&](const archive::Snapshot& snapshot,
+          absl::FunctionRef<Result<void>(const engine::Snapshot&)> visitor) {
+        const auto read_files = [&]() -> Result<void> {
+          UploadedSnapshot files(server);
+          TDB_TRY(files.download_files(repository, snapshot, request));
+          // The replay applies no record, so it never calls this expander.
+          archive::AccountHistory expander(&repository, restored, /*pack_servers=*/{});
+          TDB_ASSIGN(const auto replay, server.store.open_replay(expander, files.get_directory()));
+          return visitor(replay->get_snapshot());
+        };
+        Result<void> result;  // UploadedSnapshot blocks, so it needs a thread.
+        TaskGroup(server.runtime).spawn_thread("read-logins", [&] { result = read_files(); });
+        return result;
+      };
+  const auto read_origin = [&](const archive::Chain& chain) -> Result<sql::stored::RestoreOrigin> {
+    std::optional<sql::stored::RestoreOrigin> origin;
+    TDB_ASSIGN(const auto lost_ranges,
+               archive::visit_later_records(repository, chain, Sequence{0},
+                                            [&](const changelog::Record& record) {
+                                              return sql::update_restore_origin(record, origin);
+                                            }));
+    for (auto snapshot = chain.snapshots.rbegin();
+         !origin && !lost_ranges.empty() && snapshot != chain.snapshots.rend(); ++snapshot) {
+      const Result<void> result =
+          visit_snapshot(*snapshot, [&](const engine::Snapshot& tables) -> Result<void> {
+            TDB_ASSIGN(origin, sql::read_restore_origin(tables));
+            return {};
+          });
+      TDB_TRY(archive::is_object_lost(result) ? Result<void>() : result);
+    }
+    return origin.value_or(sql::stored::RestoreOrigin());
   };
   const auto add_chain = [&](const archive::Chain& chain, Sequence after) -> Result<void> {
     TDB_ASSIGN(const auto lost_ranges, add_records(chain, after));
@@ -40,10 +66,8 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
       if (last_lost_sequence <= after) {
         break;
       }
-      Result<void> result;  // UploadedSnapshot blocks, so it needs a thread.
-      TaskGroup(server.runtime).spawn_thread("read-logins", [&] {
-        result = add_snapshot(*snapshot);
-      });
+      const Result<void> result = visit_snapshot(
+          *snapshot, [&](const engine::Snapshot& tables) { return changes.add_snapshot(tables); });
       if (!archive::is_object_lost(result)) {
         TDB_TRY(result);
         // The commits between `last_lost_sequence` and `head` have the logins that they drop.
@@ -57,6 +81,15 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
   for (const archive::Chain& chain : source.successor_chains) {
     // A successor may have been restored to a commit before `target`.
     TDB_TRY(add_chain(chain, Sequence{0}));
+  }
+  // After a swap, a restored copy has the name, and its passwords are the current ones.
+  TDB_ASSIGN(const auto own_origin, sql::read_restore_origin(restored));
+  for (const auto& [id, chain] : source.name_successors) {
+    TDB_ASSIGN(const auto origin, read_origin(chain));
+    if (const auto shared = sql::find_shared_sequence(source.id, own_origin, id, origin)) {
+      TDB_TRY(add_chain(chain, *shared));
+      break;
+    }
   }
   return changes;
 }

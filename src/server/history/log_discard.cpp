@@ -75,6 +75,9 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
   } else if (get_flag(parameters, "is_erasure")) {
     TDB_TRY(erase_standby_history(server, parameters, *copy.account));
     TDB_TRY(make_discard_durable(server));
+    // As the next owner, it would upload its table files.
+    TDB_TRY(copy.account->compact_tables(Sequence{get_number(parameters, "erased_sequence")},
+                                         [&] { return request.check_connected(); }));
   } else if (const auto damage = copy.account->get_tolerated_damage();
              damage && !damage->affects_tables) {
     TDB_TRY(copy.account->discard_history());

@@ -63,6 +63,37 @@ Result<void> supersede_lost_accounts(const ServerParts& server, archive::Reposit
   return {};
 }
 
+// Such a drop can also be that of an idle customer, so only the operator may undo it.
+Result<std::vector<Error>> list_discarded_restores(const ServerParts& server,
+                                                   archive::Repository& repository,
+                                                   const archive::RestorePlan& plan) {
+  const auto has_account = [&](const std::string& name) -> Result<bool> {
+    const auto record = cluster::Registry(*server.directory)
+                            .get_account(name, server.runtime.now() + kOperationTimeout);
+    if (!record.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(record);
+    }
+    return record.ok();
+  };
+  std::vector<Error> errors;
+  for (const auto& [id, name, last_time, has_used_successor] : plan.superseded_accounts) {
+    if (has_used_successor || plan.accounts.contains(name)) {
+      continue;
+    }
+    const std::string lost_name = cluster::make_dropped_name(name, id);
+    TDB_ASSIGN(const bool has_lost_account, has_account(lost_name));
+    TDB_ASSIGN(const bool is_name_used, has_account(name));
+    if (has_lost_account && !is_name_used && is_own_archive(server, repository)) {
+      errors.push_back(make_error(
+          ErrorCode::kFailedPrecondition,
+          "account={}: the result of its restore was dropped without a commit; the lost account's "
+          "last commits can be restored with {}; otherwise run `account drop {} --purge`",
+          name, archive::format_time_option(last_time), lost_name));
+    }
+  }
+  return errors;
+}
+
 Result<void> erase_lost_accounts(const ServerParts& server, txn::Account& successor,
                                  const archive::CancellationCheck& check_cancelled) {
   archive::Repository& repository = *server.archive;

@@ -14,6 +14,11 @@ bool is_own_archive(const ServerParts& server, archive::Repository& repository);
 // Marks the accounts of `plan` that the owned account `name` has been restored from.
 Result<void> supersede_lost_accounts(const ServerParts& server, archive::Repository& repository,
                                      const archive::RestorePlan& plan, const std::string& name);
+// An error for each lost account that `plan` omits although its restore may have been discarded:
+// the result was dropped before it had committed anything.
+Result<std::vector<Error>> list_discarded_restores(const ServerParts& server,
+                                                   archive::Repository& repository,
+                                                   const archive::RestorePlan& plan);
 // Purges the lost accounts that `successor` has replaced from the archive.
 Result<void> erase_lost_accounts(const ServerParts& server, txn::Account& successor,
                                  const archive::CancellationCheck& check_cancelled);

@@ -1,6 +1,7 @@
 #include "sql/inspect/restore_origin.h"
 
 #include <algorithm>
+#include <map>
 
 #include "sql/inspect/catch_errors.h"
 
@@ -38,11 +39,47 @@ void put_restore_origin(txn::Transaction& transaction, const stored::RestoreOrig
 
 Result<stored::RestoreOrigin> read_restore_origin(txn::Account& account) {
   TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
+  return read_restore_origin(snapshot);
+}
+
+Result<stored::RestoreOrigin> read_restore_origin(const engine::Snapshot& snapshot) {
   std::string key;
   txn::append_engine_key(key, kSystemSpace, kOriginKey);
   std::string buffer;
   TDB_ASSIGN(const engine::Snapshot::Lookup lookup, snapshot.get(key, buffer));
   return catch_errors([&] { return decode_origin(lookup.value); });
+}
+
+Result<void> update_restore_origin(const changelog::Record& record,
+                                   std::optional<stored::RestoreOrigin>& origin) {
+  return record.visit_mutations([&](const changelog::Mutation& mutation) {
+    return catch_errors([&] {
+      if (mutation.kind == changelog::Mutation::Kind::kWrite && mutation.space == kSystemSpace.id &&
+          mutation.key == kOriginKey) {
+        origin = decode_origin(mutation.after);
+      }
+    });
+  });
+}
+
+std::optional<Sequence> find_shared_sequence(AccountId first_id, const stored::RestoreOrigin& first,
+                                             AccountId second_id,
+                                             const stored::RestoreOrigin& second) {
+  const auto list_lineage = [](AccountId id, const stored::RestoreOrigin& origin) {
+    std::map<AccountId, Sequence> lineage{{id, Sequence{UINT64_MAX}}};
+    for (const auto& ancestor : origin.ancestors()) {
+      lineage.emplace(AccountId{ancestor.account_id()}, Sequence{ancestor.last_shared_sequence()});
+    }
+    return lineage;
+  };
+  const auto first_lineage = list_lineage(first_id, first);
+  std::optional<Sequence> shared;
+  for (const auto& [id, sequence] : list_lineage(second_id, second)) {
+    if (const auto entry = first_lineage.find(id); entry != first_lineage.end()) {
+      shared = std::max(shared.value_or(Sequence{0}), std::min(sequence, entry->second));
+    }
+  }
+  return shared;
 }
 
 Result<bool> is_restored_from(txn::Account& account, AccountId ancestor, Sequence sequence) {

@@ -23,8 +23,10 @@ bool is_login_write(const Mutation& mutation) {
 }
 
 Result<void> decode_logged_logins(const changelog::Record& record, std::vector<Login>& logins) {
+  // The logins that a restore erases have the passwords of the restored commit.
+  TDB_ASSIGN(const bool skips_erasures, is_restore_record(record));
   return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
-    if (!is_login_write(mutation)) {
+    if (!is_login_write(mutation) || (skips_erasures && !mutation.after)) {
       return {};
     }
     return catch_errors([&] {

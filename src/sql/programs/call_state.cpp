@@ -247,8 +247,9 @@ class Decoder {
 
   EncodedCall decode_message(std::string_view encoding) const {
     const std::string_view bytes = remove_signature(encoding);
-    if (bytes.empty() || CRYPTO_memcmp(compute_signature(signing_key_, bytes).data(), bytes.end(),
-                                       kSignatureBytes) != 0) {
+    if (bytes.empty() ||
+        (checks_signatures() && CRYPTO_memcmp(compute_signature(signing_key_, bytes).data(),
+                                              bytes.end(), kSignatureBytes) != 0)) {
       throw_invalid_state("the signature of its state is wrong");
     }
     auto message = parse_exported<EncodedCall>(bytes);
@@ -306,13 +307,17 @@ class Decoder {
  private:
   using OptionalSettings = std::optional<CompiledProgram::TypingSettings>;
 
+  // An event's run outlives the key, which a restore replaces.
+  bool checks_signatures() const { return !context_.get_identity().is_event; }
+
   const std::string& get_bytes(const EncodedCall::Bytes& input) const {
     if (!input.has_blob_key()) {
       return input.data();
     }
     const auto& blobs = context_.get_settings().call_blobs;
     const auto blob = blobs.find(input.blob_key());
-    if (blob == blobs.end() || compute_blob_key(signing_key_, blob->second) != blob->first) {
+    if (blob == blobs.end() ||
+        (checks_signatures() && compute_blob_key(signing_key_, blob->second) != blob->first)) {
       throw_invalid_state("its state lacks a value");
     }
     return blob->second;

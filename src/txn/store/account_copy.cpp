@@ -506,6 +506,16 @@ Result<AccountContents> AccountCopy::verify_contents() {
   return storage_manager_.verify_contents();
 }
 
+Result<void> AccountCopy::compact_tables(Sequence through,
+                                         absl::FunctionRef<Result<void>()> check_cancelled) {
+  TDB_ASSIGN(const auto storage, storage_manager_.open_temporarily());
+  if (storage->get_flushed_sequence() < through) {
+    TDB_TRY(storage_manager_.flush());
+  }
+  return storage_manager_.report_table_damage(
+      storage->get_engine().compact_all_files(through, check_cancelled));
+}
+
 Result<std::unique_ptr<FileSnapshot>> AccountCopy::create_snapshot(SnapshotScope scope,
                                                                    SequenceRange omitted) {
   return txn::create_snapshot(get_history(), scope, omitted);

@@ -118,6 +118,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<AccountContents> get_contents() override;
   Result<engine::Snapshot> get_snapshot() override;
   Result<AccountContents> verify_contents() override;
+  Result<void> compact_tables(Sequence through,
+                              absl::FunctionRef<Result<void>()> check_cancelled) override;
 
   Result<std::unique_ptr<FileSnapshot>> create_snapshot(SnapshotScope scope,
                                                         SequenceRange omitted) override;

@@ -63,7 +63,7 @@ TEST(AccountCheckTest, OnlyRepeatedCorruptionMarksASegment) {
 
   for (const int corrupt_read_count : {1, 2}) {
     store.corrupt_read_count = corrupt_read_count;
-    ASSERT_TRUE(mark_damaged_objects(repository, kAccount, 0, [] { return Result<void>(); }));
+    ASSERT_TRUE(mark_damaged_objects(repository, kAccount, 0, {}, [] { return Result<void>(); }));
     EXPECT_EQ(repository.list_account(kAccount)->damaged_extents.size(), corrupt_read_count - 1);
   }
 }
