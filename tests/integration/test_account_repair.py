@@ -61,6 +61,8 @@ def test_reads_change_no_stored_value(account: Account) -> None:
     for _ in range(2):
         assert account.execute("SELECT is_listed FROM shop.rates") == [(0,)]
         assert account.execute("CHECK TABLE shop.rates")[-1][3] == "Corrupt"
+        assert account.execute("SELECT MICROSECOND(duration) FROM shop.laps") == [(300000,)]
+        assert account.execute("CHECK TABLE shop.laps")[-1][3] == "Corrupt"
     assert account.read_change_log("shop") == commits
 
 
