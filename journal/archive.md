@@ -162,5 +162,4 @@ its only directory write is the recovery's own. A crash before that write leaves
 | Do so in every `account recover` | Rejected. That command is also how an operator chooses one of two histories, and it must work while the archive is down. |
 | Consult the archive before an owner serves | Rejected. Every restart would then wait for the archive. |
 
-`tests/integration/test_archive_recovery.py` covers segments, packs, a diverged image, a witness, an empty disk after a move, and an absent archive.
-The simulator's operator does not use the option.
+That option, `--from-archive`, was [removed](removed-features.md) with its tests. `account recover` now [takes the archived commits itself](bugs/recover_discards_archived_commits.md).

@@ -238,7 +238,7 @@ left leads (L) without a reproducer.
 | L | A quotient in an `IN` subquery of `DECIMAL(20,9)` | No bug: MariaDB agrees unless it materializes the subquery; `plan_dependent_values.sql` |
 | L | `LOCATE` and `STRCMP` of `JSON_TYPE` | Fixed: `json_type_collation.sql` |
 | L | Two interleavings are not serializable | No bug: [the checker repeats undone statements](interleavings.md), and rejects MariaDB for that too |
-| L | An impossible `WHERE` takes the snapshot | Open: fixed except [where the optimizers differ](bugs/impossible_where_takes_snapshot.md), `test_contradictory_equalities_take_no_snapshot` |
+| L | An impossible `WHERE` takes the snapshot | [Fixed](bugs/impossible_where_takes_snapshot.md) since: `test_select_keeps_the_snapshot_only_if_it_searches_a_table` |
 | L | Error 1213 after `SHOW TABLES` or many `SYSDATE()` readings | No bug: only after a crash, as documented for a reply that differs; `test_planned_change_of_owner_repeats_no_statement` |
 | L | Error 1213 for an untouched row after two failovers | No bug: the gateway missed an owner whose lock history is lost, so no evidence exists; `test_lock_history_outlasts_a_change_of_owner` |
 | L | Definitions with the new expression rules on servers of f901cce | Same as [bug](bugs/old_owner_misreads_new_expressions.md) |

@@ -11,8 +11,8 @@
 - Fix: A table whose expressions may depend on those rules has format version 3, which f901cce refuses. Other tables
   keep version 2. Nine views gave the same rows on both releases, so views keep it too. Using the former rules until
   the last server is upgraded was rejected: those tables would keep their wrong results.
-- Test: `tests/upgrade/test_rolling_upgrade.py::test_old_owner_refuses_tables_that_it_would_evaluate_differently`,
-  which needs `OLD_TENANTDB`
+- Test: Its test went when the rolling upgrade moved to 0.4.0, which has these rules. `tests/upgrade/test_rolling_upgrade.py::test_old_owner_resumes_temporary_tables_and_refuses_another_division_scale`
+  checks the same refusal for a later format, and needs `OLD_TENANTDB`.
 - Cost: On an old owner, statements that open or list such a table give error 1030. `verify` reports an old server's
   copy with "invalid format version". Both end when that server is upgraded.
   A move to such a server ends a session that has such a temporary table. Literals of 80 digits are not guarded.

@@ -11,6 +11,6 @@
   evidence, and without it a replayed `DELETE` can remove another client's row. An orderly restart replays nothing. Ten
   rolling upgrades of three servers, under about 46,000 operations of stateful sessions at a gateway, lost nothing and
   caused no error.
-- Test: `ResumeTokenTest.StateWithoutAGenerationAdoptsTheCurrentOne`, and `tests/upgrade/test_rolling_upgrade.py`, which
+- Test: `tests/upgrade/test_rolling_upgrade.py`, which
   needs `OLD_TENANTDB`
 - Cost: None.
