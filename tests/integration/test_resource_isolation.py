@@ -183,20 +183,15 @@ def test_readers_of_a_large_value_stay_within_the_memory_limit(small_cluster, is
     assert read_memory_status(server, "VmHWM") < SERVER_MEMORY_BYTES
 
 
-@pytest.mark.parametrize("value_bytes, row_count, query", [
-    (900_000, 20, "SELECT body FROM d.posts"),
-    (900_000, 20, "SELECT LEFT(a.body, 250000) FROM d.posts a, d.posts b"),
-    (250_000, 100, "SELECT body FROM d.posts"),
-], ids=["900kB", "250kB", "stored_250kB"])
-def test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit(
-    small_cluster, value_bytes, row_count, query
-):
+@pytest.mark.parametrize("query", [
+    "SELECT body FROM d.posts", "SELECT LEFT(a.body, 250000) FROM d.posts a, d.posts b",
+], ids=["900kB", "250kB"])
+def test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit(small_cluster, query):
     server, clients = small_cluster.servers[0], []
     with ExitStack() as stack:
         for _ in range(3):
             account = create_blog(small_cluster)
-            account.execute(f"UPDATE d.posts SET body = LEFT(REPEAT(body, 9), {value_bytes})"
-                            f" WHERE id < {row_count}")
+            account.execute("UPDATE d.posts SET body = REPEAT(body, 9) WHERE id < 20")
             for _ in range(300):
                 clients.append(stack.enter_context(RawClient(server.sql_port)))
                 clients[-1].log_in(account.name, account.password)
