@@ -45,7 +45,10 @@ def run_restore(target, archive_directory, *arguments):
 
 @pytest.mark.parametrize("fault, has_later_commit, has_name_records", [
     (None, True, False), ("damaged", True, False), ("missing", True, False),
-    ("damaged", False, False), ("damaged", False, True), ("missing", False, True)])
+    ("damaged", False, False), ("damaged", False, True), ("missing", False, True),
+    pytest.param("missing", False, False, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="journal/bugs/missing_undrop_manifest_restores_idle_account_as_dropped.md"))])
 def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_later_commit,
                                                        has_name_records):
     """An archive of release 0.4.0 has no name records."""
