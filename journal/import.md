@@ -61,6 +61,18 @@ Then it reads the grants, each event's last run and the rest of the binlog. Ever
 | An event's last run | Enable it under `SET timestamp` after that run | Waiting for a second fails if the clocks differ |
 | An expired event is dropped on creation | Create it with `PRESERVE`, and then alter that | Only ignoring error 1539 loses the definition |
 
+## The switch under changes and faults
+
+`test_switch_matrix.py` imports an account with two writers and a recurring event, and disturbs it just before one of the switch's 38 requests.
+The 25 disturbances are writes, DDL and login changes by the customer or an administrator, a reset or rotated binlog, an expired table lock,
+a killed or interrupted command, reset connections, restarts of either side, a failover and a move. A test checks that the list has every request.
+
+The first full run passed 915 of 925 cases. The other ten were the test's mistake: a killed source forgets the counter of a rolled-back insert, so
+the destination's was higher. A later commit now makes that counter durable. The second run passed all 925, in 17 minutes with three workers.
+
+Each of the 13 checks fails on a state that is falsified for it. One build with five planted defects showed each in the cases that aim at it: ignored
+late changes of logins, ignored late DDL, an unreported late write, a surviving session in a routine, and an event that restarts too early.
+
 ## A continuous binlog
 
 Invariant: from a table's comparison to the switch, the binlog has not been reset. Each attempt compares every table again, so
