@@ -13,3 +13,4 @@ The independent check of `c7f2cd31` saw each on real processes.
 | `status --check` passes while the archive is unwritable | Kept. The rolling restart waits for that check, and must work during an outage of the archive. `archive status --check` and `TenantdbArchiveIsBehind` report it, and the manual says which check covers what. |
 | A drain waits without output | [Fixed](bugs/drain_waits_without_reason.md) |
 | The package lacks the changelog, and no page names the alerts | The package has it. `docs/monitoring.md` has a row for each alert, which a test checks. |
+| Caveats in place of fixes | Those about imports are in [their leads](import-leads.md). Three stay as documented limits, without a new attempt: a server cannot start without etcd, a killed `restore` must be dropped and repeated, and the remedy for wrong checksums may need a second `log discard`. |

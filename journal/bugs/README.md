@@ -5,58 +5,34 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [An original whose lease has expired archives an unacknowledged commit, which stops its clone](unacknowledged_commit_of_original_stops_clone.md)
+- [A restart of the standby leaves idle accounts without an owner](standby_restart_interrupts_paced_takeovers.md)
+- [A locking scan passes an insert that waits for its parent row](scan_passes_insert_that_waits_for_parent.md)
+- [An original whose clocks a hypervisor has stopped serves beside its clone](paused_original_serves_beside_its_clone.md)
 - [A copy on a slow link stalls large transactions that lock one row](copy_stalls_writers_of_one_row.md)
 - [A standby with a moderately slow data disk delays large commits for more than 3 s](moderately_slow_data_disk_delays_large_commits.md)
-- [Two simulator seeds stall transactions on hot rows for just over 2 s](simulated_hot_rows_stall_beside_moves.md)
-- [A restarted owner never releases a log that has filled its witness's disk](restarted_owner_keeps_full_witness_log.md)
+- [Two simulator seeds stall transactions on hot rows for over 2 s](simulated_hot_rows_stall_beside_moves.md)
 - [A missing manifest makes `restore --all --to-time` restore an idle account as dropped](missing_undrop_manifest_restores_idle_account_as_dropped.md)
-- [`restore --all --to-time` revives a password that only a lost object replaces](lost_log_tail_revives_replaced_password.md)
 - [A move of a writer at five times the link's rate can send a long backlog](throttled_move_sends_long_backlog.md)
 - [A server's small commits wait for more than two checkpoints beside its replicas' records](replicas_records_delay_own_commits.md)
-- [`DEFAULT` reads NULL from a column whose default is a constant expression](default_reads_null_for_constant_expression.md)
-- [An erasure misses the history from before an account's loss](purge_of_successor_leaves_lost_account_restorable.md)
-- [An import misreads the event names and comments of a `latin1` client](import_misreads_latin1_event_names_and_comments.md)
-- [A later assignment reads an invalid NULL as the implicit default](update_replaces_null_despite_insert_trigger.md)
-- [Under `SERIALIZABLE`, a read keeps its lock on a MyISAM row](serializable_read_keeps_myisam_lock.md)
-- [A transaction reads a MyISAM table at its snapshot](procedure_reads_stale_myisam_counter.md)
-- [In MariaDB, `DEFAULT` can read the previous row's value](default_keyword_reads_previous_row_in_mariadb.md)
-- [Witnesses' logs fill the disk of other accounts](witness_logs_fill_disk_of_other_tenants.md)
-- [A `DETERMINISTIC` function reads a user variable before a derived table assigns it](view_function_reads_previous_user_variable.md)
-- [`INSERT … SELECT … ON DUPLICATE KEY UPDATE` misses error 1364](upsert_from_select_misses_omitted_column.md)
 - [Rows of an earlier release can violate checks and generated columns whose functions were corrected](upgrade_changes_results_of_stored_expressions.md)
-- [A `BEFORE INSERT` trigger changes the value of an omitted `TIMESTAMP`](trigger_changes_omitted_timestamp.md)
-- [Generated columns and default expressions ignore `div_precision_increment`](table_expressions_ignore_div_precision_increment.md)
-- [Snapshots pin memtables beyond the server's memory limit](snapshots_pin_memtables_beyond_server_memory.md)
 - [A backslash converted to `sjis` has another code than in MariaDB](sjis_backslash_has_other_code.md)
-- [`SELECT ... INTO` reads an earlier target's old value](select_into_reads_variables_before_assignment.md)
-- [A `FLOAT(M,D)` default that rounds beyond its range blocks an import](rounded_float_default_blocks_import.md)
-- [A program's variable is not typed as a constant](program_variable_is_not_typed_as_constant.md)
-- [Open snapshots fill the disk beyond their account's storage limit](open_snapshots_fill_disk_beyond_storage_limit.md)
-- [MySQL's built-in functions hide stored functions](mysql_builtin_hides_stored_function.md)
-- [A move abandons an event that has only read its temporary table](move_abandons_event_that_reads_temporary_table.md)
-- [An import fails on rows that violate a check at the source](import_refuses_rows_of_added_json_column.md)
-- [`import` accepts programs that read `seq_1_to_N`](import_misses_sequence_engine_tables.md)
-- [An import's fence replaces an event's database collation](import_fence_replaces_database_collation_of_event.md)
-- [A gateway that is cut off from an account's owner and standby uses no other server](gateway_does_not_relay_through_third_server.md)
-- [The flush of small tails uses up the disk's margin](flush_of_small_tails_fills_the_disk.md)
-- [Events ignore the commit rate](events_ignore_commit_rate.md)
-- [An event's interval in hours ignores daylight saving time](event_interval_shifts_with_daylight_saving.md)
-- [An event's small `DELETE` fails at the storage limit](event_delete_fails_at_storage_limit.md)
-- [An event logs its open cursor with each commit](event_cursor_multiplies_change_log.md)
-- [An image from during a delayed write of the directory serves without the last commits](image_after_delayed_takeover.md)
-- [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
-- [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
 - [With one copy, an identical clone of a server that is cut off from etcd with its peers is taken for its reboot](identical_clone_is_taken_for_a_reboot.md)
 - [A kill gets error 1021 once a full disk's allowance or WAL space is used up](kill_fails_without_wal_space.md)
 - [With one copy, an image from the last 5 s before a crash serves without the later commits](known_recent_disk_image_is_not_detected.md)
 - [Some partial rollbacks keep locks that MariaDB releases](partial_rollback_keeps_locks.md)
-- [The replay of an undone row that references itself locks the released key](replay_locks_key_of_skipped_self_reference.md)
 - [An old copy of etcd's files is trusted until a server that has seen a later state reaches it](restored_etcd_frees_name_of_absent_account.md)
-- [Hundreds of statements of just under 1 MiB exceed a small `limits.server_memory`](small_statements_exceed_server_memory.md)
-- [Unread `log show` commands on large rows exceed a small `limits.server_memory`](unread_log_shows_exceed_server_memory.md)
 
 ## Fixed: lost data
 
+- [A witness started after a gap that the owner could not read, although commits on one disk were forbidden](witness_starts_after_unreadable_gap.md)
+- [A suspended machine kept its lease, and served beside its clone](suspended_original_serves_beside_its_clone.md)
+- [An account that was set to one copy lacked the protections of a server with one copy](single_copy_account_lacks_protections.md)
+- [`restore --all --to-time` marked a live, renamed account as lost](restore_to_time_supersedes_renamed_live_account.md)
+- [A restore brought back the default `autocommit = 0`](restore_revives_refused_defaults.md)
+- [`account recover` deleted commits that had completed through a replaced member](recover_discards_commits_of_replaced_member.md)
+- [`account recover` discarded commits that the archive had](recover_discards_archived_commits.md)
+- [An image from during a delayed write of the directory served without the last commits](image_after_delayed_takeover.md)
 - [`account recover` ignored the archive if the recorded witness was gone too](recovery_ignores_archive_if_witness_is_gone.md)
 - [After a released log, commits were still acknowledged after a gap in the second copy](commits_are_acknowledged_after_a_gap_behind_a_released_log.md)
 - [A damaged archive object made `account recover` discard commits that it had already fetched](damaged_archive_truncates_recovered_copy.md)
@@ -195,6 +171,40 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [A `DETERMINISTIC` function reads a user variable before a derived table assigns it](view_function_reads_previous_user_variable.md)
+- [`INSERT … SELECT … ON DUPLICATE KEY UPDATE` misses error 1364](upsert_from_select_misses_omitted_column.md)
+- [A later assignment reads an invalid NULL as the implicit default](update_replaces_null_despite_insert_trigger.md)
+- [`TYPE OF` ignores privileges and temporary tables](type_of_ignores_privileges_and_temporary_tables.md)
+- [A `BEFORE INSERT` trigger changes the value of an omitted `TIMESTAMP`](trigger_changes_omitted_timestamp.md)
+- [Without autocommit, creating or dropping a temporary table started a transaction](temporary_definition_starts_transaction.md)
+- [Generated columns and default expressions ignored `div_precision_increment`](table_expressions_ignore_div_precision_increment.md)
+- [`status` reported an `archive_gap` although the archive had all commits](status_shows_false_archive_gap.md)
+- [An update that spanned a drop or undrop archived the former name last](stale_update_archives_former_name.md)
+- [`FIND_IN_SET` of a `SET` variable, and `LAG` with a NULL distance](set_variable_and_null_distance.md)
+- [`SET STATEMENT last_insert_id` outlasts its statement](set_statement_keeps_last_insert_id.md)
+- [`SET SESSION TRANSACTION` leaves an earlier `SET TRANSACTION` in force](session_isolation_does_not_replace_pending_one.md)
+- [`SELECT ... INTO` reads an earlier target's old value](select_into_reads_variables_before_assignment.md)
+- [`SELECT … INTO` ignores strict mode in its expressions](select_into_ignores_strict_mode.md)
+- [`ROW_COUNT()` after a nested `CALL` counts only its last statement](row_count_after_nested_call.md)
+- [The `--to-time` that one damaged account needs revived other, dropped accounts](restore_all_to_time_undoes_later_drop.md)
+- [After the purge of a lost account, a restore to before the loss omitted the customer silently](restore_all_omits_successor_after_advised_purge.md)
+- [`restore --all --to-time` stopped at a commit of a wrong clock](restore_all_ignores_clock_step.md)
+- [A replay assigns a system variable another value](replay_changes_session_variable.md)
+- [A repeated restore of a lost account omits it unless it has `--to-time`](repeated_restore_of_lost_account_misses_latest_state.md)
+- [A `VIRTUAL` column of a `TIMESTAMP` compared as an expression](recomputed_virtual_column_is_no_column.md)
+- [A program's variable is not typed as a constant](program_variable_is_not_typed_as_constant.md)
+- [A transaction reads a MyISAM table at its snapshot](procedure_reads_stale_myisam_counter.md)
+- [MySQL's built-in functions hide stored functions](mysql_builtin_hides_stored_function.md)
+- [A read of a MyISAM table starts the snapshot of InnoDB tables](myisam_read_starts_innodb_snapshot.md)
+- [Every integer of `information_schema` and `SHOW` was a `BIGINT UNSIGNED`](metadata_integers_are_unsigned.md)
+- [An import ran `--on-switch` for another source](import_runs_switch_command_for_other_source.md)
+- [An import misreads the event names and comments of a `latin1` client](import_misreads_latin1_event_names_and_comments.md)
+- [An import ignored `--skip-character-set-client-handshake`](import_ignores_skipped_charset_handshake.md)
+- [An import's fence replaces an event's database collation](import_fence_replaces_database_collation_of_event.md)
+- [`EXECUTE … USING` dropped an argument's collation](execute_drops_collation_of_argument.md)
+- [An event's interval in hours ignores daylight saving time](event_interval_shifts_with_daylight_saving.md)
+- [`DEFAULT` read NULL from a column whose default is a constant expression](default_reads_null_for_constant_expression.md)
+- [`DELETE … WHERE indexed_datetime = TRIM(' ')` deleted the rows with the zero date](computed_invalid_text_matches_zero_date.md)
 - [A damaged manifest makes `restore --all --to-time` restore a live account as dropped](damaged_undrop_manifest_restores_account_as_dropped.md)
 - [A repeated `account recover` printed "Loss: none"](repeated_recovery_reports_no_loss.md)
 - [`archive status` reported a false gap after `log discard`](repeated_discard_reports_false_archive_gap.md)
@@ -524,6 +534,16 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: security
 
+- [`restore --snapshot` revived a replaced password while the original was in its grace period](snapshot_restore_revives_password_of_dropped_account.md)
+- [During an outage of etcd, a short pause ended the lease until etcd returned](short_pause_ends_lease_for_etcd_outage.md)
+- [`restore --all --to-time` revives a password that was replaced after a swap](restore_all_revives_password_after_swap.md)
+- [`account recover --lost-server` skipped accounts that waited for a replaced member](recover_lost_server_skips_replaced_member.md)
+- [An erasure misses the history from before an account's loss](purge_of_successor_leaves_lost_account_restorable.md)
+- [`restore --all --to-time` revives a password that only a lost object replaces](lost_log_tail_revives_replaced_password.md)
+- [The second of two names in a file became a password](last_name_of_list_becomes_password.md)
+- [An import gave the main login's privileges to a missing definer](import_lends_privileges_to_missing_definer.md)
+- [The snapshot of `log discard --archive` can keep the bytes of deleted rows](erasure_snapshot_keeps_deleted_rows.md)
+- [`drain --cancel` hid that a witness had lost its log with its disk](disk_confirmation_hides_lost_witness_log.md)
 - [`account undrop --as` and `restore` accepted reserved names](undrop_accepts_reserved_name.md)
 - [`TRIGGER` alone let a login read and change rows](trigger_reads_and_writes_columns_without_grant.md)
 - [`AWS_CA_BUNDLE` did not replace the system's authorities](s3_ca_bundle_keeps_system_authorities.md)
@@ -548,6 +568,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: hangs
 
+- [Commits hung if another writer took the WAL's reserved space](wal_space_is_taken_after_its_reservation.md)
+- [SIGTERM did not end a server while the archive's mount hung](hanging_archive_blocks_stop.md)
 - [The review of witnesses deadlocked a server](witness_review_deadlocks_server.md)
 - [A real-time loop spun for up to a second on a lock of a fair thread](real_time_loop_spins_on_a_fair_threads_lock.md)
 - [The fibers of killed servers made later simulator tests refuse connections](killed_simulated_servers_exhaust_fibers.md)
@@ -624,6 +646,57 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [Witnesses' logs fill the disk of other accounts](witness_logs_fill_disk_of_other_tenants.md)
+- [Unread `log show` commands on large rows exceed a small `limits.server_memory`](unread_log_shows_exceed_server_memory.md)
+- [A witness's takeover and `restore --from-account` failed on a damaged snapshot although the log was complete](takeover_tries_only_newest_snapshot.md)
+- [After a takeover, the archive could lack the commits before the witness's log](takeover_misses_immediate_upload.md)
+- [A day after a crash, the stop of a dense server took minutes](stop_waits_for_expired_tails.md)
+- [Snapshots pin memtables beyond the server's memory limit](snapshots_pin_memtables_beyond_server_memory.md)
+- [Hundreds of statements of just under 1 MiB exceed a small `limits.server_memory`](small_statements_exceed_server_memory.md)
+- [The growth of a shared buffer got a neighbour evicted](shared_buffer_gets_neighbour_evicted.md)
+- [`SET GLOBAL` within a transaction prevented its replay](set_global_prevents_replay.md)
+- [Under `SERIALIZABLE`, a read keeps its lock on a MyISAM row](serializable_read_keeps_myisam_lock.md)
+- [A login with only routine or event privileges reads table definitions](routine_privilege_shows_tables.md)
+- [A `FLOAT(M,D)` default that rounds beyond its range blocks an import](rounded_float_default_blocks_import.md)
+- [`restore NEW` forgot `account placement --copies`](restore_forgets_number_of_copies.md)
+- [`restore --all` skipped events if the archive ended in a transaction's fragments](restore_all_skips_events_after_staged_fragments.md)
+- [A refusal of `restore --all` did not name an account that has only a snapshot](restore_all_refusal_lacks_account_name.md)
+- [`restore --all --to-time` refused a time of day, and accepted a future time](restore_all_misreads_target_time.md)
+- [`restore --all` did not restore the accounts whose names hash to a draining server](restore_all_assigns_accounts_to_draining_server.md)
+- [A restarted owner never released a log that had filled its witness's disk](restarted_owner_keeps_full_witness_log.md)
+- [The replay of an undone row that references itself locked the released key](replay_locks_key_of_skipped_self_reference.md)
+- [Removed standbys and replaced owners kept their roles](removed_members_miss_their_record.md)
+- [A rebuild of the directory reverted `account placement --copies`](rebuild_reverts_copy_count.md)
+- [A quarantined copy kept a whole shared file, with deleted accounts' data](quarantined_copy_keeps_shared_file.md)
+- [Open snapshots fill the disk beyond their account's storage limit](open_snapshots_fill_disk_beyond_storage_limit.md)
+- [One corrupt read marked an intact object as damaged for ever](one_corrupt_read_marks_intact_segment.md)
+- [A bucket with Object Lock would refuse every upload](object_lock_bucket_refuses_uploads.md)
+- [A non-strict insert refuses a NULL after an omitted `TIMESTAMP`](null_after_omitted_timestamp_is_refused.md)
+- [A new owner missed a server's state that was being replaced](new_owner_misses_replaced_state.md)
+- [A partly received result failed on a copy that was made while it ran](new_copy_lacks_history_of_running_read.md)
+- [A move away from a disk without a free block failed if its flush exceeded the reserve](move_off_full_disk_needs_large_flush.md)
+- [A move abandons an event that has only read its temporary table](move_abandons_event_that_reads_temporary_table.md)
+- [A write whose reply was lost cost its transaction its locks](lost_write_reply_passes_locks_to_waiters.md)
+- [A lost reply of DDL releases the session's named locks](link_reset_during_ddl_releases_named_lock.md)
+- [`restore NEW` of the latest state abandons an event's run that has committed](latest_restore_abandons_event_run.md)
+- [An import fails on rows that violate a check at the source](import_refuses_rows_of_added_json_column.md)
+- [`import` accepts programs that read `seq_1_to_N`](import_misses_sequence_engine_tables.md)
+- [A gateway that is cut off from an account's owner and standby used no other server](gateway_does_not_relay_through_third_server.md)
+- [A full archive volume expired nothing](full_archive_volume_never_expires.md)
+- [The flush of small tails uses up the disk's margin](flush_of_small_tails_fills_the_disk.md)
+- [A failover to or from release 0.4.0 ends a `CALL` in a transaction](failover_between_releases_aborts_call.md)
+- [Events ignore the commit rate](events_ignore_commit_rate.md)
+- [Runs of events use up an account's connections](event_runs_count_as_connections.md)
+- [An event's small `DELETE` fails at the storage limit](event_delete_fails_at_storage_limit.md)
+- [An event logs its open cursor with each commit](event_cursor_multiplies_change_log.md)
+- [A drain waited without saying why](drain_waits_without_reason.md)
+- [A dead etcd member was invisible](dead_etcd_member_is_invisible.md)
+- [A standby that had never opened could not serve on a completely full disk](copy_without_directory_cannot_open_on_full_disk.md)
+- [The first read after a hand-over could take two round trips](confirmation_overtakes_handover_attach.md)
+- [A move's destination did not charge carried transactions](carried_transactions_are_not_charged.md)
+- [`archive status --check` passed although a snapshot or its part was missing](archive_check_misses_missing_objects.md)
+- [On a nearly full disk, one account's aborts fail other accounts' locking statements](aborts_on_full_disk_block_other_accounts_dump.md)
+- [On a small and nearly full disk, aborts use up the margin of deletions](abort_receipts_consume_deletion_margin.md)
 - [A stop behind a slow etcd handed over only three quarters of 6,000 accounts](stop_behind_slow_directory_misses_deadline.md)
 - [Backpressure from a lagging spill has no timeout](spill_backpressure_has_no_timeout.md)
 - [A standby with a slow data disk stalls commits at each checkpoint](slow_data_disk_of_standby_stalls_commits.md)
@@ -866,6 +939,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## No bug
 
+- [In MariaDB, `DEFAULT` can read the previous row's value](default_keyword_reads_previous_row_in_mariadb.md)
 - [The tests' firewall cuts a connection between two healthy members](test_firewall_drops_reused_ports.md)
 - [An import ended before the test's kill of the source](import_ends_before_source_is_killed.md)
 - [The test of the soak's leak check missed its planted leak](leak_test_measures_reused_heap.md)
