@@ -1,5 +1,6 @@
 """Fixtures for the multi-process tests. A failed test prints the logs of its clusters."""
 
+import os
 import shutil
 from contextlib import contextmanager
 from pathlib import Path
@@ -102,3 +103,9 @@ def tenant(request: pytest.FixtureRequest) -> Tenant:
     if request.param == "mariadb":
         return Tenant.create_in_mariadb(request.getfixturevalue("mariadb"))
     return Tenant.create_in_account(request.getfixturevalue("account"))
+
+
+@pytest.fixture(autouse=True, scope="session")
+def unset_runtime_directory():
+    """If systemd runs the tests, servers would inherit it, and detect disk images earlier."""
+    os.environ.pop("RUNTIME_DIRECTORY", None)

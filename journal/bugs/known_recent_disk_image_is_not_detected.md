@@ -6,10 +6,11 @@
 - Found by: the independent storage check
 - Symptom: 20 of 20 commits after the image were gone, without an error.
 - Cause: Only the watermark in etcd shows an old disk, and it is renewed every 5 s.
-- Fix: Four cases are fixed:
+- Fix: Five cases are fixed:
   - Copies of the files, as in the reproducer. `wal/durable-end` holds its own birth time until an orderly stop, and no
     copy keeps that time. This needs a file system that records birth times.
   - Any image, if the server has then stopped in order and reached etcd. The stop renews the watermark.
+  - Any image, if the machine has not rebooted. Each group of the WAL also writes its end to `$RUNTIME_DIRECTORY`, which the systemd unit preserves in `/run`.
   - Any image, once a client logs in or resumes through a gateway that has seen a later commit. The gateway presents that
     sequence with the epoch in which its owner began. The new owner compares it with the log that it inherited, so its own
     commits cannot hide the gap, and `account recover` voids it. The check follows authentication, so a gateway's key alone
@@ -32,9 +33,10 @@
 
   More frequent watermarks, in etcd or on peers, would only shorten the 5 s, which last as long as an outage of their holder.
 
-  An independent check agrees for power failures. If only the process has ended, the argument does not hold: a copy of the WAL's end mark in `/run` would survive the restore of the image, and reveal it. That has not been built.
+  An independent check agrees for power failures. It showed that the argument does not hold without a reboot, which led to the mark in `/run`.
 - Test: `tests/integration/test_disk_faults.py::test_copy_of_the_data_directory_is_trusted_only_after_a_stop`,
   `test_gateway_proves_that_a_recent_image_lacks_commits` and
-  `test_recent_image_that_keeps_the_birth_times_is_detected` there, whose case `kill` is expected to fail. `ReplacementTest.ArchivedSegmentRevealsAnOldImage`.
+  `test_recent_image_that_keeps_the_birth_times_is_detected` there, whose case `kill` is expected to fail. It sets no `RUNTIME_DIRECTORY`, which equals a reboot; `test_runtime_directory_reveals_an_image_without_a_reboot` does. `ReplacementTest.ArchivedSegmentRevealsAnOldImage`.
 - Cost: With one copy, a data directory that is copied after a crash needs `account recover`, or the removal of
   `wal/durable-end` before its first start. A stop makes one more etcd write, and waits up to its timeout. A crash of the machine costs one listing of the archive for each such account.
+  The mark in `/run` costs one write to memory for each group of the WAL, which was not measured.

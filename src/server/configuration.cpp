@@ -2,6 +2,9 @@
 
 #include <sys/un.h>
 
+#include <cstdlib>
+#include <cstring>
+
 #include <absl/strings/match.h>
 
 #include "base/resources/process_memory.h"
@@ -399,6 +402,10 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
   }
   apply_memory_limit(configuration);
   configuration.store.guards_wal_end = configuration.cluster.copy_count == 1;
+  // systemd sets it to a list of paths.
+  if (const char* paths = std::getenv("RUNTIME_DIRECTORY")) {
+    configuration.store.runtime_directory = std::string(paths, std::strcspn(paths, ":"));
+  }
   configuration.store.keeps_last_copy_serving = configuration.cluster.copy_count > 1;
   TDB_TRY(check_access_settings(configuration.access));
   TDB_TRY(check_listeners(configuration, kind));

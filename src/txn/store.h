@@ -40,6 +40,9 @@ struct StoreOptions {
   // For a server whose accounts have no second copy that would reveal a lost end of the WAL. It
   // costs a second sync for each group of commits.
   bool guards_wal_end = false;
+  // If not empty, a directory in memory that outlives the process. It gets a copy of the WAL's end
+  // mark, which reveals a disk image that is restored without a reboot.
+  std::string runtime_directory;
   // Whether damaged tables are ToleratedDamage, except on an owner that has a standby.
   bool keeps_last_copy_serving = false;
 

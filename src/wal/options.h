@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include "base/ids.h"
 #include "base/time.h"
 
 namespace tenantdb::wal {
@@ -24,6 +25,8 @@ struct WalOptions {
   std::function<bool()> is_disk_short;
   // If set, gets the duration of each group's write and sync, on the writer's thread.
   std::function<void(Duration)> on_sync;
+  // If set, gets the end of each durable group before any listener does, on the writer's thread.
+  std::function<void(Lsn)> on_durable;
 };
 
 }  // namespace tenantdb::wal

@@ -254,6 +254,28 @@ def test_recent_image_that_keeps_the_birth_times_is_detected(
     assert "the disk is older than the last registration" in server.read_log()
 
 
+def test_runtime_directory_reveals_an_image_without_a_reboot(
+    make_cluster: MakeCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setenv("RUNTIME_DIRECTORY", f"{tmp_path}:{tmp_path / 'unused'}")
+    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
+    account, server = create_orders(cluster), cluster.servers[0]
+    server.kill()
+    server.start()
+    assert count_orders(account) == 0
+    image = take_image(server)
+    insert_orders(account, range(1))
+    server.kill()
+    restore_image(server, image)
+    server.start()
+    assert "the end of the WAL is damaged or missing" in server.read_log()
+    wait_for_problem(cluster, "needs_recovery")
+    cluster.run("account", "recover", account.name, "--server", server.name, "--accept-data-loss")
+    server.kill()
+    server.start()
+    assert count_orders(account) == 0
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
 def test_wal_recycles_its_segments_on_a_full_device(
     make_cluster: MakeCluster, tmp_path: Path

@@ -63,6 +63,12 @@ class LocalStore final : public Store {
       TDB_ASSIGN(checkpoint, begin_incarnation());
       TDB_ASSIGN(wal_location_, place_wal(file_system_, options_, runtime_));
       TDB_ASSIGN(end_mark, wal::read_end_mark(file_system_, wal_location_.directory));
+      if (const Result<Lsn> lsn = open_runtime_mark(checkpoint.store_id); lsn.ok()) {
+        end_mark.durable_lsn = std::max(end_mark.durable_lsn, *lsn);
+      } else {
+        log_warning("cannot keep the end of the WAL in the runtime directory: {}",
+                    lsn.error().message);
+      }
       TDB_ASSIGN(recovered, recover_wal(checkpoint));
       for (RecoveredCopy& copy : recovered) {
         const std::string directory = get_copy_directory(options_, copy.image.key);
@@ -292,7 +298,8 @@ class LocalStore final : public Store {
                     .max_spare_bytes = 2 * get_checkpoint_wal_bytes(options_, space.total_bytes),
                     .syncs_end_mark = options_.guards_wal_end,
                     .is_disk_short = [this] { return is_disk_short_.load(); },
-                    .on_sync = std::bind_front(&IoScheduler::record_wal_sync, &io_scheduler_)},
+                    .on_sync = std::bind_front(&IoScheduler::record_wal_sync, &io_scheduler_),
+                    .on_durable = std::bind_front(&LocalStore::write_runtime_mark, this)},
                    checkpoint.lsn,
                    [&recovery](std::string_view entry) { return recovery.apply_entry(entry); }));
     std::vector<RecoveredCopy> copies = recovery.finish();
@@ -301,6 +308,26 @@ class LocalStore final : public Store {
              to_number(wal_->get_durable_lsn()) - to_number(checkpoint.lsn),
              to_milliseconds(runtime_.now() - start_time));
     return copies;
+  }
+
+  // Returns the end that the previous process has left in StoreOptions::runtime_directory.
+  Result<Lsn> open_runtime_mark(std::uint64_t store_id) {
+    if (options_.runtime_directory.empty()) {
+      return Lsn{};
+    }
+    const std::string directory =
+        fmt::format("{}/wal-{:016x}", options_.runtime_directory, store_id);
+    TDB_TRY(file_system_.create_directory(directory));
+    TDB_ASSIGN(const wal::EndMark mark, wal::read_end_mark(file_system_, directory));
+    TDB_ASSIGN(runtime_mark_, wal::EndMarkWriter::open(file_system_, directory));
+    return mark.durable_lsn;
+  }
+
+  // After a failure, the mark is older or torn, and so reveals less.
+  void write_runtime_mark(Lsn durable_lsn) {
+    if (runtime_mark_) {
+      std::ignore = runtime_mark_->write_mark(durable_lsn);
+    }
   }
 
   bool may_lack_commits(const wal::EndMark& end_mark) const {
@@ -439,6 +466,7 @@ class LocalStore final : public Store {
   ReserveFile snapshot_reserve_;
   engine::Environment environment_;
   std::atomic<bool> is_disk_short_ = false;  // The WAL exists before `disk_budget_`.
+  std::optional<wal::EndMarkWriter> runtime_mark_;
   std::unique_ptr<wal::Wal> wal_;
   std::optional<DiskBudget> disk_budget_;
   std::unique_ptr<StoreContext> context_;
