@@ -438,9 +438,9 @@ def test_snapshot_and_move_work_on_a_completely_full_disk(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
-@pytest.mark.parametrize("has_flushed", [False, True])
+@pytest.mark.parametrize("stop_method", [None, "terminate", "kill"])
 def test_move_from_a_completely_full_disk_needs_no_flush(
-    make_cluster: MakeCluster, has_flushed: bool
+    make_cluster: MakeCluster, stop_method: str | None
 ) -> None:
     # Each reserve has 1 MiB.
     cluster = make_cluster(server_count=2, copies=1, start=False, settings=NO_ARCHIVE | {
@@ -450,8 +450,8 @@ def test_move_from_a_completely_full_disk_needs_no_flush(
         cluster.start()
         account = create_orders(cluster, server="s0")
         insert_orders(account, range(10))
-        if has_flushed:
-            cluster.servers[0].terminate()
+        if stop_method:  # Only an orderly stop flushes the account.
+            getattr(cluster.servers[0], stop_method)()
             cluster.servers[0].start()
         insert_orders(account, range(10, 40), "REPEAT('x', 100000)")
         wait_until((directory / "snapshot-reserve").exists)
@@ -463,8 +463,9 @@ def test_move_from_a_completely_full_disk_needs_no_flush(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+@pytest.mark.parametrize("stop_method", ["terminate", "kill"])
 def test_copy_without_a_directory_serves_on_a_completely_full_disk(
-    make_cluster: MakeCluster
+    make_cluster: MakeCluster, stop_method: str
 ) -> None:
     cluster = make_cluster(server_count=2, start=False, settings=NO_ARCHIVE)
     directory = cluster.servers[1].data_directory
@@ -479,8 +480,11 @@ def test_copy_without_a_directory_serves_on_a_completely_full_disk(
         exhaust_resource(directory / "filler", "inodes")
         assert count_orders(account) == 3
         shutil.rmtree(directory / "filler")
-        cluster.servers[1].terminate()
-        assert list((directory / "accounts").iterdir())
+        getattr(cluster.servers[1], stop_method)()
+        if stop_method == "terminate":
+            assert list((directory / "accounts").iterdir())
+        cluster.servers[1].start()
+        assert count_orders(account) == 3
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
