@@ -18,7 +18,7 @@
   - Any image, if a later commit has reached the archive, which takes up to 2 s. The new owner presents the archived head to the same check, just after it begins to serve.
     After a crash of the machine, it lists each account without a standby or witness for that, since its published position can be 30 s older than the segments.
     Asking before it serves would make each such reboot depend on the archive, and could not save the commits of the last upload interval either.
-    `account recover --from-archive` then gets those commits back; see [the archive](../archive.md#recovering-with-the-archive).
+    `account recover` then [gets those commits back](recover_discards_archived_commits.md).
 
   If the clients connected to the server itself and no later commit was archived, a block-level image from before a crash stays undetected. No fix keeps the
   other promises. Take two runs that are equal until time T, after which etcd is unreachable. In the first, power fails
