@@ -59,3 +59,12 @@ the stored rows, the order of real time, and only the errors that a failover or 
 | The same | MyISAM | 56 moves, 16 failovers | 36,316 | No violation and no error |
 
 The release's runs had no mutex workload yet. That one showed [the stale MyISAM read](bugs/procedure_reads_stale_myisam_counter.md) while its fix was incomplete: 186 distinct numbers in 458 rows.
+
+## Later leads
+
+| Lead | Tried | Verdict |
+|---|---|---|
+| `EXPLAIN` of a view needs no `SHOW VIEW` | Restricted logins | [Fixed](bugs/explain_reveals_tables_of_view.md) |
+| Due events delay a client at `--commit-rate 1` | 40 events | [Fixed](bugs/event_starts_delay_commits_at_low_rate.md) |
+| `FOUND_ROWS()` after the replay of a MyISAM read | A failover after a `DELETE` | [Fixed](bugs/move_aborts_query_whose_function_reads_myisam.md) |
+| `SELECT DISTINCT … INTO` evaluates all items first | Run | [Open](bugs/select_into_depends_on_mariadbs_plan.md) |

@@ -171,6 +171,7 @@ enum class ErrorNumber : std::uint16_t {
   kVariableAfterCursor = 1337,
   kCursorAfterHandler = 1338,
   kCaseNotFound = 1339,
+  kViewNoExplain = 1345,
   kWrongObjectType = 1347,
   kColumnNotUpdatable = 1348,
   kVariableInDefinition = 1351,

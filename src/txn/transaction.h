@@ -65,7 +65,6 @@ struct ReadOptions {
   // For a locking cursor that must not miss a key which moves behind it, under kReadCommitted too.
   bool always_locks_gaps = false;
   // For a plain read: it sees the commits before the statement, and not the transaction's snapshot.
-  // A repeated statement takes a new snapshot, so its caller must compare the results.
   bool uses_statement_snapshot = false;
 };
 
@@ -112,6 +111,7 @@ struct StatementInputs {
   // those that are present where it can.
   bool is_repeated = false;
   std::optional<Snapshot> snapshot;
+  std::optional<Snapshot> statement_snapshot;  // See ReadOptions::uses_statement_snapshot.
   absl::InlinedVector<CounterRange, 1> counter_ranges;
   std::size_t used_range_count = 0;
   absl::flat_hash_set<std::uint64_t> skipped_key_hashes;  // Of LockWait::kSkipLocked.
@@ -284,8 +284,8 @@ class Transaction {
   virtual Result<Sequence> acquire_snapshot() = 0;
   // As acquire_snapshot(), but a new snapshot outlasts the statement only if a read has used it.
   virtual Result<Sequence> prepare_snapshot() = 0;
-  // Takes the one for ReadOptions::uses_statement_snapshot, unless the statement has it.
-  virtual Result<void> acquire_statement_snapshot() = 0;
+  // As acquire_snapshot(), for ReadOptions::uses_statement_snapshot.
+  virtual Result<Sequence> acquire_statement_snapshot() = 0;
   // The value is valid until `buffer` changes, the snapshot is released or the statement ends. A
   // locking read locks the key even if it is absent: use it for uniqueness checks.
   virtual Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,

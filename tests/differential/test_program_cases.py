@@ -8,8 +8,9 @@ import pytest
 from differential.client import Client, Endpoint
 from differential.dumps import find_dump_differences
 from differential.outcome import Outcome, find_difference
-from differential.runner import open_clients
+from differential.runner import open_clients, open_databases
 from differential.statement import Statement
+from harness.sql import query_rows
 
 CASE_PATHS = sorted((Path(__file__).parent / "program_cases").glob("*.sql"))
 
@@ -36,6 +37,24 @@ def test_case(oracle: Endpoint, subject: Endpoint, path: Path) -> None:
             if (difference := find_difference(statement, *outcomes)) or warnings[0] != warnings[1]:
                 differences.append(f"{statement}\n  => {difference or warnings}")
         assert not differences, "\n".join(differences)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/select_into_depends_on_mariadbs_plan.md")
+@pytest.mark.parametrize("query", [
+    "SELECT DISTINCT 2, @a + 1", "SELECT id, @a + id FROM t WHERE n = 20 GROUP BY id",
+    "SELECT 2, (SELECT COUNT(*) FROM t WHERE id <= @a)", "SELECT 2, ROUND(1.234, @a)",
+], ids=["distinct", "unique_group", "range", "scale"])
+def test_select_into_reads_an_earlier_target(
+    oracle: Endpoint, subject: Endpoint, query: str
+) -> None:
+    statements = [
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT)", "SET @a = 1",
+        "INSERT INTO t VALUES (1, 10), (2, 20), (3, 30)", f"{query} INTO @a, @b", "SELECT @b + 0"]
+    with open_databases(oracle, subject, "targets") as connections:
+        expected, actual = ([query_rows(connection, statement) for statement in statements][-1]
+                            for connection in connections)
+    assert actual == expected
 
 
 def test_dump_with_programs_loads_in_both_directions(oracle: Endpoint, subject: Endpoint) -> None:

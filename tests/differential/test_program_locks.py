@@ -246,3 +246,39 @@ def test_explicit_snapshot_covers_the_queries_of_myisam_tables(subject: Endpoint
         rows = query_rows(reader, ROW_QUERY)
         writer.query("UPDATE t SET v = 2 WHERE id = 1")
         assert query_rows(reader, ROW_QUERY) == rows
+
+
+@pytest.mark.parametrize("engine", ["MyISAM", "MEMORY"])
+@pytest.mark.parametrize("change", [
+    ["TRUNCATE m"], ["ALTER TABLE m MODIFY id BIGINT"], ["ALTER TABLE m ADD KEY (id)"],
+    ["CREATE TABLE next LIKE m", "RENAME TABLE m TO previous, next TO m"],
+], ids=["truncate", "copy", "index", "swap"])
+def test_transaction_reads_a_myisam_table_that_is_newer_than_its_snapshot(
+    oracle: Endpoint, subject: Endpoint, engine: str, change: list[str]
+) -> None:
+    results = []
+    for endpoint in (oracle, subject):
+        with open_sessions(endpoint, *SCHEMA, f"CREATE TABLE m (id INT) ENGINE={engine}") as (
+                reader, writer):
+            reader.query("SET autocommit = 0")
+            query_rows(reader, ROW_QUERY)
+            for statement in (*change, "INSERT INTO m VALUES (1)"):
+                writer.query(statement)
+            results.append(query_rows(reader, "SELECT * FROM m WHERE id = 1"))
+            assert query_rows(reader, "CHECKSUM TABLE m") == query_rows(writer, "CHECKSUM TABLE m")
+    assert results[1] == results[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/myisam_read_fixes_isolation_level.md")
+def test_myisam_read_leaves_the_isolation_level_open(oracle: Endpoint, subject: Endpoint) -> None:
+    results = []
+    for endpoint in (oracle, subject):
+        with open_sessions(endpoint, *SCHEMA, "CREATE TABLE m (id INT) ENGINE=MyISAM") as (
+                reader, writer):
+            for statement in ("SET autocommit = 0", "SELECT * FROM m",
+                              "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED", ROW_QUERY):
+                query_rows(reader, statement)
+            writer.query("UPDATE t SET v = 2 WHERE id = 1")
+            results.append(query_rows(reader, ROW_QUERY))
+    assert results[1] == results[0]

@@ -41,6 +41,18 @@ def test_events_obey_the_commit_rate(make_cluster):
         time.sleep(0.2)
 
 
+def test_starts_of_events_do_not_fill_the_queue_of_the_commit_rate(make_cluster):
+    """16 waiting starts would precede the insert, each with two commits."""
+    shop = create_shop(make_cluster(server_count=1))
+    shop.execute(*(f"CREATE EVENT shop.e{index} ON SCHEDULE EVERY 1 SECOND DO DO 0"
+                   for index in range(40)))
+    shop.cluster.run("account", "limits", shop.name, "--commit-rate", 1)
+    time.sleep(2)
+    first_sequence = shop.get_status()["sequence"]
+    shop.execute("INSERT INTO shop.orders VALUES ()")
+    assert shop.get_status()["sequence"] - first_sequence < 24
+
+
 def test_event_waits_while_the_commit_rate_is_zero(cluster):
     shop = create_shop(cluster)
     shop.execute("CREATE EVENT shop.e ON SCHEDULE AT NOW() + INTERVAL 2 SECOND"

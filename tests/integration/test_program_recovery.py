@@ -13,7 +13,7 @@ from pymysql.constants import CLIENT
 from harness import query_rows, query_value, wait_until
 from harness.background import run_in_background
 from harness.reply_proxy import ReplyProxy
-from harness.shop import create_shop, kill_owner, open_session
+from harness.shop import create_shop
 from harness.sql import get_error_number, read_replies
 
 TRANSACTION_LOST = 1213
@@ -476,6 +476,7 @@ def run_event_across_move(cluster, step, later_step=None):
             " INSERT INTO orders (note) SELECT CONCAT_WS(',', SUM(n), RELEASE_ALL_LOCKS())"
             " FROM pending; END")
         wait_until(lambda: query_rows(connection, "SELECT * FROM orders"), "the run has committed")
+        wait_until(lambda: not query_rows(connection, "SHOW TABLES LIKE 'obsolete'"))
         if later_step:
             wait_until(lambda: query_value(connection, "SELECT IS_USED_LOCK('later')"))
         for server in ("s1", "s0"):
@@ -505,12 +506,9 @@ def test_move_abandons_event_that_has_changed_its_session_since_its_last_commit(
         "DO add_pending(), GET_LOCK('later', 0)") == "start"
 
 
-@pytest.mark.parametrize("is_changed", [False, True])
-def test_replay_compares_a_read_of_the_newest_myisam_row(make_cluster, is_changed):
-    shop = create_shop(make_cluster(gateway_count=1))
-    shop.execute("ALTER TABLE shop.stock ENGINE MyISAM")
-    session = open_session(
-        shop, "BEGIN", "INSERT INTO orders VALUES ()", "SELECT amount FROM stock WHERE id = 1")
-    shop.execute(f"UPDATE shop.stock SET amount = 1 WHERE id = {1 if is_changed else 2}")
-    kill_owner(shop)
-    assert get_error_number(session, "COMMIT") == (TRANSACTION_LOST if is_changed else None)
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/move_abandons_event_that_drops_temporary_table.md")
+def test_moved_event_continues_after_a_commit_that_drops_a_temporary_table(cluster):
+    assert run_event_across_move(
+        cluster, "CREATE TEMPORARY TABLE extra (n INT); CREATE TABLE obsolete (n INT);"
+        " INSERT INTO orders (note) VALUES ('start'); DROP TABLE extra, obsolete") == "1,0"

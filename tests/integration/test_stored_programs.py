@@ -86,6 +86,22 @@ def test_view_definition_needs_select_too(account, connection):
     assert get_error_number(restricted, "SHOW CREATE VIEW v") == 1142
 
 
+@pytest.mark.parametrize("privileges, expected", [("SELECT", 1345), ("SELECT, SHOW VIEW", None)])
+def test_explain_of_a_view_needs_show_view(account, connection, privileges, expected):
+    query_rows(connection, "CREATE VIEW v AS SELECT n FROM t")
+    _, restricted = create_login(account, "restricted", privileges)
+    assert get_error_number(restricted, "EXPLAIN SELECT * FROM t") is None
+    assert get_error_number(restricted, "EXPLAIN SELECT * FROM v") == expected
+
+
+def test_explain_of_a_view_needs_select_on_its_tables(account, connection):
+    account.execute("CREATE DATABASE private", "CREATE TABLE private.t (n INT)",
+                    "CREATE VIEW shop.v AS SELECT n FROM private.t")
+    _, restricted = create_login(account, "restricted", "SELECT, SHOW VIEW")
+    assert get_error_number(restricted, "SELECT * FROM v") is None
+    assert get_error_number(restricted, "EXPLAIN SELECT * FROM v") == 1345
+
+
 @pytest.mark.parametrize("statement", ["CALL p()", "SELECT f()", "BEGIN NOT ATOMIC {} END"])
 def test_type_of_needs_a_readable_base_table(account, connection, statement):
     declaration = "DECLARE v TYPE OF t.n;"

@@ -2,6 +2,7 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -11,7 +12,7 @@ from harness.archive import wait_until_archived
 from harness.background import run_in_background
 from harness.polling import wait_until
 from harness.shop import create_shop, kill_owner, open_session
-from harness.sql import get_error_number, query_rows
+from harness.sql import get_error_number, query_rows, read_replies
 from histories.checker import check_replies, check_rows
 from histories.clients import create_clients, create_schema, wait_for_progress
 from histories.record import GATEWAY, Record
@@ -20,6 +21,15 @@ from integration.test_session_histories import read_rows
 
 pytestmark = pytest.mark.skipif("OLD_TENANTDB" not in os.environ, reason="OLD_TENANTDB is not set")
 OLD_BUILD_DIRECTORY = str(Path(os.environ.get("OLD_TENANTDB", "")).parent)
+
+
+def create_mixed_shop(make_cluster, monkeypatch, upgraded_index):
+    with monkeypatch.context() as patch:
+        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
+        cluster = make_cluster(server_count=2, gateway_count=1)
+        cluster.create_account("earlier")  # Initializes the directory.
+    cluster.servers[upgraded_index].restart()
+    return create_shop(cluster)
 
 
 def test_rolling_upgrade_loses_nothing_and_fails_no_statement(make_cluster, monkeypatch):
@@ -63,12 +73,7 @@ def test_rolling_upgrade_loses_nothing_and_fails_no_statement(make_cluster, monk
 @pytest.mark.parametrize("upgraded_index", [0, 1], ids=["old_standby", "old_owner"])
 def test_transactions_survive_a_failover_between_versions(
         make_cluster, monkeypatch, upgraded_index):
-    with monkeypatch.context() as patch:
-        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
-        cluster = make_cluster(server_count=2, gateway_count=1)
-        cluster.create_account("earlier")  # Initializes the directory.
-    cluster.servers[upgraded_index].restart()
-    account = create_shop(cluster)
+    account = create_mixed_shop(make_cluster, monkeypatch, upgraded_index)
     reader = open_session(account, "BEGIN", "SELECT 1 FROM stock LIMIT 0", "SELECT 1 FROM stock")
     amounts = account.execute("SELECT amount FROM shop.stock")
     account.execute("UPDATE shop.stock SET amount = amount + 1")
@@ -81,12 +86,7 @@ def test_transactions_survive_a_failover_between_versions(
 
 @pytest.mark.parametrize("upgraded_index", [0, 1], ids=["old_standby", "old_owner"])
 def test_call_survives_a_failover_between_versions(make_cluster, monkeypatch, upgraded_index):
-    with monkeypatch.context() as patch:
-        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
-        cluster = make_cluster(server_count=2, gateway_count=1)
-        cluster.create_account("earlier")  # Initializes the directory.
-    cluster.servers[upgraded_index].restart()
-    account = create_shop(cluster)
+    account = create_mixed_shop(make_cluster, monkeypatch, upgraded_index)
     connection = open_session(
         account, "CREATE PROCEDURE add_order() INSERT INTO orders VALUES ()",
         "CREATE PROCEDURE add_orders() BEGIN INSERT INTO orders VALUES (); CALL add_order(); END",
@@ -94,6 +94,47 @@ def test_call_survives_a_failover_between_versions(make_cluster, monkeypatch, up
     kill_owner(account)
     assert get_error_number(connection, "COMMIT") is None
     assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(2,)]
+
+
+@pytest.mark.parametrize("upgraded_index", [0, 1], ids=["old_standby", "old_owner"])
+def test_request_that_ends_after_a_nested_call_survives_a_failover_between_versions(
+        make_cluster, monkeypatch, upgraded_index):
+    account = create_mixed_shop(make_cluster, monkeypatch, upgraded_index)
+    connection = open_session(
+        account, "CREATE PROCEDURE add_orders() BEGIN"
+        " INSERT INTO orders VALUES (); INSERT INTO orders VALUES (); END",
+        "CREATE PROCEDURE run_steps() BEGIN INSERT INTO orders VALUES ();"
+        " START TRANSACTION; CALL add_orders(); SELECT SLEEP(2); COMMIT; END")
+    with ThreadPoolExecutor() as executor:
+        call = executor.submit(read_replies, connection, "CALL run_steps()")
+        wait_until(lambda: account.execute("SELECT * FROM shop.orders"), "the call has committed")
+        time.sleep(0.5)
+        kill_owner(account)
+        call.result()
+    assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(3,)]
+
+
+@pytest.mark.parametrize("upgraded_index", [0, 1], ids=["old_standby", "old_owner"])
+def test_myisam_read_survives_a_failover_between_versions(
+        make_cluster, monkeypatch, upgraded_index):
+    account = create_mixed_shop(make_cluster, monkeypatch, upgraded_index)
+    account.execute("ALTER TABLE shop.stock ENGINE MyISAM")
+    connection = open_session(
+        account, "BEGIN", "SELECT * FROM stock", "INSERT INTO orders VALUES ()")
+    account.execute("UPDATE shop.stock SET amount = 1")
+    kill_owner(account)
+    assert get_error_number(connection, "COMMIT") is None
+    assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(1,)]
+
+
+def test_explicit_snapshot_covers_myisam_tables_after_a_move_to_an_upgraded_server(
+        make_cluster, monkeypatch):
+    account = create_mixed_shop(make_cluster, monkeypatch, upgraded_index=1)
+    account.execute("ALTER TABLE shop.stock ENGINE MyISAM")
+    connection = open_session(account, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+    account.execute("UPDATE shop.stock SET amount = 1")
+    account.move_to("s1")
+    assert query_rows(connection, "SELECT SUM(amount) FROM stock") == [(0,)]
 
 
 def test_old_owner_writes_the_tables_of_an_upgraded_server(make_cluster, monkeypatch):

@@ -1,6 +1,7 @@
 #include "mysql/owner/account_events.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/log.h"
 #include "cluster/directory/copy_label.h"
@@ -86,6 +87,7 @@ Result<std::optional<WallTime>> AccountEvents::run_until_idle() {
 
 Result<std::optional<WallTime>> AccountEvents::start_due_runs() {
   TDB_ASSIGN(std::vector<sql::PendingEvent> events, sql::list_pending_events(*transactions_));
+  TDB_ASSIGN(const std::uint64_t commit_rate, sql::get_commit_rate(*transactions_));
   const WallTime now = context_.runtime.get_wall_time();
   for (sql::PendingEvent& event : events) {
     EventKey key(event.database.id, sql::make_name_key(event.name));
@@ -97,6 +99,11 @@ Result<std::optional<WallTime>> AccountEvents::start_due_runs() {
     }
     if (runs_.size() == kMaxRunCount) {
       break;
+    }
+    // Clients' commits queue behind the starts, so at most one second's worth may wait.
+    const auto is_starting = [](const auto& entry) { return entry.second.session->is_starting(); };
+    if (std::cmp_greater_equal(std::ranges::count_if(runs_, is_starting), commit_rate)) {
+      return std::optional(now + kShortRetryDelay);
     }
     start_run(std::move(key), std::move(event));
   }

@@ -23,6 +23,7 @@ class EventSession {
   Result<void> run_event();
   // Ends the run here, and leaves it to be continued. Thread-safe.
   void interrupt_run();
+  bool is_starting() const { return runner_.is_starting(); }
 
  private:
   // These fail with kAborted if the run is over although it has not succeeded.

@@ -18,7 +18,9 @@ class CatalogStore {
   // With LockMode::kNone, reads see the transaction's snapshot. DDL passes kExclusive, and so reads
   // the newest entries and locks their names, present or absent.
   CatalogStore(txn::Transaction& transaction, txn::LockMode lock)
-      : transaction_(transaction), read_options_{.lock = lock} {}
+      : CatalogStore(transaction, txn::ReadOptions{.lock = lock}) {}
+  CatalogStore(txn::Transaction& transaction, txn::ReadOptions read_options)
+      : transaction_(transaction), read_options_(read_options) {}
 
   std::optional<Database> find_database(std::string_view name);
   std::vector<Database> list_databases();  // Ordered by name.

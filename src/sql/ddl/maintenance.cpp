@@ -9,6 +9,7 @@
 #include "sql/ddl/row_check.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/open_tables.h"
+#include "sql/executor/read_locks.h"
 #include "sql/inspect/table_check.h"
 #include "sql/session/session_context.h"
 #include "sql/show/result_table.h"
@@ -121,14 +122,18 @@ class Maintenance {
     if (table == nullptr) {
       return {};
     }
-    open_snapshot(*table, table->get_row_space(), transaction, resolver);
+    const txn::ReadOptions options{.uses_statement_snapshot =
+                                       uses_statement_snapshot(*table, statement_context)};
+    open_snapshot(*table, table->get_row_space(), transaction, resolver, options);
     return compute_table_checksum(*table, [&](txn::Space space, EntryVisitor visit) {
-      scan_space(transaction, space, visit);
+      scan_space(transaction, space, visit, options);
     });
   }
 
-  void scan_space(txn::Transaction& transaction, txn::Space space, EntryVisitor visit) {
-    const std::unique_ptr<txn::Cursor> cursor = transaction.open_cursor(space, {});
+  void scan_space(txn::Transaction& transaction, txn::Space space, EntryVisitor visit,
+                  txn::ReadOptions options = {}) {
+    const std::unique_ptr<txn::Cursor> cursor =
+        transaction.open_cursor(space, {}, txn::Direction::kForward, options);
     for (std::uint64_t count = 0; get_or_throw(cursor->next()); ++count) {
       visit(cursor->key(), cursor->value());
       if (count % 256 == 0) {

@@ -151,9 +151,23 @@ bool is_assigned(const Plan& plan) {
   return select != nullptr && select->is_assigned;
 }
 
+// EXPLAIN reveals the tables and indexes behind a view.
+void check_view_privileges(Execution& execution) {
+  for (const TableReference& reference : execution.plan().tables) {
+    const auto check_access = [&](std::uint8_t access) {
+      execution.get_host().check_table_access(
+          execution.resolver().resolve_database(reference.database), reference.name,
+          reference.alias, access, reference.scope);
+    };
+    if (reference.definition->kind == TableKind::kView) check_access(kAccessExplain);
+    if (reference.scope.is_in_view) check_access(kAccessExplain | kAccessSelect);
+  }
+}
+
 void run_body(Execution& execution, RowConsumer consume, ExecutionResult& result) {
   const Plan& plan = execution.plan();
   if (plan.is_explain) {
+    check_view_privileges(execution);
     explain_plan(execution, consume);
   } else if (const auto* insert = std::get_if<InsertPlan>(&plan.body)) {
     run_insert(*insert, execution, consume, result);

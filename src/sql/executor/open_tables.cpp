@@ -33,8 +33,9 @@ TableAccess get_access(TriggerEvent event) {
 }
 
 // The table as the snapshot has it, under any name, or null.
-TablePtr find_table_in_snapshot(const Table& table, txn::Transaction& transaction) {
-  CatalogStore store(transaction, txn::LockMode::kNone);
+TablePtr find_table_in_snapshot(const Table& table, txn::Transaction& transaction,
+                                txn::ReadOptions options) {
+  CatalogStore store(transaction, {.uses_statement_snapshot = options.uses_statement_snapshot});
   const Database database{table.database_name, table.database};
   const auto has_same_rows = [&](const TablePtr& other) {
     return other != nullptr && other->row_space == table.row_space;
@@ -216,7 +217,8 @@ bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
   }
   const ProgramAccess& programs =
       context_.invoker != nullptr ? context_.invoker->get_program_access() : program_access_;
-  bool has_base_table = false;
+  bool needs_transaction_snapshot = false;
+  bool needs_statement_snapshot = false;
   bool locks_rows = false;
   for (std::size_t index = 0; index < tables.size(); ++index) {
     const Table& table = *tables[index];
@@ -227,16 +229,14 @@ bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
         is_base_table ? get_lock_mode(reference, table, context_, programs) : txn::LockMode::kNone;
     if (!lock_space(get_lock_space(table), get_space_lock_mode(row_lock), reference.wait))
       return false;
-    has_base_table |= is_base_table;
+    (uses_statement_snapshot(table, context_) ? needs_statement_snapshot
+                                              : needs_transaction_snapshot) |= is_base_table;
     locks_rows |= row_lock != txn::LockMode::kNone;
   }
   if (!lock_program_uses(uses) || !resolver_.is_current()) return false;
   if (statement_locks.is_needed()) statement_locks.acquire_locks(*transaction_);
-  if (has_base_table && !locks_rows) get_or_throw(transaction_->prepare_snapshot());
-  const auto needs_statement_snapshot = [this](const Table* table) {
-    return uses_statement_snapshot(*table, context_);
-  };
-  if (!locks_rows && std::ranges::any_of(tables, needs_statement_snapshot))
+  if (needs_transaction_snapshot && !locks_rows) get_or_throw(transaction_->prepare_snapshot());
+  if (needs_statement_snapshot && !locks_rows)
     get_or_throw(transaction_->acquire_statement_snapshot());
   return true;
 }
@@ -254,11 +254,14 @@ const Table* lock_base_table(std::string_view database, std::string_view name,
 }
 
 void open_snapshot(const Table& table, txn::Space space, txn::Transaction& transaction,
-                   TableResolver& resolver) {
+                   TableResolver& resolver, txn::ReadOptions options) {
   if (table.is_temporary()) return;
+  const Sequence catalog_version =
+      get_or_throw(options.uses_statement_snapshot ? transaction.acquire_statement_snapshot()
+                                                   : transaction.prepare_snapshot());
   // Its lock keeps the table as it is, so a newer snapshot is as good as a current one.
-  if (get_or_throw(transaction.prepare_snapshot()) >= resolver.get_cache().version()) return;
-  const TablePtr earlier = find_table_in_snapshot(table, transaction);
+  if (catalog_version >= resolver.get_cache().version()) return;
+  const TablePtr earlier = find_table_in_snapshot(table, transaction, options);
   if (earlier == nullptr ||
       (space.id != table.row_space && std::ranges::count(earlier->index_spaces, space.id) == 0)) {
     throw_error(ErrorNumber::kTableDefinitionChanged,

@@ -52,7 +52,7 @@ class TableLocker {
 // Call before reading `space` of `table` without locks. Takes the snapshot unless there is one, and
 // throws error 1412 if the space was created after it, and so would look empty.
 void open_snapshot(const Table& table, txn::Space space, txn::Transaction& transaction,
-                   TableResolver& resolver);
+                   TableResolver& resolver, txn::ReadOptions options = {});
 
 // Locks a table that no plan names, and refreshes `resolver`. Null if there is no such base table.
 const Table* lock_base_table(std::string_view database, std::string_view name,

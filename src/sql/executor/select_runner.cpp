@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/block_runner.h"
+#include "sql/executor/output_timing.h"
 #include "sql/scoped_value.h"
 
 namespace tenantdb::sql {
@@ -17,16 +18,6 @@ void assign_user_variable(const std::string& name, Value value, const QueryBlock
   const ExpressionType& type = block.columns[column].type;
   execution.get_host().set_user_variable(
       name, value, type.id == TypeId::kNull ? get_assigned_type(*block.outputs[column]) : type);
-}
-
-// MariaDB copies these to a temporary table, before it assigns any variable.
-bool is_precomputed(const QueryBlock& block, const Expression& output) {
-  if (block.group_by.empty() && block.windows.empty() && (!block.having || block.is_grouped))
-    return false;
-  const SlotList slots = list_slots(output);
-  return !slots.empty() && std::ranges::none_of(slots, [&](Slot slot) {
-    return std::ranges::count(block.aggregates, slot, &AggregateSlot::slot) != 0;
-  });
 }
 
 // The interpreter assigns the variable itself afterwards, and reports the conversion's conditions.
@@ -59,21 +50,22 @@ std::span<const Value> evaluate_in_order(const SelectPlan& select, Execution& ex
   const ScopedValue variables(execution.program_variables,
                               copies.empty() ? execution.program_variables : copies.data());
   const std::span<Value> row = execution.arena->create_array<Value>(block.outputs.size());
+  const std::span<OutputTiming> timings = execution.arena->create_array<OutputTiming>(row.size());
   const auto evaluate_output = [&](std::size_t column) {
+    // As in SET, strict mode makes a warning in the value of a program's variable an error.
+    const bool is_strict = timings[column].obeys_strict_mode && execution.sql_mode.is_strict() &&
+                           select.ordered_targets[column].program_variable;
+    const ScopedValue strictness(execution.are_warnings_errors,
+                                 execution.are_warnings_errors || is_strict);
     row[column] = block.outputs[column]->evaluate(execution).copy_to(*execution.arena);
   };
   for (std::size_t column = 0; column < row.size(); ++column) {
-    if (is_precomputed(block, *block.outputs[column])) evaluate_output(column);
+    timings[column] = get_output_timing(select, column, execution);
+    if (timings[column].precedes_assignments) evaluate_output(column);
   }
   for (std::size_t column = 0; column < row.size(); ++column) {
     const auto& [index, name] = select.ordered_targets[column];
-    if (!is_precomputed(block, *block.outputs[column])) {
-      // As in SET, strict mode makes a warning in the value of a program's variable an error.
-      const ScopedValue strictness(
-          execution.are_warnings_errors,
-          execution.are_warnings_errors || (index && execution.sql_mode.is_strict()));
-      evaluate_output(column);
-    }
+    if (!timings[column].precedes_assignments) evaluate_output(column);
     if (!index) {
       assign_user_variable(name, row[column], block, column, execution);
     } else if (*index < copies.size()) {

@@ -150,7 +150,7 @@ std::unique_ptr<txn::Cursor> open_index_cursor(const Table& table, std::uint32_t
                                                Execution& execution) {
   txn::Transaction& transaction = execution.get_transaction(table);
   if (options.lock == txn::LockMode::kNone) {
-    open_snapshot(table, table.get_index_space(index), transaction, execution.resolver());
+    open_snapshot(table, table.get_index_space(index), transaction, execution.resolver(), options);
   }
   if (auto cursor = open_corrected_cursor(table, index, options, execution)) {
     cursor->reset(range);

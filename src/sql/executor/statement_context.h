@@ -23,6 +23,7 @@ enum TableAccess : std::uint8_t {
   kAccessUpdate = 4,
   kAccessDelete = 8,
   kAccessForUpdate = 16,  // Only for check_table_access(). It needs no privilege.
+  kAccessExplain = 32,    // Likewise, for a view or its table. The invoker's privileges apply.
 
 };
 

@@ -61,7 +61,7 @@ TableReader::TableReader(const JoinStep& step, Execution& execution)
 bool TableReader::read_rows(Continuation consume) {
   const RowScope scope(execution_);
   if (options_.lock == txn::LockMode::kNone && !std::exchange(is_snapshot_open_, true)) {
-    open_snapshot(table_, space_, transaction_, execution_.resolver());
+    open_snapshot(table_, space_, transaction_, execution_.resolver(), options_);
   }
   if (path_.intersected_index != nullptr && !intersected_entries_) hash_intersected_index();
   switch (path_.method) {

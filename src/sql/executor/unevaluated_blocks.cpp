@@ -10,14 +10,6 @@
 namespace tenantdb::sql {
 namespace {
 
-bool has_constant_unique_key(const Source& source) {
-  return std::ranges::any_of(source.indexes, [&](const IndexOption& index) {
-    const AccessPath path = make_access_path(source, index, 0);
-    return path.method == AccessPath::Method::kUniqueLookup &&
-           std::ranges::all_of(path.equalities, &Predicate::is_constant);
-  });
-}
-
 bool is_known_empty(const QueryBlock& block, Execution& execution) {
   const auto is_false = [&](const ExpressionPtr& condition) {
     return condition && condition->is_statement_constant() && !condition->is_true(execution);
@@ -51,6 +43,14 @@ const Table* find_snapshot_table(const QueryBlock& block, Execution& execution) 
 }
 
 }  // namespace
+
+bool has_constant_unique_key(const Source& source) {
+  return std::ranges::any_of(source.indexes, [&](const IndexOption& index) {
+    const AccessPath path = make_access_path(source, index, 0);
+    return path.method == AccessPath::Method::kUniqueLookup &&
+           std::ranges::all_of(path.equalities, &Predicate::is_constant);
+  });
+}
 
 void acquire_snapshot_for_unevaluated_blocks(Execution& execution) {
   const Plan& plan = execution.plan();

@@ -9,4 +9,7 @@ namespace tenantdb::sql {
 // outer block or EXPLAIN, MariaDB still reads the rows of constant unique keys, and MIN and MAX.
 void acquire_snapshot_for_unevaluated_blocks(Execution& execution);
 
+// Whether MariaDB reads the source's only row while it optimizes the query.
+bool has_constant_unique_key(const Source& source);
+
 }  // namespace tenantdb::sql

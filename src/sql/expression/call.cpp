@@ -19,6 +19,7 @@ class FunctionExpression final : public Expression {
                    options.volatility),
         implementation_(std::move(implementation)),
         raw_implementation_(options.raw_implementation),
+        unified_arguments_(options.unified_arguments),
         charset_(options.charset.value_or(this->type().get_charset())),
         accepts_null_(options.accepts_null),
         is_lazy_(options.is_lazy),
@@ -50,6 +51,12 @@ class FunctionExpression final : public Expression {
     return make_function(type(), std::move(operands), raw_implementation_);
   }
 
+  std::span<const ExpressionPtr> get_unified_arguments() const {
+    const auto [first, end] = unified_arguments_;
+    return first < end ? std::span(arguments()).first(end).subspan(first)
+                       : std::span<const ExpressionPtr>();
+  }
+
  private:
   [[gnu::noinline]] Value evaluate_with_originals(std::span<Value> values,
                                                   EvaluationContext& context) const {
@@ -63,6 +70,7 @@ class FunctionExpression final : public Expression {
 
   Implementation implementation_;
   Implementation raw_implementation_;
+  ArgumentRange unified_arguments_;
   Charset charset_;
   bool accepts_null_;
   bool is_lazy_;
@@ -290,6 +298,11 @@ ExpressionPtr make_function(ExpressionType type, ExpressionList arguments,
                                               std::move(implementation), options);
 }
 
+std::span<const ExpressionPtr> get_unified_arguments(const Expression& node) {
+  const auto* function = dynamic_cast<const FunctionExpression*>(&node);
+  return function != nullptr ? function->get_unified_arguments() : std::span<const ExpressionPtr>();
+}
+
 ExpressionPtr use_raw_form(ExpressionPtr operand) {
   ExpressionPtr raw = operand->get_raw_form();
   return raw != nullptr ? std::move(raw) : std::move(operand);
@@ -330,12 +343,14 @@ std::vector<ExpressionType> Call::get_types(std::size_t first, std::size_t count
 }
 
 const Collation& Call::get_comparison_collation(std::size_t first, std::size_t count) const {
+  unified_arguments = {first, first + get_arguments(first, count).size()};
   const Collation* collation = find_comparison_collation(get_arguments(first, count), name);
   return collation != nullptr ? *collation : *factory.options().connection_collation;
 }
 
 ExpressionType Call::get_string_result(std::uint64_t length, std::size_t first,
                                        std::size_t count) const {
+  unified_arguments = {first, first + get_arguments(first, count).size()};
   const UnifiedCollation unified = unify_collations(get_types(first, count), name, false);
   if (unified.collation == nullptr) return get_ascii_result(length);
   const bool is_binary = unified.collation->charset == Charset::kBinary;
@@ -357,7 +372,11 @@ ExpressionType Call::get_ascii_result(std::uint64_t length) const {
 
 ExpressionPtr Call::build(ExpressionType type, Implementation implementation,
                           const FunctionOptions& options) const {
-  return make_function(std::move(type), arguments, std::move(implementation), options);
+  FunctionOptions all_options = options;
+  if (unified_arguments.end != 0)
+    all_options.unified_arguments = {unified_arguments.first,
+                                     std::min(unified_arguments.end, size())};
+  return make_function(std::move(type), arguments, std::move(implementation), all_options);
 }
 
 ExpressionType get_boolean_result() {

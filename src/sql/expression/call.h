@@ -84,6 +84,12 @@ Value convert_to_static_type(const TypedValue& original, const ExpressionType& t
 
 using Implementation = std::function<Value(const Arguments&)>;
 
+// The indexes of arguments from `first` to before `end`.
+struct ArgumentRange {
+  std::size_t first = 0;
+  std::size_t end = 0;
+};
+
 struct FunctionOptions {
   // Otherwise a NULL argument makes the result NULL without a call.
   bool accepts_null = false;
@@ -94,11 +100,15 @@ struct FunctionOptions {
   bool is_lazy = false;
   // If not null, the implementation for Expression::get_raw_form.
   Implementation raw_implementation;
+  ArgumentRange unified_arguments;  // See get_unified_arguments().
 };
 
 // `type.is_nullable` tells whether `implementation` may return NULL.
 ExpressionPtr make_function(ExpressionType type, ExpressionList arguments,
                             Implementation implementation, const FunctionOptions& options = {});
+
+// The arguments that `node` converts to text in one common collation.
+std::span<const ExpressionPtr> get_unified_arguments(const Expression& node);
 
 // Calls `Evaluate` as under ALLOW_INVALID_DATES.
 template <Value (*Evaluate)(const Arguments&)>
@@ -121,6 +131,8 @@ struct Call {
   const ExpressionFactory& factory;
   std::string_view name;
   ExpressionList arguments;
+  // Those of the last get_comparison_collation() or get_string_result(), for build().
+  mutable ArgumentRange unified_arguments;
 
   std::size_t size() const { return arguments.size(); }
   const ExpressionType& get_type(std::size_t index) const { return arguments[index]->type(); }

@@ -184,9 +184,10 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand,
   if (source.id == TypeId::kNull || has_same_values) return operand;
   ExpressionType type =
       target.with_nullable(target.is_uuid() || (target.is_temporal() && !source.is_temporal()));
-  return make_function(std::move(type), {std::move(operand)}, coerce_argument,
-                       {.raw_implementation =
-                            target.is_temporal() ? allow_invalid_dates<coerce_argument> : nullptr});
+  return make_function(
+      std::move(type), {std::move(operand)}, coerce_argument,
+      {.raw_implementation = target.is_temporal() ? allow_invalid_dates<coerce_argument> : nullptr,
+       .unified_arguments = {0, target.is_string() ? 1U : 0U}});
 }
 
 ExpressionPtr ExpressionFactory::make_result(ExpressionPtr operand) const {

@@ -21,6 +21,7 @@ void append_unicode_escape(std::string& output, std::uint32_t code_point) {
 
 ExpressionType get_json_result(const Call& call, std::size_t argument_count, TypeId id) {
   std::vector<ExpressionType> sources = call.get_types(0, argument_count);
+  call.unified_arguments = {0, sources.size()};
   const bool keeps_utf8mb4 = call.factory.options().has_legacy_rules;
   // Text beside bytes must still reach the client in its character set.
   const bool ignores_bytes =

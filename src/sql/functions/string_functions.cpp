@@ -272,6 +272,7 @@ ExpressionType get_result_of(const Call& call, std::uint64_t length,
   for (std::size_t index : indexes) {
     if (index < call.size()) subset.arguments.push_back(call.arguments[index]);
   }
+  call.unified_arguments = {*indexes.begin(), *indexes.begin() + 1};
   return subset.get_string_result(length);
 }
 

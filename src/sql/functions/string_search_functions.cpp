@@ -36,7 +36,7 @@ ExpressionPtr build_collated(const Call& call) {
   return call.build(
       get_integer_result(),
       [collation](const Arguments& arguments) { return Evaluate(arguments, *collation); },
-      {.charset = collation->charset});
+      {.charset = collation->charset, .unified_arguments = ordered.unified_arguments});
 }
 
 Value compare_strings(const Arguments& arguments, const Collation& collation) {

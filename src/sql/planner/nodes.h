@@ -196,6 +196,7 @@ class ProgramVariableNode final : public Expression {
     plan_.depends_on_variable_values = true;
     return values_ != nullptr ? std::optional(values_[index_].get()) : std::nullopt;
   }
+  std::uint32_t get_index() const { return index_; }
 
  private:
   std::uint32_t index_;

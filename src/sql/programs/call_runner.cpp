@@ -124,7 +124,7 @@ void CallRunner::record_final_state() {
   exported::Progress message;
   message.set_last_insert_id(progress.counts.last_insert_id);
   message.set_found_rows(progress.counts.found_rows);
-  message.set_affected_rows(progress.counts.affected_rows);
+  message.set_affected_rows(progress.counts.affected_rows.statement_count);
   encode_diagnostics(progress.diagnostics, *message.mutable_diagnostics());
   const std::string state =
       settings.SerializeAsString() + message.SerializeAsString() +
@@ -169,7 +169,7 @@ void CallRunner::finish_call() {
   const std::uint64_t warning_count =
       call_->stack.diagnostics_version != 0 ? context_.get_progress().diagnostics.count() : 0;
   RowCounts& counts = context_.get_progress().counts;
-  counts.affected_rows = static_cast<std::int64_t>(counts.call_affected_rows);
+  counts.affected_rows = {static_cast<std::int64_t>(counts.call_affected_rows)};
   statements_.get_reply() = {.affected_rows = counts.call_affected_rows,
                              .warning_count = to_warning_count(warning_count),
                              .changes = take_session_changes(context_)};

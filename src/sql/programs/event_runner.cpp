@@ -36,14 +36,14 @@ Result<void> run_transaction(txn::TransactionManager& transactions,
   return transaction->commit(limits);
 }
 
+}  // namespace
+
 Result<std::uint64_t> get_commit_rate(txn::TransactionManager& transactions) {
   return catch_errors([&] {
     return get_cached_limits(*CatalogCache::get_current(transactions))
         .max_commits_per_second.value_or(txn::CommitLimits::kUnlimited);
   });
 }
-
-}  // namespace
 
 Result<std::vector<PendingEvent>> list_pending_events(txn::TransactionManager& transactions) {
   std::vector<PendingEvent> events;
@@ -107,6 +107,7 @@ Result<bool> EventRunner::claim_run() {
       }
     }));
   }
+  is_starting_ = false;
   return catch_errors([&] {
     if (run_) {
       const std::shared_ptr<CatalogCache> catalog = CatalogCache::get_current(transactions_);

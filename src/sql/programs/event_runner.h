@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -21,6 +22,9 @@ struct PendingEvent {
   WallTime due_time;  // It has passed if the event has started.
 };
 
+// The account's CommitLimits::max_commits_per_second.
+Result<std::uint64_t> get_commit_rate(txn::TransactionManager& transactions);
+
 // Returns the unfinished runs and the enabled events by due time; none while the account is
 // suspended or may not commit.
 Result<std::vector<PendingEvent>> list_pending_events(txn::TransactionManager& transactions);
@@ -33,6 +37,8 @@ class EventRunner {
 
   // Finds the unfinished run, or starts one. Returns false if the event is not due.
   Result<bool> claim_run();
+  // Whether claim_run() has yet to commit. Thread-safe.
+  bool is_starting() const { return is_starting_; }
 
   // The rest requires a claimed run.
 
@@ -64,6 +70,7 @@ class EventRunner {
   DiscardingSink sink_;
   // The stored one, and later the state before the running request.
   std::optional<EventRun::Checkpoint> checkpoint_;
+  std::atomic<bool> is_starting_ = true;
   bool has_started_ = false;
   std::optional<std::uint64_t> settings_version_;  // Of `checkpoint_`.
   std::uint64_t settings_hash_ = 0;

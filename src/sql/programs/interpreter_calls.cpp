@@ -100,7 +100,7 @@ void Interpreter::return_to_caller() {
   enter_activation();
   keeps_conditions_ = false;
   RowCounts& counts = context_.get_progress().counts;
-  counts.affected_rows =
+  counts.affected_rows.returned_call_count =
       static_cast<std::int64_t>(counts.call_affected_rows - callee->initial_affected_rows);
   // The conditions that the callee has left count as those of the CALL statement.
   if (callee->diagnostics_version != stack_.diagnostics_version) {

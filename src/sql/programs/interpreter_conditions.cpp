@@ -107,7 +107,7 @@ void Interpreter::signal_condition(const ast::Instruction& instruction, const Co
     error_ = std::move(condition);
   } else {
     raised.add(std::move(condition));
-    context_.get_progress().counts.affected_rows = 0;
+    context_.get_progress().counts.affected_rows = {};
   }
 }
 
@@ -130,14 +130,15 @@ void Interpreter::read_diagnostics(const ast::Instruction& instruction, const Co
   }
   for (std::size_t index = 0; index < instruction.items.size(); ++index) {
     const DiagnosticsItem item = instruction.items[index];
-    const std::int64_t count =
-        item == DiagnosticsItem::kRowCount ? progress.counts.affected_rows : std::ssize(conditions);
+    const std::int64_t count = item == DiagnosticsItem::kRowCount
+                                   ? progress.counts.affected_rows.get_count()
+                                   : std::ssize(conditions);
     const TypedValue value = condition != nullptr ? get_condition_item(*condition, item)
                                                   : TypedValue{Value::from_integer(count),
                                                                make_integer_type(TypeId::kBigInt)};
     store_target(instruction.targets[index], value.value, value.type);
   }
-  progress.counts.affected_rows = 0;
+  progress.counts.affected_rows = {};
 }
 
 }  // namespace tenantdb::sql

@@ -18,7 +18,7 @@ void Interpreter::open_cursor(const ast::Instruction& instruction, const Code& c
   if (cursor.is_open) {
     throw_error(ErrorNumber::kCursorAlreadyOpen, "Cursor is already open");
   }
-  const std::int64_t affected_rows = context_.get_progress().counts.affected_rows;
+  const AffectedRows affected_rows = context_.get_progress().counts.affected_rows;
   run_step(code, [&] {
     stack_.opened_cursor = {};
     CursorCollector collector(stack_.opened_cursor,

@@ -343,6 +343,7 @@ void apply_begin(std::uint8_t isolation, std::string& progress) {
   message.set_is_in_transaction(true);
   message.set_isolation(isolation);
   message.set_is_read_only(false);
+  message.set_lacks_explicit_snapshot(true);
   message.clear_affected_rows();
   message.SerializeToString(&progress);
 }

@@ -44,7 +44,7 @@ std::uint64_t LocalSessionAccess::get_found_rows() const {
 }
 
 std::int64_t LocalSessionAccess::get_row_count() const {
-  return context_.get_progress().counts.affected_rows;
+  return context_.get_progress().counts.affected_rows.get_count();
 }
 
 std::uint64_t LocalSessionAccess::get_group_concat_max_length() const {

@@ -177,8 +177,8 @@ void SessionContext::publish_conditions() {
 
 void SessionContext::record_counts(const ExecutionResult& result) {
   RowCounts& counts = progress_.counts;
-  counts.affected_rows =
-      result.has_result_set ? -1 : static_cast<std::int64_t>(result.affected_rows);
+  counts.affected_rows = {result.has_result_set ? -1
+                                                : static_cast<std::int64_t>(result.affected_rows)};
   counts.call_affected_rows += result.affected_rows;
   counts.found_rows = result.found_rows.value_or(counts.found_rows);
   if (result.generated_id != 0) {

@@ -166,7 +166,10 @@ Diagnostics decode_diagnostics(const exported::Diagnostics& input) {
 void encode_progress(const SessionProgress& progress, exported::Progress& output) {
   output.set_last_insert_id(progress.counts.last_insert_id);
   output.set_found_rows(progress.counts.found_rows);
-  output.set_affected_rows(progress.counts.affected_rows);
+  output.set_affected_rows(progress.counts.affected_rows.statement_count);
+  if (const auto& count = progress.counts.affected_rows.returned_call_count) [[unlikely]] {
+    output.set_returned_call_affected_rows(*count);
+  }
   for (const VariableDefinition* definition : progress.unreported_variables) {
     output.add_unreported_variables(std::string(definition->name));
   }
@@ -208,9 +211,12 @@ void encode_progress(const SessionProgress& progress, exported::Progress& output
 }
 
 SessionProgress decode_progress(const exported::Progress& input) {
-  SessionProgress progress{{input.last_insert_id(), input.found_rows(), input.affected_rows()},
+  SessionProgress progress{{input.last_insert_id(), input.found_rows(), {input.affected_rows()}},
                            decode_diagnostics(input.diagnostics()),
                            RecoveryMachine(decode_recovery_state(input))};
+  if (input.has_returned_call_affected_rows()) {
+    progress.counts.affected_rows.returned_call_count = input.returned_call_affected_rows();
+  }
   for (const std::string& name : input.unreported_variables()) {
     progress.unreported_variables.insert(&get_variable_definition(name));
   }

@@ -51,10 +51,20 @@ struct SessionSettings {
   std::map<std::uint64_t, std::string> call_blobs;  // See CallState.
 };
 
+// The result of ROW_COUNT().
+struct AffectedRows {
+  std::int64_t get_count() const { return returned_call_count.value_or(statement_count); }
+
+  std::int64_t statement_count = 0;  // -1 after a result set or an error.
+  // The total of a nested CALL that has just returned. It is separate, because the hash of a call's
+  // state must equal that of release 0.4.0.
+  std::optional<std::int64_t> returned_call_count;
+};
+
 struct RowCounts {
   std::uint64_t last_insert_id = 0;
   std::uint64_t found_rows = 0;
-  std::int64_t affected_rows = 0;  // -1 after a result set or an error.
+  AffectedRows affected_rows;
   // The sum over the statements of a CALL, with those of its functions but not of triggers.
   std::uint64_t call_affected_rows = 0;
 };

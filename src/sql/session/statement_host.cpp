@@ -4,6 +4,7 @@
 
 #include "sql/session/session_context.h"
 #include "sql/show/information_schema.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -12,6 +13,23 @@ constexpr std::uint8_t kWriteAccess = kAccessInsert | kAccessUpdate | kAccessDel
 
 static_assert(+kAccessSelect == +kSelectPrivilege && +kAccessInsert == +kInsertPrivilege &&
               +kAccessUpdate == +kUpdatePrivilege && +kAccessDelete == +kDeletePrivilege);
+
+// `access` has kAccessSelect for a table within a view, and lacks it for the view itself.
+void require_explain_privileges(SessionLogin& login, std::string_view database,
+                                std::string_view name, std::uint8_t access) {
+  if (is_information_schema(database)) {
+    return;
+  }
+  try {
+    login.require_table_privileges(
+        database, name, (access & kAccessSelect) != 0 ? kSelectPrivilege : kShowViewPrivilege);
+  } catch (const StorageError&) {
+    throw;
+  } catch (const SqlError&) {
+    throw_error(ErrorNumber::kViewNoExplain,
+                "ANALYZE/EXPLAIN/SHOW can not be issued; lacking privileges for underlying table");
+  }
+}
 
 }  // namespace
 
@@ -102,6 +120,9 @@ void SessionStatementHost::check_table_access(std::string_view database, std::st
                                               const ViewScope& scope) {
   if (name == kStatementTableName) [[unlikely]] {
     return;
+  }
+  if ((access & kAccessExplain) != 0) [[unlikely]] {
+    return require_explain_privileges(context_.get_session_login(), database, name, access);
   }
   context_.get_frame().has_used_table = true;
   const bool is_temporary = !context_.get_settings().temporary_tables.empty() &&

@@ -13,6 +13,34 @@
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
+namespace {
+
+void export_snapshots(const txn::StatementInputs& inputs, exported::StatementRecord& output) {
+  const auto& snapshot = inputs.snapshot ? inputs.snapshot : inputs.statement_snapshot;
+  if (!snapshot) {
+    return;
+  }
+  output.set_snapshot_sequence(to_number(snapshot->sequence));
+  output.set_snapshot_catalog_version(to_number(snapshot->catalog_version));
+  const auto statement_snapshot =
+      inputs.statement_snapshot.value_or(txn::StatementInputs::Snapshot());
+  output.set_statement_snapshot_sequence(to_number(statement_snapshot.sequence));
+  output.set_statement_snapshot_catalog_version(to_number(statement_snapshot.catalog_version));
+}
+
+void import_snapshots(const exported::StatementRecord& input, txn::StatementInputs& inputs) {
+  inputs.snapshot = {Sequence{input.snapshot_sequence()},
+                     Sequence{input.snapshot_catalog_version()}};
+  if (input.statement_snapshot_sequence() != 0) {
+    inputs.statement_snapshot = {Sequence{input.statement_snapshot_sequence()},
+                                 Sequence{input.statement_snapshot_catalog_version()}};
+  } else if (!input.has_statement_snapshot_sequence() &&
+             inputs.snapshot->sequence != txn::StatementInputs::kDiscardedSequence) {
+    inputs.statement_snapshot = inputs.snapshot;
+  }
+}
+
+}  // namespace
 
 void StatementRecord::start_statement() {
   draw_count_ = 0;
@@ -46,6 +74,7 @@ void StatementRecord::restart_statement(std::string_view bytes) {
     transaction_inputs_.is_repeated = false;
     transaction_inputs_.lock_queue_rank = start_time_;
     transaction_inputs_.snapshot.reset();
+    transaction_inputs_.statement_snapshot.reset();
     transaction_inputs_.skipped_key_hashes.clear();
     transaction_inputs_.skipped_inserts.clear();
     transaction_inputs_.released_insert_indexes.clear();
@@ -65,10 +94,7 @@ void StatementRecord::export_inputs(std::string& output) const {
   if (!secret_seed_.empty()) {
     message.set_secret_seed(secret_seed_);
   }
-  if (const auto& snapshot = transaction_inputs_.snapshot) {
-    message.set_snapshot_sequence(to_number(snapshot->sequence));
-    message.set_snapshot_catalog_version(to_number(snapshot->catalog_version));
-  }
+  export_snapshots(transaction_inputs_, message);
   for (const txn::CounterRange& values : transaction_inputs_.counter_ranges) {
     exported::StatementRecord::CounterRange& range = *message.add_counter_ranges();
     range.set_space(txn::pack_space(values.space));
@@ -139,8 +165,7 @@ void StatementRecord::import_inputs(std::string_view bytes) {
     name_bindings_.push_back({message.name_bindings(index), message.name_bindings(index + 1)});
   }
   if (message.has_snapshot_sequence()) {
-    transaction_inputs_.snapshot = {Sequence{message.snapshot_sequence()},
-                                    Sequence{message.snapshot_catalog_version()}};
+    import_snapshots(message, transaction_inputs_);
   }
   for (const auto& range : message.counter_ranges()) {
     transaction_inputs_.counter_ranges.push_back({txn::unpack_space(range.space()),

@@ -326,7 +326,7 @@ const Condition& StatementRunner::reply_with_error(SqlError error) {
   error_ = {Severity::kError, error.number(),
             std::string(get_prefix(error.message(), kMaxMessageLength, Charset::kUtf8mb4)),
             error.get_signal_items()};
-  context_.get_progress().counts.affected_rows = -1;
+  context_.get_progress().counts.affected_rows = {-1};
   reply_ = {.outcome = Outcome::kFailed,
             .error_code = static_cast<std::uint16_t>(error.number()),
             .sql_state = error_.get_sql_state(),

@@ -414,7 +414,7 @@ void TransactionControl::park_transactions() {
 
 void TransactionControl::export_state(exported::Progress& output) const {
   output.set_is_in_transaction(is_open_);
-  output.set_has_explicit_snapshot(has_explicit_snapshot_);
+  output.set_lacks_explicit_snapshot(!has_explicit_snapshot_);
   output.set_has_temporary_savepoint(has_temporary_savepoint_);
   output.mutable_opening_savepoints()->Add(opening_savepoints_.begin(), opening_savepoints_.end());
   output.set_named_lock_count(named_lock_count_);
@@ -476,7 +476,7 @@ Result<TransactionControl::Losses> TransactionControl::import_state(const export
     return may_be_outdated ? std::optional(version) : std::nullopt;
   };
   is_open_ = input.is_in_transaction();
-  has_explicit_snapshot_ = input.has_explicit_snapshot();
+  has_explicit_snapshot_ = is_open_ && !input.lacks_explicit_snapshot();
   if (input.has_isolation()) {
     overrides_.isolation = static_cast<IsolationLevel>(
         std::min(input.isolation(), static_cast<std::uint32_t>(IsolationLevel::kSerializable)));

@@ -134,10 +134,10 @@ class TransactionControl {
   // Transaction statements.
 
   void begin(std::optional<bool> is_read_only);
-  // Both also end the effect of SET TRANSACTION.
   // Whether START TRANSACTION WITH CONSISTENT SNAPSHOT has begun the transaction.
   bool has_explicit_snapshot() const { return has_explicit_snapshot_; }
   void note_explicit_snapshot() { has_explicit_snapshot_ = true; }
+  // Both also end the effect of SET TRANSACTION.
   void commit();
   void roll_back();
   // As commit(), but does nothing outside a transaction.

@@ -329,43 +329,50 @@ Result<void> LocalTransaction::create_read_view() {
     TDB_ASSIGN(entry, begin_change());
   }
   engine::Snapshot snapshot = shared_.engine.get_snapshot();
-  const Sequence sequence = snapshot.get_sequence();
-  StatementInputs* const inputs = statement_.inputs;
+  TDB_ASSIGN(const auto chosen,
+             choose_snapshot(snapshot.get_sequence(), &StatementInputs::snapshot));
   const std::lock_guard guard(view_lock_);
-  if (inputs == nullptr || !inputs->is_repeated || !inputs->snapshot) [[likely]] {
-    read_view_.emplace(std::move(snapshot), sequence,
-                       shared_.catalog_versions.get_version(sequence));
-    return {};
+  read_view_.emplace(std::move(snapshot), chosen.sequence, chosen.catalog_version);
+  return {};
+}
+
+Result<StatementInputs::Snapshot> LocalTransaction::choose_snapshot(
+    Sequence newest_sequence, std::optional<StatementInputs::Snapshot> StatementInputs::*input) {
+  StatementInputs* const inputs = statement_.inputs;
+  if (!statement_.is_repeated() || !(inputs->*input)) [[likely]] {
+    return StatementInputs::Snapshot{newest_sequence,
+                                     shared_.catalog_versions.get_version(newest_sequence)};
   }
-  if (inputs->snapshot->sequence > sequence) {
+  const StatementInputs::Snapshot recorded = *(inputs->*input);
+  if (recorded.sequence > newest_sequence) {
     return make_error(ErrorCode::kAborted,
                       "a repeated statement's snapshot is in the future: sequence={}",
-                      to_number(inputs->snapshot->sequence));
+                      to_number(recorded.sequence));
   }
-  inputs->needs_continuous_locks = locks_.holds_data_locks();
+  inputs->needs_continuous_locks |= locks_.holds_data_locks();
   if (inputs->needs_continuous_locks && inputs->has_interrupted_locks) {
     return Error{ErrorCode::kAborted,
                  "a repeated statement's snapshot relies on locks that were lost"};
   }
-  read_view_.emplace(std::move(snapshot), inputs->snapshot->sequence,
-                     inputs->snapshot->catalog_version);
-  oldest_sequence_ = std::min(get_oldest_sequence(), read_view_->get_sequence());
-  return {};
+  oldest_sequence_ = std::min(get_oldest_sequence(), recorded.sequence);
+  return recorded;
 }
 
-Result<void> LocalTransaction::acquire_statement_snapshot() {
-  if (statement_view_) {
-    return {};
+Result<Sequence> LocalTransaction::acquire_statement_snapshot() {
+  if (!statement_view_) {
+    require_confirmation();
+    TDB_TRY(confirm_reads());
+    TDB_TRY(wait_for_dependencies());
+    engine::Snapshot snapshot = shared_.engine.get_snapshot();
+    TDB_ASSIGN(const auto chosen,
+               choose_snapshot(snapshot.get_sequence(), &StatementInputs::statement_snapshot));
+    statement_view_pin_.set_ids(snapshot.get_memtable_ids());
+    statement_view_.emplace(std::move(snapshot), chosen.sequence, chosen.catalog_version);
+    if (statement_.inputs != nullptr) {
+      statement_.inputs->statement_snapshot = chosen;
+    }
   }
-  require_confirmation();
-  TDB_TRY(confirm_reads());
-  TDB_TRY(wait_for_dependencies());
-  engine::Snapshot snapshot = shared_.engine.get_snapshot();
-  const Sequence sequence = snapshot.get_sequence();
-  statement_view_pin_.set_ids(snapshot.get_memtable_ids());
-  statement_view_.emplace(std::move(snapshot), sequence,
-                          shared_.catalog_versions.get_version(sequence));
-  return {};
+  return statement_view_->get_catalog_version();
 }
 
 void LocalTransaction::release_statement_view() {
@@ -378,6 +385,8 @@ void LocalTransaction::release_statement_view() {
 Result<const ReadView*> LocalTransaction::prepare_read_view(Space space, ReadOptions options) {
   if (options.uses_statement_snapshot) [[unlikely]] {
     TDB_TRY(acquire_statement_snapshot());
+    TDB_TRY(statement_view_->prepare(space, shared_, statement_));
+    statement_view_pin_.set_ids(statement_view_->get_engine_snapshot().get_memtable_ids());
     return &*statement_view_;
   }
   TDB_TRY(acquire_snapshot());

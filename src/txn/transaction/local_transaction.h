@@ -100,7 +100,7 @@ class LocalTransaction final : public Transaction {
 
   Result<Sequence> acquire_snapshot() override;
   Result<Sequence> prepare_snapshot() override;
-  Result<void> acquire_statement_snapshot() override;
+  Result<Sequence> acquire_statement_snapshot() override;
   Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
                             ReadOptions options) override;
   std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range, Direction direction,
@@ -216,6 +216,9 @@ class LocalTransaction final : public Transaction {
   // Waits until the commits that it has read or whose locks it has got are visible.
   Result<void> wait_for_dependencies();
   Result<void> create_read_view();
+  // Returns the newest state, or the one that a repeated statement has recorded in `input`.
+  Result<StatementInputs::Snapshot> choose_snapshot(
+      Sequence newest_sequence, std::optional<StatementInputs::Snapshot> StatementInputs::*input);
   void discard_unused_view();
   void release_statement_view();
   void set_view_in_use(bool is_in_use);

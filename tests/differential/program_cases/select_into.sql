@@ -30,3 +30,37 @@ CALL divide_into_user_variable()
 SET sql_mode = ''
 CREATE PROCEDURE divide_leniently(OUT quotient INT) SELECT 1 / 0 INTO quotient
 CALL divide_leniently(@a)
+SET sql_mode = DEFAULT, NAMES utf8mb4
+CREATE TABLE items (id INT PRIMARY KEY, total INT, quantity INT, state VARCHAR(10))
+INSERT INTO items VALUES (1, 10, 0, 'new'), (2, 20, 0, 'new')
+CREATE PROCEDURE read_cached_targets() BEGIN
+  DECLARE a INT DEFAULT 1;
+  DECLARE s VARCHAR(40);
+  SELECT 2, CONCAT(a, '/') INTO a, s; SELECT s; SET a = 1;
+  SELECT 2, CONCAT(a + 1, '/') INTO a, s; SELECT s; SET a = 1;
+  SELECT 2, LPAD(a, 3, '0') INTO a, s; SELECT s; SET a = 1;
+  SELECT 2, LEFT('abc', a) INTO a, s; SELECT s; SET a = 1;
+  SELECT 2, LOCATE(a, '12') INTO a, s; SELECT s; SET a = 1;
+  SELECT 2, '2' LIKE a INTO a, s; SELECT s; SET a = 1;
+  SELECT id, IF(id, a, 'x') INTO a, s FROM items WHERE total = 20; SELECT s; SET a = 1;
+  SELECT id, id IN (a, 7) INTO a, s FROM items WHERE total = 20; SELECT s; SET a = 1;
+  SELECT 2, (SELECT total FROM items WHERE id = a) INTO a, s; SELECT s; SET a = 1;
+  SELECT 2, a + (SELECT total FROM items WHERE id = 1) INTO a, s; SELECT s; SET a = 1;
+  SELECT SUM(id), a + 1 INTO a, s FROM items; SELECT s; SET a = 1;
+  SELECT id, a + id INTO a, s FROM items WHERE total = 20 ORDER BY RAND(); SELECT s;
+  END
+CALL read_cached_targets()
+SET @a = 1
+SELECT 2, CONCAT(@a, '/') INTO @a, @b
+SELECT @a + COUNT(*), @a INTO @a, @c FROM items
+SELECT @a, @b, @c
+CREATE PROCEDURE ignore_early_warnings() BEGIN
+  DECLARE a, b INT;
+  DECLARE CONTINUE HANDLER FOR SQLWARNING SET b = b;
+  SELECT total / quantity, COUNT(*) INTO a, b FROM items WHERE id = 1; SELECT a, b;
+  SELECT total / quantity INTO a FROM items ORDER BY RAND() LIMIT 1; SELECT a;
+  SELECT EXISTS (SELECT total / quantity FROM items) INTO a; SELECT a;
+  SELECT EXISTS (SELECT 1 FROM items WHERE id = 1 AND state = 0) INTO a; SELECT a;
+  SELECT (SELECT total / quantity FROM items WHERE id = 1) INTO a;
+  END
+CALL ignore_early_warnings()
