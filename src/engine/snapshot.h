@@ -84,6 +84,8 @@ class Snapshot {
                                       ScanKind kind = ScanKind::kBulk) const;
   // Returns the view at an earlier sequence, unless a flush has merged away its versions.
   std::optional<Snapshot> rewind(Sequence sequence) const;
+  // Returns the view at get_flushed_sequence(), which pins no memtable.
+  Snapshot copy_flushed_state() const;
   // Returns false only if no key in `range` differs between this snapshot and `earlier`.
   bool may_differ_from(const Snapshot& earlier, KeyRange range) const;
   // Visits the keys that the last `commit_count` commits wrote, unless a flush has taken them. The

@@ -96,7 +96,15 @@ ReadView::ReadView(engine::Snapshot snapshot, Sequence sequence, Sequence catalo
 
 std::shared_ptr<SnapshotUndo> ReadView::begin_reconstruction(std::span<ReadView* const> views,
                                                              SharedState& shared) {
-  const engine::Snapshot base = shared.engine.get_snapshot();
+  for (ReadView* const view : views) {
+    view->contents_.has_flushed_base &= view->is_exact() || view->contents_.undo != nullptr;
+  }
+  return begin_reconstruction(views, shared, shared.engine.get_snapshot());
+}
+
+std::shared_ptr<SnapshotUndo> ReadView::begin_reconstruction(std::span<ReadView* const> views,
+                                                             SharedState& shared,
+                                                             const engine::Snapshot& base) {
   std::vector<ReadView*> outdated_views;
   std::vector<Sequence> sequences;
   for (ReadView* const view : views) {
@@ -119,6 +127,15 @@ std::shared_ptr<SnapshotUndo> ReadView::begin_reconstruction(std::span<ReadView*
   return undo;
 }
 
+ReadView::Contents ReadView::detach(const engine::Snapshot& current,
+                                    const engine::Snapshot& flushed_state) {
+  Contents previous = std::exchange(contents_, {});
+  const bool is_flushed = sequence_ <= flushed_state.get_sequence();
+  attach(is_flushed ? flushed_state : current);
+  contents_.has_flushed_base = is_flushed;
+  return previous;
+}
+
 void ReadView::attach(engine::Snapshot snapshot) {
   if (snapshot.get_sequence() == sequence_) {
     contents_.snapshot = std::move(snapshot);
@@ -132,7 +149,9 @@ Result<void> ReadView::reconstruct(Space space, SharedState& shared,
   while (contents_.overlay == nullptr) {
     const bool is_own_attempt = contents_.undo == nullptr;
     ReadView* const view = this;
-    begin_reconstruction({&view, 1}, shared);
+    const engine::Snapshot base =
+        contents_.has_flushed_base ? contents_.snapshot : shared.engine.get_snapshot();
+    begin_reconstruction({&view, 1}, shared, base);
     if (is_exact()) {
       return {};
     }

@@ -30,6 +30,8 @@ class ReadView {
     engine::Snapshot snapshot;
     std::shared_ptr<SnapshotUndo> undo;
     std::unique_ptr<SnapshotUndo::Overlay> overlay;
+    // `snapshot` is a flushed state without memtables, and the base of any later SnapshotUndo.
+    bool has_flushed_base = false;
   };
 
   // The view is detached if `snapshot` is older than `sequence`.
@@ -42,9 +44,12 @@ class ReadView {
 
   Sequence get_sequence() const { return sequence_; }
   Sequence get_catalog_version() const { return catalog_version_; }
-  // Empty while the view is detached.
+  // Empty until the engine has reached the view's sequence.
   const engine::Snapshot& get_engine_snapshot() const { return contents_.snapshot; }
-  Contents detach() { return std::exchange(contents_, {}); }
+  bool pins_memtables() const { return contents_.snapshot && !contents_.has_flushed_base; }
+  // Replaces the contents, and returns the previous ones. The view continues on `flushed_state`, so
+  // that its reconstruction needs no later commit, or on `current` if the view is newer than that.
+  Contents detach(const engine::Snapshot& current, const engine::Snapshot& flushed_state);
 
   // Call it before reading `space`. kAborted if the view can no longer be reconstructed.
   Result<void> prepare(Space space, SharedState& shared, const StatementOptions& statement) {
@@ -55,6 +60,10 @@ class ReadView {
   std::unique_ptr<engine::Cursor> open_cursor() const;
 
  private:
+  static std::shared_ptr<SnapshotUndo> begin_reconstruction(std::span<ReadView* const> views,
+                                                            SharedState& shared,
+                                                            const engine::Snapshot& base);
+
   bool is_exact() const {
     return contents_.snapshot && contents_.snapshot.get_sequence() == sequence_;
   }

@@ -22,7 +22,7 @@ std::map<Sequence, std::size_t> measure_idle_snapshots(SharedState& shared, Sequ
   std::map<Sequence, std::size_t> byte_counts;
   visit_idle_views(shared, [&](ReadView& view) {
     const engine::Snapshot& snapshot = view.get_engine_snapshot();
-    if (snapshot && snapshot.get_flushed_sequence() < current) {
+    if (view.pins_memtables() && snapshot.get_flushed_sequence() < current) {
       std::size_t& byte_count = byte_counts[snapshot.get_flushed_sequence()];
       byte_count = std::max(byte_count, snapshot.get_memtable_bytes());
     }
@@ -30,14 +30,16 @@ std::map<Sequence, std::size_t> measure_idle_snapshots(SharedState& shared, Sequ
   return byte_counts;
 }
 
-void detach_idle_snapshots(SharedState& shared, Sequence first_excess, Sequence current) {
+void detach_idle_snapshots(SharedState& shared, Sequence first_excess) {
+  const engine::Snapshot current = shared.engine.get_snapshot();
+  const engine::Snapshot flushed_state = current.copy_flushed_state();
   std::vector<ReadView::Contents> detached;  // Destroyed outside the locks.
   visit_idle_views(shared, [&](ReadView& view) {
     const engine::Snapshot& snapshot = view.get_engine_snapshot();
-    if (snapshot && snapshot.get_flushed_sequence() >= first_excess &&
-        snapshot.get_flushed_sequence() < current) {
+    if (view.pins_memtables() && snapshot.get_flushed_sequence() >= first_excess &&
+        snapshot.get_flushed_sequence() < flushed_state.get_sequence()) {
       TDB_PROBE("txn.snapshot_detached");
-      detached.push_back(view.detach());
+      detached.push_back(view.detach(current, flushed_state));
     }
   });
 }
@@ -49,7 +51,7 @@ std::uint64_t limit_idle_snapshots(SharedState& shared, std::uint64_t max_bytes)
   std::uint64_t kept_bytes = 0;
   for (const auto& [flushed, byte_count] : measure_idle_snapshots(shared, current)) {
     if (kept_bytes + byte_count > max_bytes) {
-      detach_idle_snapshots(shared, flushed, current);
+      detach_idle_snapshots(shared, flushed);
       break;
     }
     kept_bytes += byte_count;

@@ -133,7 +133,9 @@ Result<SnapshotUndo::Overlay> SnapshotUndo::wait_for_overlay(Sequence snapshot,
   if (!builder.result) {
     return Error{ErrorCode::kCancelled, "the wait for a snapshot's history was interrupted"};
   }
+  // The limits of a write set also bound the before images.
   if (builder.result->has_error(ErrorCode::kNotFound) ||
+      builder.result->has_error(ErrorCode::kResourceExhausted) ||
       builder.result->has_error(ErrorCode::kUnavailable)) {
     return make_error(ErrorCode::kAborted, "snapshot is too old: sequence={} cause={}",
                       to_number(snapshot), builder.result->error().message);

@@ -31,7 +31,8 @@ class SnapshotUndo {
 
   // False also while the task is paused because it has collected much, and no reader has needed it.
   bool is_building() const;
-  // kCancelled if the statement is killed or times out; kAborted if retention has removed history.
+  // kCancelled if the statement is killed or times out; kAborted if retention has removed history,
+  // or if the before images exceed the limits of a write set.
   Result<Overlay> wait_for_overlay(Sequence snapshot, const StatementOptions& statement);
   // As WriteSet::find().
   Result<std::optional<WriteSet::Image>> find_old_value(const Overlay& overlay,

@@ -102,6 +102,7 @@ TEST_F(IsolationTest, SnapshotBeyondTheMemoryBudgetIsDetachedAndRebuilt) {
   limits_.snapshot_memory_bytes = 0;
   manager_ = create_manager();
   const std::uint64_t detached_count = get_probe_counts()["txn.snapshot_detached"];
+  const std::uint64_t rebuilt_count = get_probe_counts()["txn.snapshot_reconstructed"];
   commit_rows({{"a", "1"}});
   const auto reader = begin();
   for (std::uint64_t round = 1; round <= 2; ++round) {
@@ -110,10 +111,32 @@ TEST_F(IsolationTest, SnapshotBeyondTheMemoryBudgetIsDetachedAndRebuilt) {
     commit_rows({{"a", fmt::format("round {}", round)}});
     engine_->flush(engine_->get_published_sequence(), "").value();
     commit_rows({{"b", std::to_string(round)}});
-    EXPECT_EQ(get_probe_counts()["txn.snapshot_detached"], detached_count + round);
+    EXPECT_EQ(get_probe_counts()["txn.snapshot_detached"], detached_count + 1);
     reader->begin_statement({}).value();
   }
   EXPECT_EQ(read(*reader, "b"), std::nullopt);
+  EXPECT_EQ(get_probe_counts()["txn.snapshot_reconstructed"], rebuilt_count + 1);
+}
+
+TEST_F(IsolationTest, DetachedSnapshotNeedsNoCommitAfterItsFlush) {
+  limits_.snapshot_memory_bytes = 0;
+  limits_.max_write_set_bytes = 10'000;
+  manager_ = create_manager();
+  const auto write_rows = [&](char value) {
+    for (int index = 0; index < 20; ++index) {
+      commit_rows({{fmt::format("row {}", index), std::string(1000, value)}});
+    }
+  };
+  write_rows('x');
+  const auto reader = begin();
+  EXPECT_EQ(read(*reader, "a"), std::nullopt);
+  reader->end_statement().value();
+  commit_rows({{"a", "1"}});
+  engine_->flush(engine_->get_published_sequence(), "").value();
+  write_rows('y');  // Their before images exceed `max_write_set_bytes`.
+  reader->begin_statement({}).value();
+  EXPECT_EQ(read(*reader, "a"), std::nullopt);
+  EXPECT_EQ(read(*reader, "row 7"), std::string(1000, 'x'));
 }
 
 TEST_F(IsolationTest, CounterSurvivesRollbackAndIsStoredByCommit) {
