@@ -15,4 +15,4 @@
   each had a worker thread, and a page with a value of under 1 MiB. Values of over 256 KiB are now charged to their reader, and workers are limited by `server_memory`, which gave 398 to 442 MiB in 15 runs.
 - Test: `tests/integration/test_resource_isolation.py::test_readers_of_values_under_a_mebibyte_stay_within_the_memory_limit`, and `test_readers_at_a_gateway_stay_within_its_memory_limit`
 - Cost: The promise that a statement under 1 MiB never waits cannot hold together with a bound for the process, and is [narrower](../../docs/isolation.md#memory) now.
-  Each statement reads one rarely written flag. Values of 256 KiB to 1 MiB no longer stay in the range cache. The effect of that was not measured.
+  Each statement reads one rarely written flag. Values of 256 KiB to 1 MiB [at first stayed out of the range cache](medium_values_slow_down_cached_reads.md).

@@ -2,14 +2,29 @@
 
 #include <algorithm>
 
+#include "base/resources/account_usage.h"
+#include "base/resources/allocation_sampler.h"
+
 namespace tenantdb::engine {
 namespace {
 
 constexpr std::size_t kMinPageBytes = std::size_t{8} << 10;
 constexpr std::size_t kMaxPageBytes = std::size_t{256} << 10;
+// A page exceeds kMaxPageBytes only if it has a single entry.
+constexpr std::size_t kMaxCachedPageBytes = std::size_t{1} << 20;
 // Beyond this much, a scan fills only free space in the range cache, so that it cannot flush it.
 constexpr std::size_t kMaxCachedBytesPerScan = std::size_t{16} << 20;
 constexpr std::string_view kLowestKey("\0", 1);  // Above kStateKey.
+
+// The cache outlives the reader that has been charged for `page`.
+std::shared_ptr<const Page> copy_uncharged_page(const Page& page) {
+  const UnchargedScope uncharged;
+  auto copy = std::make_shared<Page>();
+  copy->range = page.range;
+  copy->bytes = page.bytes;
+  copy->entries = page.entries;
+  return copy;
+}
 
 }  // namespace
 
@@ -46,10 +61,12 @@ Result<std::shared_ptr<const Page>> DiskCursor::load_page() {
   TDB_ASSIGN(std::shared_ptr<const Page> page,
              snapshot_->read_page({gap.view(), direction_, max_bytes}, kind_));
   uncached_bytes_ += page->bytes.size();
-  if (page->bytes.size() <= kMaxSharedValueBytes &&
+  const bool is_charged = page->bytes.size() > kMaxSharedValueBytes;
+  if (page->bytes.size() <= kMaxCachedPageBytes &&
+      !(is_charged && MemoryCharge::is_budget_exceeded()) &&
       (uncached_bytes_ <= kMaxCachedBytesPerScan ||
        snapshot_->get_pages().has_capacity_for(*page))) {
-    snapshot_->get_pages().insert(page);
+    snapshot_->get_pages().insert(is_charged ? copy_uncharged_page(*page) : page);
   }
   return page;
 }

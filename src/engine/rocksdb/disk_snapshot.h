@@ -19,8 +19,7 @@ class Snapshot;
 
 namespace tenantdb::engine {
 
-// A larger value is copied off the event loop, charged to its reader, and not kept in a cached
-// page.
+// A larger value is copied off the event loop, and charged to its reader.
 inline constexpr std::size_t kMaxSharedValueBytes = std::size_t{256} << 10;
 
 class Instance;

@@ -284,6 +284,22 @@ TEST_F(EngineTest, FlushKeepsOnlyTheCachedPagesThatItDoesNotChange) {
   EXPECT_EQ(scan_table({"a", "c"}), (Entries{{"a1", "old"}, {"b1", "old"}, {"b2", "new"}}));
 }
 
+TEST_F(EngineTest, RepeatedScanOfMediumValuesStaysOnTheEventLoop) {
+  const Entries entries{{"a1", "small"}, {"a2", std::string(400'000, 'x')}, {"a3", "small"}};
+  for (const auto& [key, value] : entries) {
+    engine_->publish(stage_write(key, value));
+  }
+  flush_published();
+  const auto scan_table = [&] {
+    return scan_range(engine_->get_snapshot(), {"a", "b"}, Direction::kForward,
+                      ScanKind::kInteractive);
+  };
+  EXPECT_TRUE(scan_table() == entries);
+  const std::uint64_t disk_read_count = environment_.get_statistics().disk_read_count;
+  EXPECT_TRUE(scan_table() == entries);
+  EXPECT_EQ(environment_.get_statistics().disk_read_count, disk_read_count);
+}
+
 TEST_F(EngineTest, EndOfTableStaysCachedAcrossAFlushOfAppendedKeys) {
   constexpr std::size_t kTablePrefixSize = 1;
   engine_->publish(stage_write("a1", "first"));
