@@ -13,8 +13,4 @@ These were suspected at `c7f2cd31` or soon after. The runs below were single one
 | Accounts of over 3 GB, and loss on the link | Not tried with small limits. There are earlier runs with [8 GB](figures-0.4.0.md#an-account-of-8-gb) and with [5% loss](verdicts.md). |
 | The differential test's memory check fails with several clients, through `verify` | Reproduced with 100 seeds and three clients: peaks of 441 and 481 MiB, with 296 and 285 MiB uncharged. The memory is reclaimable: with a `limits.server_memory` of 256 MiB the peak was 201 MiB, until an eviction ended the run at seed 66. The check subtracts the memtables at the end (10 MiB; at times 103), and counts change log buffers and the free pages that a server far below its limit keeps. It is unchanged, and still fails in such runs. It had also missed the range cache, which the metric now includes. |
 | `get_range_size` keeps a reference to a `thread_local` across a read | True by reading, and fixed: it looks the entry up again. The race could only give a wrong estimate. No test shows it. |
-
-## A new lead
-
-The seeded test of mixed abuses has a disk of 1 GiB, of which six seeds used 558 to 665 MiB. With `DISK_BYTES` at 600 MiB, a neighbour got error 1021 in four of six seeds, at `784063d9`,
-although the storage limits (192 MiB), the change log budget (64 MiB) and the margin (64 MiB) add up to 320 MiB. What held the rest was not traced; overwritten rows that await a compaction are one candidate.
+| With `DISK_BYTES` at 600 MiB, the seeded test of mixed abuses gives a neighbour error 1021 | Traced by sampling the files by type, and [fixed](bugs/unread_log_show_fills_the_disk.md) |

@@ -96,6 +96,21 @@ def test_open_snapshots_leave_space_for_a_neighbour(make_cluster, is_statement_r
             assert get_error_number(readers[1], statement) is None
 
 
+def test_unread_log_show_leaves_space_for_a_neighbour(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, settings=SETTINGS | NO_ARCHIVE | {
+        "change_log.budget": "16MiB"})
+    with start_with_small_disk(cluster, cluster.servers[0]):
+        account, writer = create_writer(cluster)
+        _, neighbour = create_writer(cluster)
+        require_rows(writer, 100)  # Their output exceeds the socket buffers.
+        reader = cluster.spawn("log", "show", f"{account.name}/d")
+        assert reader.stdout.read(1)
+        for _ in range(DISK_BYTES // ROW_BYTES // 2):  # Each record has both images of the row.
+            if not try_commit(writer, "UPDATE files SET version = version + 1 WHERE id = 1"):
+                break
+        assert try_insert_rows(neighbour, DISK_BYTES // 8 // ROW_BYTES)
+
+
 def test_witness_log_leaves_space_for_the_servers_own_accounts(make_cluster):
     cluster = make_cluster(start=False, settings=SETTINGS | {
         "replication.rebuild_delay": "10min", "archive.upload_interval": "100ms",

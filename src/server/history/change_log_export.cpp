@@ -20,14 +20,27 @@ constexpr Duration kFollowCheckInterval = 200ms;
 constexpr Duration kFollowBatchDelay = 5ms;
 // A client that stops reading must not keep retention, a drop or a move from freeing the disk.
 constexpr Duration kMaxPinDuration = 60s;
+constexpr Duration kPinCheckInterval = 100ms;
+// A pin overrides retention only while a quarter of the disk is usable, or this many bytes.
+constexpr std::uint64_t kMinUsableBytesForPin = std::uint64_t{4} << 30;
 
-// Keeps an account's retained history until release(), at most for kMaxPinDuration.
+bool does_pin_endanger_disk(const txn::Store& store, txn::Account& account) {
+  const auto disk = store.get_disk_statistics();
+  return disk.disk_usable_bytes < std::min(disk.disk_total_bytes / 4, kMinUsableBytesForPin) &&
+         account.get_statistics().pinned_excess_bytes > 0;
+}
+
+// Keeps an account's retained history until release(), at most for kMaxPinDuration, and until
+// does_pin_endanger_disk().
 class ExpiringPin {
  public:
-  ExpiringPin(Runtime& runtime, txn::Account& account)
+  ExpiringPin(Runtime& runtime, const txn::Store& store, txn::Account& account)
       : pin_(account.pin_history(Sequence{0})), tasks_(runtime) {
-    tasks_.spawn("history-pin", [this, deadline = runtime.now() + kMaxPinDuration] {
-      std::ignore = released_.wait_until(deadline);
+    tasks_.spawn("history-pin", [this, &runtime, &store, &account] {
+      const TimePoint deadline = runtime.now() + kMaxPinDuration;
+      while (!released_.wait_until(runtime.now() + kPinCheckInterval) && runtime.now() < deadline &&
+             !does_pin_endanger_disk(store, account)) {
+      }
       pin_.reset();
     });
   }
@@ -340,7 +353,7 @@ OperationResult export_change_log(const ServerParts& server, Request& request) {
                       copy.status.record.name, get_number(parameters, "from"));
   }
   request.set_write_timeout(kMaxPinDuration);  // The client resumes once it reads again.
-  ExpiringPin pin(server.runtime, account);
+  ExpiringPin pin(server.runtime, server.store, account);
   archive::AccountHistory history = open_history(server, copy);
   TDB_ASSIGN(const auto reader,
              history.open_log(database, LogPosition{get_number(parameters, "from")}));
