@@ -184,10 +184,9 @@ Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,
   return end.sequence;
 }
 
-Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
-                                           const std::vector<std::string>& servers,
-                                           const Head& target, bool keeps_tail) {
-  constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
+Result<HistoryOffloader::Extension> HistoryOffloader::find_extension(
+    txn::Account& copy, const std::vector<std::string>& servers, const Head& target,
+    bool keeps_tail) {
   const auto find_commits = [this, account = copy.get_key().account, servers,
                              target]() -> Result<Chain> {
     TDB_ASSIGN(AccountListing listing, repository_.list_checked_account(account));
@@ -201,27 +200,44 @@ Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
   const Head head = copy.get_progress().sequenced;
   TDB_ASSIGN(const Head committed_head, copy.find_head(copy.get_progress().committed));
   for (const Head& start : {head, keeps_tail ? head : committed_head}) {
-    const auto stream = open_chain_stream(repository_, chain, start.sequence);
     std::string records;
     if (chain.get_contiguous_start() <= start.sequence) {
-      TDB_TRY(stream->read_records(records, kChunkBytes));
+      TDB_TRY(open_chain_stream(repository_, chain, start.sequence)
+                  ->read_records(records, /*max_bytes=*/1));
     }
     if (std::string_view rest = records;
-        rest.empty() || changelog::take_record(rest).header.previous_hash != start.hash) {
-      continue;
+        !rest.empty() && changelog::take_record(rest).header.previous_hash == start.hash) {
+      return Extension{chain, start.sequence};
     }
-    TDB_TRY(copy.discard_after(start.sequence));
-    while (!records.empty()) {
-      TDB_TRY(copy.append_records(std::exchange(records, {})));
-      TDB_TRY(copy.wait_until_durable(copy.get_progress().sequenced.sequence,
-                                      runtime_.now() + kChainTimeout));
-      TDB_TRY(stream->read_records(records, kChunkBytes));
-    }
-    return {};
   }
   return make_error(ErrorCode::kNotFound,
                     "the archive does not continue the copy: sequence={} target={}",
                     to_number(committed_head.sequence), to_number(target.sequence));
+}
+
+Result<void> HistoryOffloader::check_extension(txn::Account& copy,
+                                               const std::vector<std::string>& servers,
+                                               const Head& target) {
+  TDB_TRY(find_extension(copy, servers, target, /*keeps_tail=*/false));
+  return {};
+}
+
+Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
+                                           const std::vector<std::string>& servers,
+                                           const Head& target, bool keeps_tail) {
+  constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
+  TDB_ASSIGN(const Extension extension, find_extension(copy, servers, target, keeps_tail));
+  const auto stream = open_chain_stream(repository_, extension.chain, extension.start);
+  std::string records;
+  TDB_TRY(stream->read_records(records, kChunkBytes));
+  TDB_TRY(copy.discard_after(extension.start));
+  while (!records.empty()) {
+    TDB_TRY(copy.append_records(std::exchange(records, {})));
+    TDB_TRY(copy.wait_until_durable(copy.get_progress().sequenced.sequence,
+                                    runtime_.now() + kChainTimeout));
+    TDB_TRY(stream->read_records(records, kChunkBytes));
+  }
+  return {};
 }
 
 Result<Head> HistoryOffloader::find_head(txn::Account& copy, Sequence sequence) {

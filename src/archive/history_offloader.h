@@ -39,12 +39,21 @@ class HistoryOffloader final : public cluster::HistoryArchive {
                                   Epoch epoch) override;
   Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
                            const Head& target, bool keeps_tail) override;
+  Result<void> check_extension(txn::Account& copy, const std::vector<std::string>& servers,
+                               const Head& target) override;
   Result<Head> find_head(txn::Account& copy, Sequence sequence) override;
 
  private:
   // As find_latest_state(), with a timeout.
   Result<Chain> find_latest_chain(AccountId account, const std::vector<std::string>& servers,
                                   Sequence min_sequence);
+  // The commits of `chain` after `start` continue a copy's log.
+  struct Extension {
+    Chain chain;
+    Sequence start{};
+  };
+  Result<Extension> find_extension(txn::Account& copy, const std::vector<std::string>& servers,
+                                   const Head& target, bool keeps_tail);
   // Commits of a copy that this server has found in segments.
   struct FoundRange {
     SequenceRange range;

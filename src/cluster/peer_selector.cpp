@@ -84,13 +84,14 @@ std::vector<ServerRecord> PeerSelector::list_witness_peers(
 }
 
 Result<std::vector<ServerRecord>> PeerSelector::list_all_witness_servers(
-    bool is_urgent, const std::vector<std::string>& log_servers) {
+    bool is_urgent, const std::vector<std::string>& log_servers, std::string_view full_log_server) {
   TDB_ASSIGN(const auto listing,
              successors_.get_listing(is_urgent ? options_.retry_interval : kCacheDuration));
   std::vector<ServerRecord> servers;
   std::ranges::copy_if(
       listing->servers, std::back_inserter(servers), [&](const ServerRecord& server) {
-        return server.supports_member_lists && has_disk_space(server) &&
+        return server.supports_member_lists &&
+               (has_disk_space(server) || server.identity.name == full_log_server) &&
                (!server.draining || std::ranges::count(log_servers, server.identity.name) != 0);
       });
   return servers;

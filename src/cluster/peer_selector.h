@@ -35,9 +35,10 @@ class PeerSelector {
   std::vector<ServerRecord> list_witness_peers(const std::vector<std::string>& excluded_servers);
   // Every successor that can hold a witness, in any zone, and those of `log_servers` also while
   // they drain. With `is_urgent`, the registrations are at most ClusterOptions::retry_interval old,
-  // and so include a server that has just returned.
+  // and so include a server that has just returned. `full_log_server` needs no spare disk space.
   Result<std::vector<ServerRecord>> list_all_witness_servers(
-      bool is_urgent, const std::vector<std::string>& log_servers);
+      bool is_urgent, const std::vector<std::string>& log_servers,
+      std::string_view full_log_server);
   // Makes choose_peer() prefer the other servers for a while. If none of them can take a copy,
   // `server` is excluded only for ClusterOptions::placement_interval.
   void avoid_server(const std::string& server);

@@ -67,8 +67,9 @@ Result<std::optional<std::string>> WitnessSelector::choose_server(
   }
   // Any second disk is better than none: a slow one, one in this zone, one that failed earlier, one
   // whose registration is out of date, or one whose drain waits for this account anyway.
-  TDB_ASSIGN(std::vector<ServerRecord> servers,
-             peers_.list_all_witness_servers(is_urgent, request.log_servers));
+  TDB_ASSIGN(
+      std::vector<ServerRecord> servers,
+      peers_.list_all_witness_servers(is_urgent, request.log_servers, request.full_log_server));
   std::erase_if(servers, [&](const ServerRecord& server) {
     return std::ranges::count(excluded_servers, server.identity.name) != 0;
   });

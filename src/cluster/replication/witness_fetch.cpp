@@ -115,7 +115,7 @@ Result<OpenLog> open_log(ReplicationContext& context, const AccountRecord& recor
   return log;
 }
 
-// A recovery goes on without these, as without a log that does not answer.
+// After a failure the gap remains, and a recovery goes on as without a log that does not answer.
 void add_archived_commits(HistoryArchive& archive, const AccountRecord& record, txn::Account& copy,
                           const Result<changelog::Head>& target) {
   // An owner's last records may be acknowledged commits that diverge from those of its clone.
@@ -150,20 +150,29 @@ void add_later_commits(ReplicationContext& context, const AccountRecord& record,
   }
 }
 
-// As open_log(). A recovery first takes the commits between the copy and the log from the archive,
-// which is their only holder once the owner has released a full log.
+// As open_log(). A takeover or a recovery first takes the commits between the copy and the log from
+// the archive, which is their only holder once the owner has released a full log.
 Result<OpenLog> open_next_log(ReplicationContext& context, const AccountRecord& record,
                               txn::Account& copy, WitnessFetch purpose,
                               const CopyLocation& location) {
   TDB_ASSIGN(OpenLog log, open_log(context, record, copy, purpose, location));
   HistoryArchive* archive = context.options.history_archive;
-  if (purpose != WitnessFetch::kRecover || archive == nullptr ||
+  if (purpose == WitnessFetch::kCheck || purpose == WitnessFetch::kExtend || archive == nullptr ||
       log.comparison.start <= log.comparison.copy_head) {
     return log;
   }
   log.stream.reset();
   add_archived_commits(*archive, record, copy, from_wire(log.reply.start()));
   return open_log(context, record, copy, purpose, location);
+}
+
+// Whether open_next_log() would reach the start of `log` through the archive.
+bool is_gap_archived(ReplicationContext& context, const AccountRecord& record, txn::Account& copy,
+                     const OpenLog& log) {
+  HistoryArchive* archive = context.options.history_archive;
+  return archive != nullptr && log.comparison.start > log.comparison.copy_head &&
+         archive->check_extension(copy, get_copy_servers(record), from_wire(log.reply.start()))
+             .ok();
 }
 
 Error make_gap_error(const OpenLog& log) {
@@ -209,7 +218,8 @@ bool can_reach_sequence(ReplicationContext& context, const AccountRecord& record
   std::optional<Sequence> reached;
   for (const Witness& former : list_former_witnesses(record, WitnessFetch::kCheck)) {
     const auto log = open_log(context, record, copy, WitnessFetch::kCheck, former.location);
-    if (log.ok() && (find_splice_point(log->comparison) || reached >= log->comparison.start)) {
+    if (log.ok() && (find_splice_point(log->comparison) || reached >= log->comparison.start ||
+                     is_gap_archived(context, record, copy, *log))) {
       reached = std::max(reached.value_or(Sequence{}), log->comparison.head);
     }
   }
@@ -291,7 +301,8 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
   }
   if (purpose == WitnessFetch::kCheck) {
     const bool is_continued = find_splice_point(comparison) ||
-                              can_reach_sequence(context, record, copy, comparison.start);
+                              can_reach_sequence(context, record, copy, comparison.start) ||
+                              is_gap_archived(context, record, copy, log);
     return is_continued ? Result<bool>(false) : make_gap_error(log);
   }
   // Every commit after `min_sequence` has waited for the witness, unless the record says that the

@@ -31,9 +31,9 @@ Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& con
                                                          const AccountRecord& record,
                                                          txn::Account& copy);
 
-// All but kExtend use the logs of the record's former witnesses to reach the witness's. Returns
-// whether the copy is then known to hold every acknowledged commit, unless a disk is an old image.
-// Fails with kFailedPrecondition if the witness's log is incomplete or does not continue the
+// All but kExtend use the former witnesses' logs and the archive to reach the witness's log.
+// Returns whether the copy is then known to hold every acknowledged commit, unless a disk is an old
+// image. Fails with kFailedPrecondition if the witness's log is incomplete or does not continue the
 // copy's, with kNotFound if the witness answers that it has no log, and with kUnavailable if it
 // does not answer. The result is durable. Requires: nothing else writes to `copy`.
 Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,

@@ -120,6 +120,8 @@ struct ChooseWitness {         // handle_witness_choice()
   std::string leaving_server;  // Its witness answers, but it is draining. May be empty.
   // Those with a former witness's log. They may be chosen although they are draining.
   std::vector<std::string> log_servers;
+  // Its witness's log is full. It may be chosen without spare disk space, since that frees the log.
+  std::string full_log_server;
   // Those that have failed as members since the account's last commit.
   std::vector<std::string> tried_servers;
   bool commits_alone = false;  // No commit waits for the result.

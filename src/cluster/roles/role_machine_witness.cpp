@@ -260,6 +260,7 @@ void RoleMachine::choose_witness(const AccountRecord& next, const std::string& f
     if (ownership_->full_log && ownership_->full_log->location == record_.witness->location &&
         !request.requires_inheritance) {
       request.earlier_starts.clear();
+      request.full_log_server = record_.witness->location.server;
     }
     if (ownership_->is_inheritance_deferred && failed_server.empty()) {
       request.deferred_start = record_.witness->start;

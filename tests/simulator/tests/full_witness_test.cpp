@@ -49,6 +49,25 @@ TEST(FullWitnessTest, LogIsBoundedWithAnArchive) {
   });
 }
 
+TEST(FullWitnessTest, PredecessorTakesReleasedCommitsFromTheArchive) {
+  Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
+  scenario.cluster.restore_delay = 600s;  // The witness's server does not take over.
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    standby.cut_power(std::nullopt);
+    wait_for_witness(cluster);
+    const Sequence first_start = cluster.get_record("shop").witness.value().start;
+    Writer writer(cluster, "shop", 20ms, 4 << 10);
+    ASSERT_TRUE(cluster.wait_until([&] {
+      const auto record = cluster.get_record("shop");
+      return record.witness && record.witness->start > first_start &&
+             record.former_witnesses.empty();
+    }));
+    cluster.root.sleep_for(200ms);
+    expect_takeover(cluster, standby, writer);
+  });
+}
+
 TEST(FullWitnessTest, LogStaysWithoutAnArchive) {
   ScriptedCluster::run(make_full_log_scenario(/*has_archive=*/false), [](ScriptedCluster& cluster) {
     Machine& standby = create_shop(cluster);
@@ -119,6 +138,22 @@ TEST(FullWitnessTest, LogBeyondTheLimitLeavesTheHeadroomToOtherAccounts) {
     EXPECT_EQ(neighbour.get_error_count(), 0);
     EXPECT_EQ(writer.get_error_count(), 0);
     EXPECT_FALSE(cluster.get_record("shop").former_witnesses.empty());
+  });
+}
+
+TEST(FullWitnessTest, FullLogIsReplacedOnAServerWithoutSpareSpace) {
+  Scenario scenario = make_full_log_scenario(/*has_archive=*/true);
+  scenario.cluster.max_witness_bytes = 1 << 30;
+  scenario.cluster.rebuild_delay = 600s;
+  scenario.disk.capacity_bytes = 256 << 20;
+  scenario.store.checkpoint_wal_bytes = 1 << 20;
+  ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+    create_shop(cluster).cut_power(std::nullopt);
+    wait_for_witness(cluster).get_disk().limit_free_bytes(32 << 20);
+    Writer writer(cluster, "shop", 50ms, 32 << 10);
+    EXPECT_FALSE(watch_commits_alone(cluster, 60s));
+    writer.stop();
+    EXPECT_EQ(writer.get_error_count(), 0);
   });
 }
 
