@@ -264,11 +264,15 @@ class LayeredEngine final : public Engine {
     std::unique_lock lock(generation_lock_);
     const std::shared_ptr<Instance> instance = generation_->layers.disk->share_instance();
     lock.unlock();
+    const bool is_repeat_due = has_expired_snapshots_ && instance->is_compaction_cancelled();
     if (!replaced_snapshots_.has_old_snapshot(flush_time)) {
-      return instance->is_compaction_cancelled() ? instance->get_reclaimable_bytes() : 0;
+      return is_repeat_due ? instance->get_reclaimable_bytes() : 0;
     }
-    return instance->get_reclaimable_bytes() + resources_.runtime.run_blocking([&] {
-      return replaced_snapshots_.count_deleted_bytes(flush_time, *instance);
+    return resources_.runtime.run_blocking([&] {
+      const bool is_compaction_delayed =
+          is_repeat_due || replaced_snapshots_.has_old_snapshot_in(flush_time, *instance);
+      return (is_compaction_delayed ? instance->get_reclaimable_bytes() : 0) +
+             replaced_snapshots_.count_deleted_bytes(flush_time, *instance);
     });
   }
 

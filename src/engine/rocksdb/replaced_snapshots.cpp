@@ -33,6 +33,12 @@ std::vector<std::shared_ptr<const DiskSnapshot>> ReplacedSnapshots::list_old_sna
   return snapshots;
 }
 
+bool ReplacedSnapshots::has_old_snapshot_in(TimePoint flush_time, const Instance& instance) const {
+  return std::ranges::any_of(list_old_snapshots(flush_time), [&](const auto& snapshot) {
+    return snapshot->share_instance().get() == &instance;
+  });
+}
+
 std::uint64_t ReplacedSnapshots::count_deleted_bytes(TimePoint flush_time,
                                                      Instance& current) const {
   std::map<std::string, std::uint64_t> file_sizes;

@@ -16,6 +16,8 @@ class ReplacedSnapshots {
  public:
   void add_snapshot(const std::shared_ptr<const DiskSnapshot>& snapshot, TimePoint now);
   bool has_old_snapshot(TimePoint flush_time) const;
+  // Whether one keeps `instance` from compacting, which those of a retired instance do not. Blocks.
+  bool has_old_snapshot_in(TimePoint flush_time, const Instance& instance) const;
   // The size of the files that `current` has deleted, but that old snapshots keep open in retired
   // instances. Blocks.
   std::uint64_t count_deleted_bytes(TimePoint flush_time, Instance& current) const;

@@ -67,7 +67,21 @@ class CompactionSpaceTest : public testing::TestWithParam<bool> {
     });
 
     disk_.limit_free_bytes(kFreeBytes);
+    engine::Snapshot snapshot = expires_snapshot_ ? engine->get_snapshot() : engine::Snapshot();
     keep_rows(kRowCount * 3 / 4);
+    if (expires_snapshot_) {
+      const auto wait_until_old = [&] {
+        process.sleep_for(1s);
+        return process.now();
+      };
+      ASSERT_GT(engine->get_old_snapshot_bytes(wait_until_old()), 0);
+      engine->expire_old_snapshots(process.now());
+      // The compaction is cancelled and repeated in a new instance, with no flush.
+      snapshot = engine->get_snapshot();
+      engine->expire_old_snapshots(wait_until_old());
+      EXPECT_EQ(engine->get_old_snapshot_bytes(wait_until_old()), 0);
+      snapshot = {};
+    }
     ASSERT_GT(engine->get_disk_bytes(), kRowCount * kRowBytes);
     ASSERT_GT(disk_.get_space().available_bytes, kFreeBytes * 9 / 10);
     keep_rows(kRowCount / 10);
@@ -75,17 +89,27 @@ class CompactionSpaceTest : public testing::TestWithParam<bool> {
     EXPECT_GT(budget.min_free_bytes, kFreeBytes / 4);
   }
 
+  void run_simulation() {
+    scheduler_.run(
+        [&] {
+          Process& process = scheduler_.create_process("engine");
+          process.call("main", [&] { run_script(process); });
+        },
+        1h);
+  }
+
+  bool expires_snapshot_ = false;
   Scheduler scheduler_{1};
   Disk disk_{scheduler_, {}};
 };
 
 TEST_P(CompactionSpaceTest, CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated) {
-  scheduler_.run(
-      [&] {
-        Process& process = scheduler_.create_process("engine");
-        process.call("main", [&] { run_script(process); });
-      },
-      1h);
+  run_simulation();
+}
+
+TEST_P(CompactionSpaceTest, RepeatedCompactionMakesNoSnapshotAHolderOfSpace) {
+  expires_snapshot_ = GetParam();  // Only a budget cancels a compaction.
+  run_simulation();
 }
 
 INSTANTIATE_TEST_SUITE_P(HasBudget, CompactionSpaceTest, testing::Bool());
