@@ -166,7 +166,7 @@ AccountRecord retire_witnesses(AccountRecord record) {
 }
 
 AccountRecord promote_predecessor(AccountRecord record) {
-  CopyLocation former_owner = std::exchange(record.owner, *find_predecessor(record));
+  CopyLocation former_owner = std::exchange(record.owner, record.predecessor.value().location);
   const std::string server = record.owner.server;
   record = retire_candidate(std::move(record), server);
   if (record.move) {

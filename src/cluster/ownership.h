@@ -62,8 +62,8 @@ AccountRecord release_former_witnesses(AccountRecord record);
 // Once a standby holds every commit: retires the witness, the former ones and the predecessor.
 AccountRecord retire_witnesses(AccountRecord record);
 // By the witness's predecessor, once the owner has failed. The owner becomes the standby, since it
-// holds every committed record, unless the record says otherwise. Requires:
-// find_predecessor(record).
+// holds every committed record, unless the record says otherwise. Requires: a witness, a
+// predecessor and no standby.
 AccountRecord promote_predecessor(AccountRecord record);
 // By the owner of an account that should have fewer copies.
 AccountRecord retire_standby(AccountRecord record, const std::string& server);

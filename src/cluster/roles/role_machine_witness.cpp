@@ -30,7 +30,11 @@ std::vector<Sequence> list_earlier_starts(const AccountRecord& record, Sequence 
 }  // namespace
 
 bool RoleMachine::is_successor() const {
-  const CopyLocation* predecessor = find_predecessor(record_);
+  // The archive may have the commits between the predecessor's copy and the witness's log.
+  const bool may_use_archive = options_.history_archive != nullptr && record_.witness &&
+                               record_.standbys.empty() && record_.predecessor;
+  const CopyLocation* predecessor =
+      may_use_archive ? &record_.predecessor->location : find_predecessor(record_);
   return get_role() == CopyRole::kStandby ||
          (!is_dropped_ && predecessor != nullptr && predecessor->server == server_);
 }
