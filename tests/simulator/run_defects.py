@@ -121,9 +121,9 @@ DEFECTS = [
         "server = choose_reachable_server(servers, is_urgent);", "server;"),
     Defect(
         "seek_witness_only_in_other_zones", "src/cluster/peer_selector.cpp",
-        "return server.supports_member_lists && has_disk_space(server) &&",
+        "return server.supports_member_lists &&\n               (has_disk_space(server) ||",
         "return (identity_.zone.empty() || server.identity.zone != identity_.zone) &&"
-        " server.supports_member_lists && has_disk_space(server) &&"),
+        " server.supports_member_lists &&\n               (has_disk_space(server) ||"),
     Defect(
         "exclude_draining_former_witness", MACHINE_WITNESS,
         "request.log_servers.push_back(former.location.server);", "std::ignore = former;"),
