@@ -20,7 +20,7 @@ Each row is a suspected or known bug of `c7f2cd31`, with its verdict and what wa
 | TLS to either side | No fault (`test_tls_on_both_sides`) |
 | `--skip-character-set-client-handshake` | [Fixed](bugs/import_ignores_skipped_charset_handshake.md): a blocker |
 | `--on-switch` runs before the source is identified | Reproduced, and [fixed](bugs/import_runs_switch_command_for_other_source.md) |
-| A view whose definer matches no login works after the import | Reproduced, and [fixed](bugs/import_lends_privileges_to_missing_definer.md) |
+| A view whose definer matches no login works after the import | It works only for a reader with privileges on its tables, and the import warns. That it lent the main login's privileges is [fixed](bugs/import_lends_privileges_to_missing_definer.md), also [for `root` and the account's name](bugs/import_lends_privileges_to_missing_root_definer.md). |
 | A skipped login with DDL privileges is refused, although the seal should stop it | Stays [a blocker](bugs/skipped_login_truncates_sealed_table.md). No trigger fires for DDL, and the documented grants cannot revoke a single privilege. Locking the login would stop its other databases. `test_shared_login_blocks_until_it_is_skipped` replaces the reproducer: it requires the refusal, and after the remedy a refused `TRUNCATE` and equal rows. |
 | KB13: an administrator writes with `sql_log_bin=0` | Reproduced, and [open](bugs/import_misses_unlogged_write.md) |
 | KB13: an administrator runs DDL after the switch | True. The matrix shows that DDL and grants arrive up to the last read of their kind. MariaDB cannot refuse an administrator's DDL in one database, and the command has ended by then. |

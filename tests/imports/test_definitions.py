@@ -115,8 +115,19 @@ def test_init_connect_is_a_blocker(customer, cluster, source):
     assert cluster.run("account", "show", customer.name, check=False).returncode == 1
 
 
-def test_ignored_handshake_charset_is_a_blocker(cluster, tmp_path):
-    options = [*BINLOG_OPTIONS, "--skip-character-set-client-handshake"]
+@pytest.mark.parametrize("suffix", ["@old7", "_ä表"], ids=["at_sign", "non_ascii"])
+def test_source_login_with_special_characters(customer, source, suffix):
+    login = f"importer_{customer.name}{suffix}"
+    customer.execute_as_administrator(
+        f"GRANT {DOCUMENTED_PRIVILEGES} ON *.* TO '{login}' IDENTIFIED BY '{source.password}'")
+    read_import_result(start_import_command(
+        source, "--check", customer.name, "--databases", *customer.databases, user=login))
+
+
+@pytest.mark.parametrize("charset", ["latin1", "utf8mb3", "utf8mb4"])
+def test_ignored_handshake_charset_is_a_blocker(cluster, tmp_path, charset):
+    options = [*BINLOG_OPTIONS, "--skip-character-set-client-handshake",
+               f"--character-set-server={charset}", f"--collation-server={charset}_bin"]
     with closing(MariaDb(tmp_path, *options)) as source:
         message = read_import_result(HostedAccount(source).start_import(cluster), 1)
     assert "--skip-character-set-client-handshake" in message
@@ -406,18 +417,21 @@ def test_table_gets_the_division_scale_of_the_source(customer, cluster, source):
     ("VIEW {public}.report AS SELECT n FROM {private}.t", "SELECT * FROM report"),
     ("PROCEDURE {public}.report() SELECT n FROM {private}.t", "CALL report()")],
     ids=["view", "procedure"])
-def test_missing_definer_lends_no_privileges(customer, cluster, source, definition, use):
+@pytest.mark.parametrize("definer", ["absent@localhost", "root@'10.9.8.7'", "{name}@'10.9.8.7'"])
+def test_missing_definer_lends_no_privileges(customer, cluster, source, definition, use, definer):
     private, public = customer.databases
     reader = f"{customer.name}_reader"
     customer.execute_as_administrator(
         "CREATE TABLE t SELECT 1 AS n",
         f"GRANT SELECT, EXECUTE ON {public}.* TO {reader} IDENTIFIED BY 'secret'",
-        "CREATE DEFINER = absent@localhost " + definition.format(private=private, public=public))
+        f"CREATE DEFINER = {definer} {definition}".format(
+            name=customer.name, private=private, public=public))
 
     def get_use_error(port):
         with open_connection(port, reader, "secret", public) as connection:
             return get_error_number(connection, use)
 
     assert get_use_error(source.port) is not None
-    customer.run_import(cluster)
+    warnings = customer.run_import(cluster)["warnings"]
     assert get_use_error(cluster.servers[0].sql_port) is not None
+    assert "does not exist at the source" in str(warnings)

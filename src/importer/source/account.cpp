@@ -29,8 +29,8 @@ Result<SourceAccount> read_account(Connection& source, const GrantTables& grants
   }
   account.logins = grants.select_logins(scope, account.findings);
   TDB_ASSIGN(account.schema, read_schema(source, scope.databases, account.findings));
-  TDB_ASSIGN(account.objects,
-             read_stored_objects(source, scope.databases, account.logins.names, account.findings));
+  TDB_ASSIGN(account.objects, read_stored_objects(source, scope.databases, scope.name,
+                                                  account.logins.names, account.findings));
   for (const auto& [name, table] : account.schema.tables) {
     TDB_ASSIGN(const bool is_bounded, has_bounded_ranges(source, table, max_locked_bytes));
     if (!is_bounded) {

@@ -67,13 +67,18 @@ Result<void> check_privileges(Connection& source) {
                     fmt::join(missing, ", "));
 }
 
-// No variable shows --skip-character-set-client-handshake, so this requests a character set that is
-// no server's default.
+// No variable shows --skip-character-set-client-handshake, so this requests two character sets. The
+// source decodes the login's name with each, so both are UTF-8.
 Result<bool> is_handshake_charset_used(Endpoint endpoint) {
-  endpoint.handshake_charset = "swe7";
-  TDB_ASSIGN(Connection connection, Connection::open(endpoint, "SET sql_select_limit = 1"));
-  TDB_ASSIGN(const Row row, connection.query_row("SELECT @@character_set_client"));
-  return row[0] == endpoint.handshake_charset;
+  for (const char* charset : {"utf8mb3", "utf8mb4"}) {
+    endpoint.handshake_charset = charset;
+    TDB_ASSIGN(Connection connection, Connection::open(endpoint, "SET sql_select_limit = 1"));
+    TDB_ASSIGN(const Row row, connection.query_row("SELECT @@character_set_client"));
+    if (row[0] != charset) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace

@@ -45,8 +45,20 @@ void replace_part(std::string& text, std::string_view part, std::string_view rep
   text.replace(part.data() - text.data(), part.size(), replacement);
 }
 
-void assign_definer(StoredObject& object, const std::set<std::string>& imported_logins,
-                    const DefinerResolver& definers, Findings& findings) {
+void add_warning_once(Findings& findings, std::string warning) {
+  if (std::ranges::count(findings.warnings, warning) == 0) {
+    findings.warnings.push_back(std::move(warning));
+  }
+}
+
+// sql::resolve_definer() takes these names at any host for the creator, which is the main login.
+bool is_main_login_alias(std::string_view name, std::string_view main_login) {
+  return name == "root" || name == main_login;
+}
+
+void assign_definer(StoredObject& object, std::string_view main_login,
+                    const std::set<std::string>& imported_logins, const DefinerResolver& definers,
+                    Findings& findings) {
   sql::Dialect dialect = kHeaderDialect;
   dialect.charset = get_definer_charset(object);
   sql::Lexer lexer = skip_past(object.definition, "DEFINER", dialect);
@@ -67,24 +79,28 @@ void assign_definer(StoredObject& object, const std::set<std::string>& imported_
   const std::string host = has_host ? decode_name(next) : "";
   object.source_definer = has_host ? quote_login(name, host) : sql::quote_identifier(name);
   const std::optional<std::string> matching_host = definers.find_login_host(name, host);
-  // A definer that is missing at the source must not gain the main login's privileges.
-  if (imported_logins.contains(name) || !matching_host) {
+  if (!matching_host) {
+    // A definer that is missing at the source must not gain the main login's privileges.
+    object.destination_definer = is_main_login_alias(name, main_login)
+                                     ? quote_login(name + " (missing)", host)
+                                     : object.source_definer;
+    add_warning_once(findings,
+                     fmt::format("the definer {} does not exist at the source; its views, routines "
+                                 "and triggers get their caller's privileges",
+                                 object.source_definer));
+  } else if (imported_logins.contains(name)) {
     // The destination finds a definer only by its exact host.
-    const std::string login_host = matching_host.value_or(host);
     object.destination_definer =
-        login_host == host ? object.source_definer : quote_login(name, login_host);
-    const std::optional<std::string> encoded =
-        encode_text(object.destination_definer, dialect.charset);
-    replace_part(object.definition, definer, encoded.value_or(object.destination_definer));
-    return;
+        *matching_host == host ? object.source_definer : quote_login(name, *matching_host);
+  } else {
+    object.destination_definer = "CURRENT_USER";
+    add_warning_once(findings,
+                     fmt::format("the main login replaces the definer {}, which is not imported",
+                                 object.source_definer));
   }
-  object.destination_definer = "CURRENT_USER";
-  replace_part(object.definition, definer, object.destination_definer);
-  const std::string warning = fmt::format(
-      "the main login replaces the definer {}, which is not imported", object.source_definer);
-  if (std::ranges::count(findings.warnings, warning) == 0) {
-    findings.warnings.push_back(warning);
-  }
+  const std::optional<std::string> encoded =
+      encode_text(object.destination_definer, dialect.charset);
+  replace_part(object.definition, definer, encoded.value_or(object.destination_definer));
 }
 
 // A view that names a missing table or column cannot be created, at the source either.
@@ -172,6 +188,7 @@ Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
 
 Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                                                       std::span<const std::string> databases,
+                                                      std::string_view main_login,
                                                       const std::set<std::string>& imported_logins,
                                                       Findings& findings) {
   TDB_ASSIGN(std::vector<StoredObject> listed, list_stored_objects(source, databases));
@@ -193,7 +210,7 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
       }
     }
     TDB_TRY(read_definition(source, object, findings));
-    assign_definer(object, imported_logins, definers, findings);
+    assign_definer(object, main_login, imported_logins, definers, findings);
     TDB_TRY(encode_definition(source, object, findings));
     if (object.kind == "EVENT") {
       assign_event_status(object, event_states[object.name], findings);

@@ -45,6 +45,7 @@ Result<std::vector<StoredObject>> list_stored_objects(Connection& connection,
 // Fails with kNotFound if concurrent DDL removes an object.
 Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                                                       std::span<const std::string> databases,
+                                                      std::string_view main_login,
                                                       const std::set<std::string>& imported_logins,
                                                       Findings& findings);
 
