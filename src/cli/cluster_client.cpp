@@ -69,7 +69,7 @@ bool ClusterClient::can_read_from(const std::string& etcd_endpoint) const {
 std::vector<std::string> ClusterClient::list_unavailable_etcd_members() const {
   std::vector<std::string> endpoints = access_->get_directory_endpoints();
   run_in_parallel(runtime_, endpoints.size(), kMaxParallelCalls, [&](std::size_t index) {
-    if (can_read_from(endpoints[index])) {
+    if (can_read_from(endpoints[index]) && access_->probe_member(index, make_deadline())) {
       endpoints[index].clear();
     }
   });

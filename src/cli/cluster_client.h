@@ -42,7 +42,8 @@ class ClusterClient {
   // For one request to the directory.
   TimePoint make_deadline() const;
   bool can_read_from(const std::string& etcd_endpoint) const;
-  // The endpoints that fail a linearizable read, which needs their contact with the majority.
+  // The endpoints that fail a linearizable read, which needs their contact with the majority, or
+  // have an alarm.
   std::vector<std::string> list_unavailable_etcd_members() const;
 
   Result<cluster::AccountRecord> get_account(const std::string& name) const;

@@ -43,6 +43,9 @@ class ClusterAccess {
     return store_->enable_access_control(deadline);
   }
   const std::vector<std::string>& get_directory_endpoints() const { return directory_endpoints_; }
+  bool probe_member(std::size_t member_index, TimePoint deadline) {
+    return store_->probe_member(member_index, deadline);
+  }
   std::size_t count_unavailable_members() const { return store_->count_unavailable_members(); }
   cluster::CheckedDirectory& get_directory() { return *directory_; }
   cluster::Registry get_registry() { return cluster::Registry(*directory_); }

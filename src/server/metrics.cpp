@@ -152,9 +152,10 @@ std::string format_directory_metrics(const cluster::DirectoryHealth& health, boo
   MetricList metrics;
   metrics.add_gauge("tenantdb_directory_available", "Whether this process can use etcd.",
                     is_available);
-  metrics.add_gauge("tenantdb_directory_members_unavailable",
-                    "etcd members that did not answer their last probe, or had no leader.",
-                    unavailable_member_count);
+  metrics.add_gauge(
+      "tenantdb_directory_members_unavailable",
+      "etcd members that did not answer their last probe, or had no leader or an alarm.",
+      unavailable_member_count);
   metrics.add_gauge("tenantdb_directory_needs_rebuild", "Whether etcd has lost data.",
                     health.needs_rebuild);
   metrics.add_counter("tenantdb_directory_requests_failed_total", "Failed requests to etcd.",

@@ -1,6 +1,7 @@
 """One of three etcd members is down or hung."""
 
 import json
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -9,6 +10,10 @@ import pytest
 
 from harness import CommandError, query_value, wait_until
 from harness.etcd_client import run_etcd_client
+
+
+def read_command(member):
+    return Path(f"/proc/{member.pid}/cmdline").read_text().rstrip("\0").split("\0")
 
 
 def check_members(cluster):
@@ -52,7 +57,7 @@ def test_documented_replacement_of_a_member(make_cluster):
     cluster = make_cluster(server_count=2, etcd_member_count=3)
     account = cluster.create_account(server="s0")
     member = cluster.etcd_members[2]
-    command = Path(f"/proc/{member.pid}/cmdline").read_text().rstrip("\0").split("\0")
+    command = read_command(member)
     member.kill()
     shutil.rmtree(member.directory / "data")
 
@@ -77,3 +82,28 @@ def test_documented_replacement_of_a_member(make_cluster):
     finally:
         replacement.kill()
         replacement.wait()
+
+
+def test_exceeded_quota_is_reported_until_the_documented_remedy(make_cluster):
+    cluster = make_cluster(server_count=1)
+    command = read_command(cluster.etcd_members[0])
+    cluster.etcd_members[0].kill()
+    member = subprocess.Popen([*command, "--quota-backend-bytes=2000000"])
+
+    def run_command(*arguments):
+        return run_etcd_client(cluster, "operator", "etcdctl", *arguments)
+
+    try:
+        wait_until(lambda: check_members(cluster) == (0, []))
+        wait_until(lambda: "space exceeded" in run_command("put", "filler", "x" * 100_000).stderr)
+        endpoints = cluster.servers[0].get_setting("directory.endpoints")
+        wait_until(lambda: check_members(cluster) == (1, endpoints))
+        fields = run_command("endpoint", "status", "-w", "fields").stdout
+        run_command("compact", "--physical", re.search(r'"Revision" : (\d+)', fields)[1])
+        run_command("defrag", "--cluster")
+        run_command("alarm", "disarm")
+        wait_until(lambda: check_members(cluster) == (0, []))
+        cluster.create_account()
+    finally:
+        member.kill()
+        member.wait()

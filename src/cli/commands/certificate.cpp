@@ -39,7 +39,7 @@ Result<void> run_revoke(Context& context, const CertificateOptions& options) {
   TDB_TRY(revoke_certificate(options.directory, options.name));
   const std::string path = get_revocation_list_path(options.directory);
   print_result(context, {{"revocation_list", path}},
-               fmt::format("Wrote {}. Copy it to every machine, and restart the servers.", path));
+               fmt::format("Wrote {}. Copy it to every server, gateway and etcd member.", path));
   return {};
 }
 

@@ -93,6 +93,10 @@ class EtcdDirectory final : public Store {
     client_.stop();
   }
 
+  bool probe_member(std::size_t member_index, TimePoint deadline) override {
+    return is_healthy(read_status(member_index, deadline));
+  }
+
   std::size_t count_unavailable_members() const override { return unavailable_member_count_; }
 
   Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
@@ -237,19 +241,28 @@ class EtcdDirectory final : public Store {
     }
   }
 
+  std::optional<StatusResponse> read_status(std::size_t member_index, TimePoint deadline) {
+    const Result<std::string> body =
+        client_.send_to_member(member_index, {kStatusMethod}, deadline);
+    StatusResponse status;
+    return body && status.ParseFromString(*body) ? std::optional(status) : std::nullopt;
+  }
+
+  static bool is_healthy(const std::optional<StatusResponse>& status) {
+    return status && status->leader() != 0 && status->errors().empty();
+  }
+
   void keep_member_warm(std::size_t member_index) {
     bool was_available = true;
     do {
-      const Result<std::string> body =
-          client_.send_to_member(member_index, {kStatusMethod}, runtime_.now() + kWarmTimeout);
-      StatusResponse status;
-      if (body && status.ParseFromString(*body)) {
-        update_preferences(member_index, status);
+      const auto status = read_status(member_index, runtime_.now() + kWarmTimeout);
+      if (status) {
+        update_preferences(member_index, *status);
         // A write repeats a check that fails here, and acts on the result.
         std::ignore =
             client_.check_member(member_index, make_latest_checks(), runtime_.now() + kWarmTimeout);
       }
-      if (const bool is_available = status.leader() != 0;
+      if (const bool is_available = is_healthy(status);
           std::exchange(was_available, is_available) != is_available) {
         is_available ? --unavailable_member_count_ : ++unavailable_member_count_;
       }

@@ -24,7 +24,9 @@ class Store : public Directory {
   // See access_control.h. etcd loses that setting only in a restart, so a repeated call sends
   // nothing unless a connection has been opened since.
   virtual Result<void> enable_access_control(TimePoint deadline) = 0;
-  // The endpoints whose latest probe failed or found no leader. Only `keep_warm` probes them.
+  // Whether that endpoint answers, and has a leader and no alarm, such as that of its quota.
+  virtual bool probe_member(std::size_t member_index, TimePoint deadline) = 0;
+  // The endpoints that failed their latest periodic probe, which needs `keep_warm`.
   virtual std::size_t count_unavailable_members() const = 0;
 };
 
