@@ -8,6 +8,7 @@ import pytest
 from harness import query_rows
 from harness.background import run_in_background
 from harness.hosted_account import HostedAccount, read_import_result
+from harness.sql import get_error_number
 from imports.column_types import VALUES_BY_TYPE, format_columns_and_rows
 from imports.contents import assert_same_contents, override_globals
 
@@ -339,3 +340,22 @@ def test_stored_value_that_depends_on_the_session_stops_the_import(customer, clu
         "SET time_zone = '+05:00'", "INSERT t (id, at) VALUES (1, '2020-01-01 12:00')"))
     assert "8 times" in read_import_result(customer.start_import(cluster, port=proxy.port), 1)
     assert customer.execute("SELECT h FROM t") == [(12,)]
+
+
+def test_invalid_json_behaves_as_at_the_source(customer, cluster):
+    customer.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT t VALUES (1, 0)",
+                     "ALTER TABLE t ADD settings JSON NOT NULL")
+
+    def assert_behavior(port):
+        with customer.connect(port) as connection:
+            assert query_rows(connection, "CHECK TABLE t")[0][2:] == ("status", "OK")
+            assert get_error_number(connection, "UPDATE t SET n = 1") == 4025
+            assert query_rows(connection, "SELECT id FROM t WHERE NOT JSON_VALID(settings)") == [
+                (1,)]
+
+    assert_behavior(customer.source.port)
+    customer.run_import(cluster)
+    port = cluster.servers[0].sql_port
+    assert_behavior(port)
+    assert customer.execute("UPDATE t SET settings = '{}'", "UPDATE t SET n = 1", "SELECT n FROM t",
+                            port=port) == [(1,)]

@@ -1,7 +1,10 @@
 #include "importer/source/definition_charset.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
+#include "sql/parser/lexer.h"
 #include "sql/parser/printer.h"
 
 namespace tenantdb::importer {
@@ -29,6 +32,24 @@ Result<std::string_view> find_utf8_part(Connection& source, const StoredObject& 
   }
   return make_error(ErrorCode::kNotFound, "the definition of {} has changed",
                     object.name.to_quoted());
+}
+
+// RENAME TABLE writes the new name into a trigger's definition in UTF-8.
+Result<void> encode_renamed_table(Connection& source, StoredObject& trigger) {
+  TDB_ASSIGN(const auto rows,
+             source.query_rows(fmt::format(
+                 "SELECT event_object_table FROM information_schema.triggers "
+                 "WHERE event_object_schema = {} AND BINARY trigger_name = {}",
+                 sql::quote_string(trigger.name.database), sql::quote_string(trigger.name.name))));
+  for (const Row& row : rows) {
+    const std::string clause = "ON " + sql::quote_identifier(row[0]);
+    const std::optional<std::string> encoded = encode_text(clause, get_client_charset(trigger));
+    if (const std::size_t offset = trigger.definition.find(clause);
+        encoded && offset != std::string::npos) {
+      trigger.definition.replace(offset, clause.size(), *encoded);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -74,6 +95,31 @@ Result<void> encode_definition(Connection& source, StoredObject& object, Finding
         "the definer or the comment of {} {} has a character that its character_set_client={} "
         "lacks; create it again over a utf8mb4 connection",
         absl::AsciiStrToLower(object.kind), object.name.to_quoted(), object.client_charset);
+  }
+  return object.kind == "TRIGGER" ? encode_renamed_table(source, object) : Result<void>();
+}
+
+Result<void> unescape_comment(Connection& source, StoredObject& object) {
+  if (object.kind == "TRIGGER" || !absl::StrContains(object.sql_mode, "NO_BACKSLASH_ESCAPES")) {
+    return {};
+  }
+  TDB_ASSIGN(const std::string_view header, find_utf8_part(source, object));
+  constexpr sql::Dialect kDialect{.ansi_quotes = true};
+  sql::Lexer lexer(header, kDialect);
+  for (sql::Token token = lexer.read_token(); token.type > sql::TokenType::kInvalid;
+       token = lexer.read_token()) {
+    if (token.matches("COMMENT")) {
+      const sql::Token comment = lexer.read_token();
+      if (!comment.text.starts_with('\'')) {
+        continue;  // An unquoted name.
+      }
+      sql::Arena arena;
+      const std::string text = absl::StrReplaceAll(
+          std::string(sql::decode_token(comment, kDialect, arena)), {{"'", "''"}});
+      object.definition.replace(comment.text.data() - object.definition.data(), comment.text.size(),
+                                "'" + text + "'");
+      break;
+    }
   }
   return {};
 }

@@ -11,7 +11,7 @@
 //
 //   Event     Everything before the body
 //   Routine   Everything between the parameters and the body
-//   Trigger   The definer
+//   Trigger   The definer, and the name of a renamed table
 namespace tenantdb::importer {
 
 sql::Charset get_client_charset(const StoredObject& object);
@@ -22,5 +22,9 @@ std::optional<std::string> encode_text(std::string_view text, sql::Charset chars
 
 // Converts the UTF-8 parts of object.definition to its client character set.
 Result<void> encode_definition(Connection& source, StoredObject& object, Findings& findings);
+
+// SHOW CREATE writes a COMMENT with backslash escapes even if the object's sql_mode has
+// NO_BACKSLASH_ESCAPES. Requires: encode_definition() has not run.
+Result<void> unescape_comment(Connection& source, StoredObject& object);
 
 }  // namespace tenantdb::importer

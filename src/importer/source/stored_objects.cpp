@@ -211,6 +211,7 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
     }
     TDB_TRY(read_definition(source, object, findings));
     assign_definer(object, main_login, imported_logins, definers, findings);
+    TDB_TRY(unescape_comment(source, object));
     TDB_TRY(encode_definition(source, object, findings));
     if (object.kind == "EVENT") {
       assign_event_status(object, event_states[object.name], findings);
