@@ -1,5 +1,6 @@
 #include "base/resources/allocation_sampler.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -22,6 +23,9 @@ namespace {
 // Sampled allocations have this alignment, so that most calls of operator delete need no lookup.
 constexpr std::size_t kSampleAlignment = 4096;
 constexpr std::size_t kMinReleasedBytes = 4 * kSampleBytes;
+// Smaller allocations are released too while the sessions hold kBusyProcessBytes.
+constexpr std::size_t kMinBusyReleasedBytes = kSampleBytes / 2;
+constexpr std::int64_t kBusyProcessBytes = std::int64_t{64} << 20;
 constexpr int kBucketBits = 15;
 constexpr std::uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
 
@@ -94,8 +98,7 @@ Sample* remove_sample(const void* memory) {
 
 [[gnu::noinline]] void free_aligned(void* memory) {
   if (Sample* sample = remove_sample(memory)) {
-    // A charge that is large enough for it is the allocation's exact size.
-    release_pages_if_scarce(memory, sample->charged_bytes);
+    release_pages_if_scarce(memory, malloc_usable_size(memory));
     sample->charge->add_bytes(-sample->charged_bytes);
     sample->~Sample();
     std::free(sample);
@@ -134,7 +137,9 @@ Sample* remove_sample(const void* memory) {
 }  // namespace
 
 void release_pages_if_scarce(void* memory, std::size_t size) {
-  if (size >= kMinReleasedBytes && MemoryCharge::should_release_pages()) [[unlikely]] {
+  if (size >= kMinBusyReleasedBytes && MemoryCharge::should_release_pages() &&
+      (size >= kMinReleasedBytes || MemoryCharge::get_process_bytes() > kBusyProcessBytes))
+      [[unlikely]] {
     const std::size_t page_bytes = getpagesize();
     std::align(page_bytes, page_bytes, memory, size);
     madvise(memory, size / page_bytes * page_bytes, MADV_DONTNEED);

@@ -163,7 +163,9 @@ void ResourceGovernor::run_monitor() {
     if (now - rate_time >= kRateInterval) {
       update_rates(now, now - std::exchange(rate_time, now));
     }
-    const bool is_busy = required_bytes > memory_budget_ / 4 || workers_.get_thread_count() > 0;
+    // A burst of requests can exceed a small limit within kIdleCheckInterval.
+    const bool is_busy = max_process_bytes_ < kSmallProcessBytes ||
+                         required_bytes > memory_budget_ / 4 || workers_.get_thread_count() > 0;
     delay = is_busy ? kBusyCheckInterval : kIdleCheckInterval;
   }
 }
