@@ -7,6 +7,7 @@ import time
 import pytest
 
 from harness import wait_until
+from harness.archive import hide_archive
 
 ROW_COUNT = 20  # Of 1 MiB, so that no later witness inherits them.
 DAMAGED_ROW_INDEX = 3
@@ -142,3 +143,46 @@ def test_status_shows_no_archive_gap_for_an_account_that_does_not_serve(make_clu
     cluster.servers[0].start()
     entry, = cluster.run_json("status")["degraded_accounts"]
     assert (entry["problem"], entry["archive_gap"]) == ("not_serving", None)
+
+
+@pytest.mark.parametrize("scenario", ["owner_down", "set_aside", "archive_erased"])
+def test_recovery_keeps_a_last_commit_that_an_earlier_recovery_omitted(
+        make_cluster, tmp_path, scenario):
+    cluster, account, standby = start_without_standby(make_cluster, tmp_path, {})
+    owner = cluster.servers[0]
+    witness = cluster.get_server(wait_until(lambda: read_placement(cluster).get("witness")))
+    account.execute("INSERT INTO d.t VALUES (1)")  # In doubt after the owner's crash.
+    witness.pause()
+    owner.kill()
+    witness.kill()
+    standby.start()
+    with hide_archive(cluster):
+        assert recover_rows(cluster, account, standby) == 0
+    insert_archived_rows(cluster, account, range(10, 15))
+    if scenario == "archive_erased":
+        cluster.run("log", "discard", "shop", "--archive", "--accept-history-loss", check=False)
+    if scenario != "owner_down":
+        # Otherwise the former owner's server gets a standby, which takes over.
+        cluster.run("account", "placement", "shop", "--copies", 1)
+        owner.start()
+        wait_until(lambda: cluster.run_json("status")["unexplained_copies"])
+    standby.kill()
+    if scenario == "owner_down":
+        owner.start()
+    wait_until(lambda: cluster.run("account", "recover", "shop", "--server", owner.name,
+                                   "--accept-data-loss", check=False).returncode == 0)
+    assert account.execute("SELECT id FROM d.t") == [(1,)]
+
+
+def test_recovery_restores_no_snapshot_if_the_logs_are_complete(make_cluster, tmp_path):
+    cluster, account, standby = start_without_standby(make_cluster, tmp_path, {})
+    witness = cluster.get_server(wait_until(lambda: read_placement(cluster).get("witness")))
+    insert_archived_rows(cluster, account, range(ROW_COUNT))
+    cluster.run("log", "discard", "shop", "--archive", "--accept-history-loss", check=False)
+    witness.pause()
+    cluster.servers[0].kill()
+    witness.restart()
+    standby.start()
+    assert recover_rows(cluster, account, standby) == ROW_COUNT
+    # A copy that is restored from the snapshot has no earlier change log.
+    assert len(account.read_change_log("d")) > ROW_COUNT

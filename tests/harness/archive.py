@@ -1,5 +1,8 @@
 """Accounts and checks that the tests of the archive share."""
 
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pymysql
@@ -58,3 +61,24 @@ def damage_object(path: Path) -> None:
     contents = bytearray(path.read_bytes())
     contents[-1] ^= 1
     path.write_bytes(contents)
+
+
+@contextmanager
+def hide_archive(cluster: Cluster) -> Iterator[None]:
+    """Empties the archive's directory, like an unmounted volume, so a recovery can lose commits."""
+    server = cluster.servers[0]
+    directory = server.directory / server.get_setting("archive.url").removeprefix("file:")
+    volume = directory.rename(directory.with_name(f"{directory.name}.hidden"))
+    directory.mkdir(exist_ok=True)
+
+    def restore_directory() -> bool:
+        # An upload that was in progress can create files in the empty directory.
+        shutil.rmtree(directory, ignore_errors=True)
+        with suppress(OSError):
+            volume.rename(directory)
+        return not volume.exists()
+
+    try:
+        yield
+    finally:
+        wait_until(restore_directory, "the archive's directory is restored")

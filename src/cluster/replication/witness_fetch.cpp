@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/record_codec.h"
+#include "cluster/epoch.h"
 #include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/history_archive.h"
@@ -115,13 +116,24 @@ Result<OpenLog> open_log(ReplicationContext& context, const AccountRecord& recor
   return log;
 }
 
+// Whether a recovery must keep the copy's in-doubt records, because an earlier recovery may have
+// omitted them although they were acknowledged. No later log proves otherwise.
+bool must_keep_tail(const AccountRecord& record, txn::Account& copy, WitnessFetch purpose) {
+  if (purpose != WitnessFetch::kRecover || !is_recovered_between(Epoch{}, record.epoch)) {
+    return false;
+  }
+  const Result<Epoch> epoch = read_epoch(copy, copy.get_progress().sequenced.sequence);
+  return !epoch.ok() || is_recovered_between(*epoch, record.epoch);
+}
+
 // After a failure the gap remains, and a recovery goes on as without a log that does not answer.
 void add_archived_commits(HistoryArchive& archive, const AccountRecord& record, txn::Account& copy,
-                          const Result<changelog::Head>& target) {
+                          WitnessFetch purpose, const Result<changelog::Head>& target) {
   // An owner's last records may be acknowledged commits that diverge from those of its clone.
-  const bool keeps_tail = record.owner.copy_id == copy.get_key().copy &&
-                          !record.is_owner_incomplete &&
-                          copy.get_progress().sequenced.sequence >= record.min_owner_sequence;
+  const bool keeps_tail =
+      (record.owner.copy_id == copy.get_key().copy && !record.is_owner_incomplete &&
+       copy.get_progress().sequenced.sequence >= record.min_owner_sequence) ||
+      must_keep_tail(record, copy, purpose);
   const Result<void> result =
       target.ok() ? archive.extend_copy(copy, get_copy_servers(record), *target, keeps_tail)
                   : target.error();
@@ -146,7 +158,7 @@ void add_later_commits(ReplicationContext& context, const AccountRecord& record,
   if (const auto target =
           archive->find_last_commit(record.id, get_copy_servers(record), record.epoch);
       target.ok() ? target->sequence > head : !target.has_error(ErrorCode::kNotFound)) {
-    add_archived_commits(*archive, record, copy, target);
+    add_archived_commits(*archive, record, copy, WitnessFetch::kRecover, target);
   }
 }
 
@@ -162,7 +174,7 @@ Result<OpenLog> open_next_log(ReplicationContext& context, const AccountRecord& 
     return log;
   }
   log.stream.reset();
-  add_archived_commits(*archive, record, copy, from_wire(log.reply.start()));
+  add_archived_commits(*archive, record, copy, purpose, from_wire(log.reply.start()));
   return open_log(context, record, copy, purpose, location);
 }
 
@@ -185,9 +197,10 @@ Error make_gap_error(const OpenLog& log) {
 
 // Makes the copy's log end like `log`.
 Result<void> adopt_log(ReplicationContext& context, const AccountRecord& record, txn::Account& copy,
-                       const OpenLog& log) {
+                       WitnessFetch purpose, const OpenLog& log) {
   const std::optional<Sequence> splice_point = find_splice_point(log.comparison);
-  if (!splice_point) {
+  if (!splice_point ||
+      (*splice_point < log.comparison.copy_head && must_keep_tail(record, copy, purpose))) {
     return make_gap_error(log);
   }
   const changelog::Head head = from_wire(log.reply.head());
@@ -211,13 +224,14 @@ std::vector<Witness> list_former_witnesses(const AccountRecord& record, WitnessF
   return witnesses;
 }
 
-// Whether the former witnesses' logs lead from the copy's to the commit `target`. Only the fetch
+// Whether the logs of `witnesses` lead from the copy's to the commit `target`. Only the fetch
 // compares their hashes with each other.
 bool can_reach_sequence(ReplicationContext& context, const AccountRecord& record,
-                        txn::Account& copy, Sequence target) {
+                        txn::Account& copy, const std::vector<Witness>& witnesses,
+                        Sequence target) {
   std::optional<Sequence> reached;
-  for (const Witness& former : list_former_witnesses(record, WitnessFetch::kCheck)) {
-    const auto log = open_log(context, record, copy, WitnessFetch::kCheck, former.location);
+  for (const Witness& witness : witnesses) {
+    const auto log = open_log(context, record, copy, WitnessFetch::kCheck, witness.location);
     if (log.ok() && (find_splice_point(log->comparison) || reached >= log->comparison.start ||
                      is_gap_archived(context, record, copy, *log))) {
       reached = std::max(reached.value_or(Sequence{}), log->comparison.head);
@@ -234,7 +248,7 @@ Result<void> add_former_logs(ReplicationContext& context, const AccountRecord& r
     const auto log = open_next_log(context, record, copy, purpose, former.location);
     if (log.ok() && may_extend_copy(log->comparison)) {
       TDB_PROBE("cluster.former_witness_log_fetched");
-      const Result<void> result = adopt_log(context, record, copy, *log);
+      const Result<void> result = adopt_log(context, record, copy, purpose, *log);
       transfer_result = result.has_error(ErrorCode::kAborted) ? result : transfer_result;
     }
   }
@@ -257,7 +271,7 @@ Result<bool> may_have_lost_log(ReplicationContext& context, const Witness& witne
 
 // Adds the commits that have completed while the write that named the witness was in flight.
 Result<void> add_replaced_members_log(ReplicationContext& context, const AccountRecord& record,
-                                      txn::Account& copy) {
+                                      txn::Account& copy, WitnessFetch purpose) {
   TDB_PROBE("cluster.replaced_member_asked");
   const Result<OpenLog> log = open_log(context, record, copy, WitnessFetch::kExtend,
                                        record.witness->replaced_member->location);
@@ -268,7 +282,8 @@ Result<void> add_replaced_members_log(ReplicationContext& context, const Account
     return make_error(log.error().code, "cannot read the member that the witness replaced: {}",
                       log.error().message);
   }
-  return may_extend_copy(log->comparison) ? adopt_log(context, record, copy, *log) : Result<void>();
+  return may_extend_copy(log->comparison) ? adopt_log(context, record, copy, purpose, *log)
+                                          : Result<void>();
 }
 
 Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& record,
@@ -285,7 +300,7 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
       return Error{ErrorCode::kUnavailable, is_log_lost.error().message};
     }
     if (!*is_log_lost) {
-      TDB_TRY(add_replaced_members_log(context, record, copy));
+      TDB_TRY(add_replaced_members_log(context, record, copy, purpose));
     }
   }
   TDB_ASSIGN(const OpenLog log, std::move(result));
@@ -300,9 +315,11 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
                       "the witness cannot prove that its log is complete: server={}", log.server);
   }
   if (purpose == WitnessFetch::kCheck) {
-    const bool is_continued = find_splice_point(comparison) ||
-                              can_reach_sequence(context, record, copy, comparison.start) ||
-                              is_gap_archived(context, record, copy, log);
+    const bool is_continued =
+        find_splice_point(comparison) ||
+        can_reach_sequence(context, record, copy, list_former_witnesses(record, purpose),
+                           comparison.start) ||
+        is_gap_archived(context, record, copy, log);
     return is_continued ? Result<bool>(false) : make_gap_error(log);
   }
   // Every commit after `min_sequence` has waited for the witness, unless the record says that the
@@ -315,11 +332,11 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
        comparison.head >= comparison.copy_committed &&
        (log.reply.is_current() || (comparison.head >= min_sequence && !record.commits_alone)));
   if (has_all_commits || may_extend_copy(comparison)) {
-    TDB_TRY(adopt_log(context, record, copy, log));
+    TDB_TRY(adopt_log(context, record, copy, purpose, log));
   }
   if (may_need_replaced_member && !has_all_commits &&
       copy.get_progress().sequenced.sequence < Sequence{log.reply.min_owner_sequence()}) {
-    TDB_TRY(add_replaced_members_log(context, record, copy));
+    TDB_TRY(add_replaced_members_log(context, record, copy, purpose));
   }
   return has_all_commits;
 }
@@ -346,6 +363,15 @@ Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& con
     }
   }
   return result;
+}
+
+bool can_recover_from_logs(ReplicationContext& context, const AccountRecord& record,
+                           txn::Account& copy, Sequence target) {
+  std::vector<Witness> witnesses = record.former_witnesses;
+  if (record.witness) {
+    witnesses.push_back(*record.witness);
+  }
+  return can_reach_sequence(context, record, copy, witnesses, target);
 }
 
 Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,

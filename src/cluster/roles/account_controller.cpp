@@ -205,20 +205,18 @@ Result<void> AccountController::run_command(Command command) {
   return *std::exchange(command_result_, std::nullopt);
 }
 
-Result<Sequence> AccountController::find_recovery_sequence() {
-  Sequence sequence{};
+Result<std::shared_ptr<txn::Account>> AccountController::find_recovery_copy() {
+  std::shared_ptr<txn::Account> copy;
   TDB_TRY(call([&]() -> Result<void> {
     const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());
-    const auto copy =
-        copy_id ? context_.replication.store.find_copy({machine_.get_record().id, *copy_id})
-                : nullptr;
+    copy = copy_id ? context_.replication.store.find_copy({machine_.get_record().id, *copy_id})
+                   : nullptr;
     if (!copy) {
       return make_error(ErrorCode::kNotFound, "no usable copy: account={}", name_);
     }
-    sequence = copy->get_progress().sequenced.sequence;
     return {};
   }));
-  return sequence;
+  return copy;
 }
 
 Result<void> AccountController::add_restored_copy(const std::shared_ptr<txn::Account>& copy) {

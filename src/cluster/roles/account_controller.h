@@ -59,8 +59,8 @@ class AccountController final : public Actor,
 
   // Commands run one at a time. This fills in Command::copy_id.
   Result<void> run_command(Command command);
-  // The last commit of the copy that a recovery would use. kNotFound if there is none.
-  Result<Sequence> find_recovery_sequence();
+  // The copy that a recovery would use. kNotFound if there is none.
+  Result<std::shared_ptr<txn::Account>> find_recovery_copy();
   // Keeps `copy` as a retired one, which a recovery prefers to an older candidate.
   Result<void> add_restored_copy(const std::shared_ptr<txn::Account>& copy);
   // Takes over with `copy`, whose log `witness` continues. Otherwise `copy` stays as a retired one.

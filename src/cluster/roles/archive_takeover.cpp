@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "cluster/directory/copy_label.h"
 #include "cluster/replication/history_archive.h"
+#include "cluster/replication/witness_fetch.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -68,10 +69,15 @@ Result<void> ArchiveTakeover::prepare_recovery(AccountController& controller) {
 Result<void> ArchiveTakeover::restore_recovery_copy(AccountController& controller,
                                                     const AccountRecord& record) {
   HistoryArchive& archive = *context_.get_options().history_archive;
-  TDB_ASSIGN(const Sequence copy_sequence, controller.find_recovery_sequence());
+  TDB_ASSIGN(const auto local_copy, controller.find_recovery_copy());
+  // The operator has chosen this copy's history instead of the archived one.
+  if (get_label(*local_copy).has_diverged) {
+    return {};
+  }
   TDB_ASSIGN(const Sequence log_start,
              archive.find_log_start(record.id, get_copy_servers(record), record.epoch));
-  if (log_start <= copy_sequence) {
+  if (log_start <= local_copy->get_progress().sequenced.sequence ||
+      can_recover_from_logs(context_.replication, record, *local_copy, log_start)) {
     return {};
   }
   const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
