@@ -11,6 +11,6 @@
   Archived commits are final, and are appended only if their hashes continue the copy.
 - Fix: Every such recovery asks the archive last. If a removed member ends before the archive's commits begin, its server first restores a new copy from the snapshot, which the logs then continue.
 - Test: `test_recovery_takes_the_archived_commits_of_lost_disks` and `test_recovery_starts_from_the_snapshot_of_an_erasure` in `tests/faults/test_recovery_from_archive.py`.
-  `test_archive_proves_that_a_recent_image_lacks_commits` covers an only copy. The tests that need a recovery to lose commits now run without an archive.
+  `test_archive_proves_that_a_recent_image_lacks_commits` covers an only copy. The tests that need a recovery to lose commits hide the archive during the command.
 - Cost: Up to two listings of the archive for each recovered account, and 30 s once if the archive hangs. After a restore, the old copy cannot be compared, and is set aside.
   An outdated copy that the record names as the owner gets archived commits, but no snapshot, since it may be one of two diverged histories. Neither does a copy that the directory does not know.

@@ -10,7 +10,7 @@ from contextlib import ExitStack, closing, contextmanager
 import pymysql
 import pytest
 
-from harness import NO_ARCHIVE
+from harness.archive import hide_archive
 from harness.background import run_in_background
 from harness.polling import wait_until
 from harness.reply_proxy import ReplyProxy
@@ -190,7 +190,7 @@ def test_new_owner_that_refuses_commits_fails_statements_with_internal_commits(m
 
 @pytest.mark.parametrize("has_witness", [True, False])
 def test_recovery_of_a_lost_server_says_what_each_account_lost(make_cluster, has_witness):
-    cluster = make_cluster(server_count=2, settings=SLOW_REPAIR | NO_ARCHIVE)
+    cluster = make_cluster(server_count=2, settings=SLOW_REPAIR)
     accounts = [create_shop(cluster, name) for name in ["blog", "shop"]]
     if has_witness:
         cluster.add_server()
@@ -208,7 +208,8 @@ def test_recovery_of_a_lost_server_says_what_each_account_lost(make_cluster, has
     if has_witness:
         assert "start the witness's server" in cluster.run(*recover, check=False).stdout
         cluster.get_server("s2").start()
-    results = cluster.run_json(*recover)["accounts"]
+    with hide_archive(cluster):
+        results = cluster.run_json(*recover)["accounts"]
     assert [(row["name"], row["server"], row["may_have_lost_commits"]) for row in results] == [
         (account.name, "s1", not has_witness) for account in accounts
     ]

@@ -11,8 +11,8 @@ import pymysql
 import pytest
 
 from harness import CommandError, wait_until
-from harness.archive import (create_shop, damage_object, insert_row, read_ids, read_problems,
-                             restore_all, wait_until_archived)
+from harness.archive import (create_shop, damage_object, hide_archive, insert_row, read_ids,
+                             read_problems, restore_all, wait_until_archived)
 from harness.s3_server import S3Server
 
 
@@ -334,8 +334,7 @@ def test_periodic_check_replaces_damaged_and_missing_segments(
     assert read_ids(target, "acme") == [1]
 
 
-def test_commits_that_a_recovery_gave_up_are_not_restored(
-        make_source, make_cluster, url, directory, tmp_path):
+def test_commits_that_a_recovery_gave_up_are_not_restored(make_source, make_cluster, url, tmp_path):
     source = make_source(1, **{"archive.pack_age": "100ms"})
     account, server = create_shop(source, "acme"), source.servers[0]
     insert_row(account, 1)
@@ -350,10 +349,8 @@ def test_commits_that_a_recovery_gave_up_are_not_restored(
     shutil.move(tmp_path / "image", server.data_directory)
     server.start()
     # With the archive, the recovery would give up no commit.
-    volume = directory.rename(directory.with_name("volume"))
-    directory.mkdir()
-    source.run("account", "recover", "acme", "--server", "s0", "--accept-data-loss")
-    volume.rename(directory)
+    with hide_archive(source):
+        source.run("account", "recover", "acme", "--server", "s0", "--accept-data-loss")
     insert_row(account, 2)
     wait_until_archived(source)
     destroy_cluster(source)

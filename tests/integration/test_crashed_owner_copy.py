@@ -3,12 +3,13 @@
 import shutil
 import time
 
-from harness import NO_ARCHIVE, wait_until
+from harness import wait_until
+from harness.archive import hide_archive
 from harness.directory_loss import Ledger, wait_until_healthy
 
 
 def test_copy_with_one_further_commit_is_set_aside(make_cluster):
-    cluster = make_cluster(settings=NO_ARCHIVE | {"replication.rebuild_delay": "4s"})
+    cluster = make_cluster(settings={"replication.rebuild_delay": "4s"})
     ledger, owner = Ledger(cluster, "s0"), cluster.servers[0]
     wait_until_healthy(cluster)
     standby = cluster.get_server(ledger.account.get_status()["standby"])
@@ -26,6 +27,8 @@ def test_copy_with_one_further_commit_is_set_aside(make_cluster):
     shutil.rmtree(standby.data_directory)
     image.rename(standby.data_directory)
     standby.start()
-    cluster.run("account", "recover", ledger.name, "--server", standby.name, "--accept-data-loss")
+    with hide_archive(cluster):
+        cluster.run(
+            "account", "recover", ledger.name, "--server", standby.name, "--accept-data-loss")
     owner.start()
     wait_until(lambda: cluster.run_json("status")["unexplained_copies"], "the copy is set aside")

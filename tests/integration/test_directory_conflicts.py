@@ -11,6 +11,7 @@ import pymysql
 import pytest
 
 from harness import NO_ARCHIVE, CommandError, query_rows, wait_until
+from harness.archive import hide_archive
 from harness.delay_relay import DelayRelay
 from harness.directory_loss import (
     Ledger, back_up_etcd, lose_etcd_data, save_etcd_snapshot, wait_until_healthy,
@@ -346,14 +347,15 @@ def test_rebuild_waits_for_the_volume_of_the_last_owner(make_cluster):
 
 
 def test_copy_with_commits_that_the_owner_lacks_stays_until_it_is_discarded(make_cluster):
-    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
+    cluster = make_cluster(server_count=2)
     ledger, (owner, standby) = Ledger(cluster), cluster.servers
     wait_until_healthy(cluster)
     standby.kill()
     assert ledger.try_insert("s0")
     owner.terminate()
     standby.start()
-    resolve_copy(cluster, "recover", ledger.name, "s1")
+    with hide_archive(cluster):
+        resolve_copy(cluster, "recover", ledger.name, "s1")
     owner.start()
     wait_until(lambda: list_set_aside_copies(cluster) == ["s0"])
     with pytest.raises(CommandError, match="the owner is running"):
@@ -364,7 +366,7 @@ def test_copy_with_commits_that_the_owner_lacks_stays_until_it_is_discarded(make
 
 @pytest.mark.parametrize("is_undone", [False, True], ids=["recovery", "rebuild_undoes_recovery"])
 def test_diverged_copy_is_kept_after_retention_has_passed_its_last_commit(make_cluster, is_undone):
-    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE | {
+    cluster = make_cluster(server_count=2, settings={
         "change_log.segment_size": "4KiB", "change_log.retention_size": "16KiB",
         "storage.checkpoint_interval": "100ms"})
     ledger, (owner, standby) = Ledger(cluster), cluster.servers
@@ -374,7 +376,8 @@ def test_diverged_copy_is_kept_after_retention_has_passed_its_last_commit(make_c
     time.sleep(2)  # Labels are saved once a second.
     owner.terminate()
     standby.start()
-    resolve_copy(cluster, "recover", ledger.name, "s1")
+    with hide_archive(cluster):
+        resolve_copy(cluster, "recover", ledger.name, "s1")
     if is_undone:
         assert ledger.try_insert("s1")
         time.sleep(2)
@@ -471,7 +474,7 @@ def test_drain_of_the_last_other_server_waits_for_the_owners_disk(make_cluster):
 
 
 def test_recovery_succeeds_although_another_account_has_taken_a_login(make_cluster):
-    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
+    cluster = make_cluster(server_count=2)
     account, (owner, standby) = cluster.create_account(server="s0"), cluster.servers
     account.execute("CREATE USER web")
     wait_until_healthy(cluster)
@@ -480,7 +483,8 @@ def test_recovery_succeeds_although_another_account_has_taken_a_login(make_clust
     owner.kill()
     standby.start()
     cluster.create_account(server="s1").execute("CREATE USER web")
-    assert "login=web" in resolve_copy(cluster, "recover", account.name, "s1").stderr
+    with hide_archive(cluster):
+        assert "login=web" in resolve_copy(cluster, "recover", account.name, "s1").stderr
 
 
 def test_status_shows_a_lost_server_after_its_address_is_reused_and_its_removal(make_cluster):

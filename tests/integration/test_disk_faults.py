@@ -11,7 +11,7 @@ from typing import Callable, Optional
 import pytest
 
 from harness import NO_ARCHIVE, Account, Cluster, wait_until
-from harness.archive import wait_until_archived
+from harness.archive import hide_archive, wait_until_archived
 from harness.cluster import Server
 from harness.raw_client import RawClient
 from harness.small_file_systems import fill_file_system
@@ -53,7 +53,7 @@ def wait_for_problem(cluster: Cluster, problem: str) -> None:
 
 
 def test_damaged_last_wal_group_needs_an_operator(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
+    cluster = make_cluster(server_count=1, copies=1)
     account, server = create_orders(cluster), cluster.servers[0]
     insert_orders(account, range(1))
     insert_orders(account, range(1, 2), "'last commit'")
@@ -61,12 +61,13 @@ def test_damaged_last_wal_group_needs_an_operator(make_cluster: MakeCluster) -> 
     damage_marker(min(server.data_directory.glob("wal/*.wal")), b"last commit")
     server.start()
     wait_for_problem(cluster, "needs_recovery")
-    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    with hide_archive(cluster):
+        cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
     assert count_orders(account) == 1
 
 
 def test_follower_omits_no_commit_after_a_recovery(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
+    cluster = make_cluster(server_count=1, copies=1)
     account, server = create_orders(cluster), cluster.servers[0]
     follower = cluster.spawn("log", "show", f"{account.name}/shop", "--follow", "--json")
     insert_orders(account, range(1), "'last commit'")
@@ -75,7 +76,8 @@ def test_follower_omits_no_commit_after_a_recovery(make_cluster: MakeCluster) ->
     damage_marker(min(server.data_directory.glob("wal/*.wal")), b"last commit")
     server.start()
     wait_for_problem(cluster, "needs_recovery")
-    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    with hide_archive(cluster):
+        cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
     insert_orders(account, range(1), "'first new commit'")
     insert_orders(account, range(1, 2), "'second new commit'")
     assert follower.stdout.readline() == ""
@@ -84,7 +86,7 @@ def test_follower_omits_no_commit_after_a_recovery(make_cluster: MakeCluster) ->
 
 
 def test_log_is_not_exported_until_the_account_is_recovered(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
+    cluster = make_cluster(server_count=1, copies=1)
     account, server = create_orders(cluster), cluster.servers[0]
     insert_orders(account, range(1), "'first commit'")
     database = json.loads(call_admin_api(
@@ -102,7 +104,8 @@ def test_log_is_not_exported_until_the_account_is_recovered(make_cluster: MakeCl
     wait_for_problem(cluster, "needs_recovery")
     response = call_admin_api(cluster, "/v1/log/read", read_request)[1]
     assert "first commit" not in response and "needs recovery" in response
-    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    with hide_archive(cluster):
+        cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
     assert count_orders(account) == 1
     assert "first commit" in call_admin_api(cluster, "/v1/log/read", read_request)[1]
 
@@ -111,7 +114,7 @@ def test_log_is_not_exported_until_the_account_is_recovered(make_cluster: MakeCl
 def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
     make_cluster: MakeCluster, is_running: bool
 ) -> None:
-    cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
+    cluster = make_cluster(server_count=1, copies=1)
     account, server = create_orders(cluster), cluster.servers[0]
     insert_orders(account, range(1))
     server.pause() if is_running else server.terminate()
@@ -125,7 +128,8 @@ def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
     server.start()
     if is_running:
         wait_for_problem(cluster, "needs_recovery")
-        cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+        with hide_archive(cluster):
+            cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
     server.restart()
     assert count_orders(account) == 1
 
@@ -134,7 +138,7 @@ def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
 def test_copied_files_stop_only_the_account_with_one_copy(
     make_cluster: MakeCluster, commits_alone: bool
 ) -> None:
-    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE if commits_alone else {})
+    cluster = make_cluster(server_count=2)
     account = create_orders(cluster, server="s0")
     server = cluster.get_server("s0")
     if commits_alone:
@@ -152,7 +156,9 @@ def test_copied_files_stop_only_the_account_with_one_copy(
     image_directory.rename(server.data_directory)
     server.start()
     wait_for_problem(cluster, "needs_recovery")
-    cluster.run("account", "recover", account.name, "--server", server.name, "--accept-data-loss")
+    with hide_archive(cluster):
+        cluster.run(
+            "account", "recover", account.name, "--server", server.name, "--accept-data-loss")
     server.restart()
     assert count_orders(account) == 0
 

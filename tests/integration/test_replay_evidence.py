@@ -6,7 +6,8 @@ from contextlib import closing
 import pymysql
 import pytest
 
-from harness import NO_ARCHIVE, query_rows, query_value, wait_until
+from harness import query_rows, query_value, wait_until
+from harness.archive import hide_archive
 from harness.reply_proxy import ReplyProxy
 from harness.shop import (
     CONNECTION_ERRORS, ROLLED_BACK, create_shop, fail_over_behind_gateway, kill_owner,
@@ -141,14 +142,14 @@ def test_missing_owner_denies_no_implicit_commit(make_cluster):
         assert error_number.result() in CONNECTION_ERRORS
 
 
-def test_session_that_has_seen_a_discarded_commit_is_closed(make_cluster):
-    shop = create_shop(make_cluster(server_count=2, gateway_count=1, settings=NO_ARCHIVE))
+def test_session_that_has_seen_a_discarded_commit_is_closed(shop):
     first, second = shop.cluster.servers
     second.kill()
     connection = open_session(shop, *["INSERT INTO orders VALUES ()"] * 5)
     first.kill()
     second.start()
-    shop.cluster.run("account", "recover", shop.name, "--server", "s1", "--accept-data-loss")
+    with hide_archive(shop.cluster):
+        shop.cluster.run("account", "recover", shop.name, "--server", "s1", "--accept-data-loss")
     assert get_error_number(connection, "SELECT * FROM orders") in CONNECTION_ERRORS
 
 

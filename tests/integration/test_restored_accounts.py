@@ -4,7 +4,8 @@ import pymysql
 import pytest
 
 from faults.admin import wait_until_healthy
-from harness import NO_ARCHIVE, Account, CommandError, query_rows, wait_until
+from harness import Account, CommandError, query_rows, wait_until
+from harness.archive import hide_archive
 from harness.sql import open_connection
 
 
@@ -64,7 +65,7 @@ def test_new_password_keeps_require_ssl(shop):
 
 
 def test_snapshot_of_abandoned_history_is_not_continued(make_cluster, tmp_path):
-    cluster = make_cluster(server_count=2, settings=NO_ARCHIVE)
+    cluster = make_cluster(server_count=2)
     owner, standby = cluster.servers
     account = cluster.create_account("acme", owner.name)
     account.execute("CREATE DATABASE shop", "CREATE TABLE shop.t (id INT)")
@@ -74,7 +75,8 @@ def test_snapshot_of_abandoned_history_is_not_continued(make_cluster, tmp_path):
     cluster.run("snapshot", "create", "acme", "--output", tmp_path / "backup")
     owner.kill()
     standby.start()
-    cluster.run("account", "recover", "acme", "--server", standby.name, "--accept-data-loss")
+    with hide_archive(cluster):
+        cluster.run("account", "recover", "acme", "--server", standby.name, "--accept-data-loss")
     ((time,),) = account.execute("INSERT INTO shop.t VALUES (2)", "SELECT UTC_TIMESTAMP(6)")
     for commit_count in [1, 14]:  # The account is first behind the snapshot, and then ahead.
         account.execute(*["INSERT INTO shop.t VALUES (3)"] * commit_count)
