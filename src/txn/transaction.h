@@ -228,8 +228,8 @@ class Transaction {
   virtual bool has_writes() const = 0;
   // Changes with each effect that keeps a statement from running again. A move preserves it.
   virtual std::uint64_t get_version() const = 0;
-  // Between statements: undoes the last statement that wrote, if nothing else has changed the
-  // transaction since `version`. The locks of existing rows stay. Otherwise it does nothing.
+  // Between statements: undoes the last statement that wrote or released a savepoint, if it is the
+  // only change since `version`. The locks of existing rows stay. Otherwise it does nothing.
   virtual Result<void> try_restore_version(std::uint64_t version) = 0;
   // The version after end_statement(), which one release_savepoint() may precede.
   virtual std::uint64_t predict_version(bool releases_savepoint) const = 0;

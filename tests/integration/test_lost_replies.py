@@ -18,7 +18,7 @@ LARGE_UPDATE = "UPDATE t SET payload = REPEAT('{}', 900000)"
 # `statements` follow an UPDATE that locks the row for which another session waits.
 @pytest.mark.parametrize("statements, lost_statement", [
     pytest.param([], "UPDATE t SET payload = 'a'", id="small_update"),
-    pytest.param(["SAVEPOINT s"], "RELEASE SAVEPOINT s", id="release_savepoint", marks=OPEN_BUG),
+    pytest.param(["SAVEPOINT s"], "RELEASE SAVEPOINT s", id="release_savepoint"),
     pytest.param([LARGE_UPDATE.format("a")], LARGE_UPDATE.format("b"), id="large_update",
                  marks=OPEN_BUG),
     pytest.param(["CREATE TEMPORARY TABLE u (n INT)", "INSERT INTO u VALUES (1)"], "COMMIT",

@@ -171,11 +171,13 @@ class LocalTransaction final : public Transaction {
  private:
   enum class EndReason : std::uint8_t { kCommit, kRollback, kAbort };
 
-  // The state before the statement that has last changed `completed_writes_`.
+  // The state before the statement that has last changed `completed_writes_` or released a
+  // savepoint.
   struct UndoPoint {
     std::uint64_t version = 0;
     WriteSet::Mark write_mark = 0;
     std::size_t key_lock_count = 0;
+    std::vector<SavepointStack::Savepoint> released_savepoints{};  // A move does not carry them.
   };
   struct OptionalInsert {
     std::uint64_t index = 0;  // In its statement, from 1.

@@ -39,6 +39,7 @@ Result<void> LocalTransaction::try_restore_version(std::uint64_t version) {
   const UndoPoint undo_point = *undo_point_;
   complete_writes(undo_point.write_mark);
   release_inserts(undo_point.write_mark, undo_point.key_lock_count, /*keeps_unwritten=*/false);
+  savepoints_.restore_savepoints(undo_point.released_savepoints);
   version_ = version;
   set_idle(true);
   return {};
@@ -55,7 +56,8 @@ Result<void> LocalTransaction::release_savepoint(std::string_view name) {
   TDB_TRY(wait_for_dependencies());
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   TDB_ASSIGN(const std::size_t index, savepoints_.find_savepoint(name));
-  savepoints_.remove_savepoints(index);
+  undo_point_ = {version_, completed_writes_.end, locks_.keys.size(),
+                 savepoints_.remove_savepoints(index)};
   ++version_;
   has_released_savepoint_ = true;
   return {};

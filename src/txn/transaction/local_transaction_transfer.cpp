@@ -61,7 +61,8 @@ bool LocalTransaction::capture_delta(const CaptureOptions& options,
 
 void LocalTransaction::export_state(transfer::State& output) {
   output.set_version(version_);
-  if (undo_point_ && undo_point_->version + 1 == version_) {
+  if (undo_point_ && undo_point_->version + 1 == version_ &&
+      undo_point_->released_savepoints.empty()) {
     output.mutable_before_last_write()->set_write_mark(undo_point_->write_mark);
     output.mutable_before_last_write()->set_key_lock_count(undo_point_->key_lock_count);
   }

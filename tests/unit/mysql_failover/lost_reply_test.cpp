@@ -49,5 +49,30 @@ INSTANTIATE_TEST_SUITE_P(, LostReplyTest,
                                                           "DELETE FROM t LIMIT 1 RETURNING n"),
                                           testing::Bool()));
 
+TEST(LostSavepointReplyTest, ReleaseRunsAgainAndKeepsWritesAndOuterSavepoints) {
+  FaultyAccount account;
+  ResumingClient client(account, 1);
+  client.execute(
+      "CREATE DATABASE d; USE d; DO GET_LOCK('job', 0); CREATE TABLE t (id INT PRIMARY KEY);"
+      "BEGIN; INSERT INTO t VALUES (1); SAVEPOINT a; INSERT INTO t VALUES (2); SAVEPOINT b;"
+      "INSERT INTO t VALUES (3); SAVEPOINT c; INSERT INTO t VALUES (4)");
+  const std::string expected_packets = client.execute("SELECT * FROM t").packets;
+  bool is_injected = false;
+  step_callback = [&] {
+    if (!std::exchange(is_injected, true)) {
+      client.lose_reply();
+    }
+  };
+  EXPECT_EQ(client.execute("RELEASE SAVEPOINT b").error_code, 0);
+  step_callback = nullptr;
+  ASSERT_TRUE(is_injected);
+  EXPECT_EQ(client.execute("SELECT * FROM t").packets, expected_packets);
+  EXPECT_EQ(client.execute("ROLLBACK TO b").error_code, 1305);
+  EXPECT_EQ(client.execute("ROLLBACK TO c").error_code, 1305);
+  const std::string expected_prefix = client.execute("SELECT * FROM t WHERE id = 1").packets;
+  EXPECT_EQ(client.execute("ROLLBACK TO a").error_code, 0);
+  EXPECT_EQ(client.execute("SELECT * FROM t").packets, expected_prefix);
+}
+
 }  // namespace
 }  // namespace tenantdb::mysql
