@@ -5,6 +5,11 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [`SELECT … INTO` reads another value of an earlier target than MariaDB](select_into_depends_on_mariadbs_plan.md)
+- [A read of a MyISAM table fixes the isolation level](myisam_read_fixes_isolation_level.md)
+- [A move abandons an event whose last commit has dropped a temporary table](move_abandons_event_that_drops_temporary_table.md)
+- [Three lost replies still cost a session its locks or temporary tables](lost_reply_discards_kept_transaction.md)
+- [An import misses an administrator's write with `sql_log_bin=0`](import_misses_unlogged_write.md)
 - [An original whose lease has expired archives an unacknowledged commit, which stops its clone](unacknowledged_commit_of_original_stops_clone.md)
 - [A restart of the standby leaves idle accounts without an owner](standby_restart_interrupts_paced_takeovers.md)
 - [A locking scan passes an insert that waits for its parent row](scan_passes_insert_that_waits_for_parent.md)
@@ -171,6 +176,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [A move from release 0.4.0 ends a dump's snapshot of MyISAM tables](upgrade_move_makes_myisam_dump_inconsistent.md)
+- [`CONCAT` in `SELECT … INTO` reads an earlier target's new value](select_into_concat_reads_new_target_value.md)
 - [A `DETERMINISTIC` function reads a user variable before a derived table assigns it](view_function_reads_previous_user_variable.md)
 - [`INSERT … SELECT … ON DUPLICATE KEY UPDATE` misses error 1364](upsert_from_select_misses_omitted_column.md)
 - [A later assignment reads an invalid NULL as the implicit default](update_replaces_null_despite_insert_trigger.md)
@@ -534,6 +541,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: security
 
+- [An import gave the main login's privileges to a missing definer named `root`](import_lends_privileges_to_missing_root_definer.md)
+- [`EXPLAIN` reveals the tables behind a view](explain_reveals_tables_of_view.md)
 - [`restore --snapshot` revived a replaced password while the original was in its grace period](snapshot_restore_revives_password_of_dropped_account.md)
 - [During an outage of etcd, a short pause ended the lease until etcd returned](short_pause_ends_lease_for_etcd_outage.md)
 - [`restore --all --to-time` revives a password that was replaced after a swap](restore_all_revives_password_after_swap.md)
@@ -568,6 +577,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: hangs
 
+- [Nobody took over after a witness's full log had been released](witness_share_blocks_takeover.md)
+- [On a nearly full disk, every read of over 1 s failed with error 1213](snapshot_expiry_fails_reads_forever.md)
 - [Commits hung if another writer took the WAL's reserved space](wal_space_is_taken_after_its_reservation.md)
 - [SIGTERM did not end a server while the archive's mount hung](hanging_archive_blocks_stop.md)
 - [The review of witnesses deadlocked a server](witness_review_deadlocks_server.md)
@@ -646,6 +657,16 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [Unread `log show` commands filled the disk beyond the change log budget](unread_log_show_fills_the_disk.md)
+- [`SELECT … INTO` fails where MariaDB only warns](select_into_fails_where_mariadb_warns.md)
+- [A released snapshot was rebuilt from all later history, after each flush](released_snapshot_is_rebuilt_after_each_flush.md)
+- [A transaction cannot read a MyISAM table that is newer than its snapshot](myisam_read_fails_after_truncate_or_swap.md)
+- [A move aborts a query whose function reads a MyISAM table](move_aborts_query_whose_function_reads_myisam.md)
+- [Values of 256 KiB to 1 MiB made scans of a cached table ten times slower](medium_values_slow_down_cached_reads.md)
+- [An import refused a source login whose name has `@`](import_refuses_login_with_at_sign.md)
+- [A full log was not replaced on a server near its headroom](full_witness_log_is_not_replaced_at_headroom.md)
+- [A failover to or from release 0.4.0 ends a `CALL` after a nested one](failover_between_releases_aborts_nested_call.md)
+- [Starts of events delay clients' commits at a low commit rate](event_starts_delay_commits_at_low_rate.md)
 - [Witnesses' logs fill the disk of other accounts](witness_logs_fill_disk_of_other_tenants.md)
 - [Unread `log show` commands on large rows exceed a small `limits.server_memory`](unread_log_shows_exceed_server_memory.md)
 - [A witness's takeover and `restore --from-account` failed on a damaged snapshot although the log was complete](takeover_tries_only_newest_snapshot.md)
