@@ -285,6 +285,9 @@ TEST_F(EngineTest, FlushKeepsOnlyTheCachedPagesThatItDoesNotChange) {
 }
 
 TEST_F(EngineTest, RepeatedScanOfMediumValuesStaysOnTheEventLoop) {
+  // The fixture's range cache is smaller than the value.
+  Environment environment(runtime_, get_posix_file_system(), {});
+  engine_ = Engine::open(environment, root_ + "/default_caches").value();
   const Entries entries{{"a1", "small"}, {"a2", std::string(400'000, 'x')}, {"a3", "small"}};
   for (const auto& [key, value] : entries) {
     engine_->publish(stage_write(key, value));
@@ -295,9 +298,10 @@ TEST_F(EngineTest, RepeatedScanOfMediumValuesStaysOnTheEventLoop) {
                       ScanKind::kInteractive);
   };
   EXPECT_TRUE(scan_table() == entries);
-  const std::uint64_t disk_read_count = environment_.get_statistics().disk_read_count;
+  const std::uint64_t disk_read_count = environment.get_statistics().disk_read_count;
   EXPECT_TRUE(scan_table() == entries);
-  EXPECT_EQ(environment_.get_statistics().disk_read_count, disk_read_count);
+  EXPECT_EQ(environment.get_statistics().disk_read_count, disk_read_count);
+  engine_.reset();
 }
 
 TEST_F(EngineTest, EndOfTableStaysCachedAcrossAFlushOfAppendedKeys) {
