@@ -5,10 +5,12 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [An import takes a program's own `seq_1_to_3` for a Sequence table](import_takes_local_table_for_sequence.md)
+- [An import changes a virtual column that reads malformed JSON](import_changes_virtual_value_of_malformed_json.md)
 - [`SELECT … INTO` reads another value of an earlier target than MariaDB](select_into_depends_on_mariadbs_plan.md)
 - [A read of a MyISAM table fixes the isolation level](myisam_read_fixes_isolation_level.md)
 - [A move abandons an event whose last commit has dropped a temporary table](move_abandons_event_that_drops_temporary_table.md)
-- [Three lost replies still cost a session its locks or temporary tables](lost_reply_discards_kept_transaction.md)
+- [Some lost replies still cost a session its locks or temporary tables](lost_reply_discards_kept_transaction.md)
 - [An import misses an administrator's write with `sql_log_bin=0`](import_misses_unlogged_write.md)
 - [An original whose lease has expired archives an unacknowledged commit, which stops its clone](unacknowledged_commit_of_original_stops_clone.md)
 - [A restart of the standby leaves idle accounts without an owner](standby_restart_interrupts_paced_takeovers.md)
@@ -30,6 +32,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [`account recover` deleted the commit for which a copy was set aside](recover_deletes_last_commit_of_set_aside_copy.md)
 - [A witness started after a gap that the owner could not read, although commits on one disk were forbidden](witness_starts_after_unreadable_gap.md)
 - [A suspended machine kept its lease, and served beside its clone](suspended_original_serves_beside_its_clone.md)
 - [An account that was set to one copy lacked the protections of a server with one copy](single_copy_account_lacks_protections.md)
@@ -176,6 +179,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [An import doubled the backslashes of a comment](import_doubles_backslashes_in_comments.md)
 - [A move from release 0.4.0 ends a dump's snapshot of MyISAM tables](upgrade_move_makes_myisam_dump_inconsistent.md)
 - [`CONCAT` in `SELECT … INTO` reads an earlier target's new value](select_into_concat_reads_new_target_value.md)
 - [A `DETERMINISTIC` function reads a user variable before a derived table assigns it](view_function_reads_previous_user_variable.md)
@@ -657,6 +661,10 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [`account recover` restored a snapshot although a witness had every commit](recover_restores_snapshot_despite_complete_logs.md)
+- [An import misread the renamed table of a `latin1` trigger](import_misreads_renamed_table_of_latin1_trigger.md)
+- [The manual promised that `CHECK TABLE` reports invalid JSON](check_table_misses_invalid_json.md)
+- [A burst of readers exceeded a small memory limit on an idle machine](burst_of_readers_exceeds_small_memory_limit.md)
 - [Unread `log show` commands filled the disk beyond the change log budget](unread_log_show_fills_the_disk.md)
 - [`SELECT … INTO` fails where MariaDB only warns](select_into_fails_where_mariadb_warns.md)
 - [A released snapshot was rebuilt from all later history, after each flush](released_snapshot_is_rebuilt_after_each_flush.md)
