@@ -362,3 +362,49 @@ The same benchmark, with each visit timed and with further pauses in one run, sh
 | The governor also checks the loops | 10 | 10 | 370 | 347 |
 
 These runs shared the machine, and did not alternate. The spin is too rare for them to show the second fix's gain: the last run had one, which ended after 43 ms of CPU time, and the one beside it had one of 90 ms.
+
+## The fixes from `6337062d` to `149d75ea`
+
+**An account with one copy lost 13% of its autocommit writes, and one client's commit takes 0.25 ms longer.** The ranges of every other figure overlap.
+With three runs of 4 s, a cost of 10% is not ruled out for those.
+
+Here *old* is `6337062d` and *new* is `149d75ea`. They ran alternately, old first, without a warm-up run, on an otherwise idle AMD EPYC virtual machine
+with 32 CPUs, 128 GiB and one disk. `bench/` is the same in both. Each run was:
+
+```sh
+loads="standard --repeats 1 --seconds 4 --systems tenantdb --loads autocommit transactions"
+bench/run $loads pages --copies 2
+bench/run $loads pages --copies 2 --gateway
+bench/run $loads --copies 1
+bench/run $loads one-write --copies 2  # With the change below
+bench/run move --repeats 1 --moves 6
+```
+
+For the fourth command, the harness's `Cluster.create_account` also ran `account placement NAME --copies 1`. The second server then used under 1 µs of CPU time for each operation of the saturated loads.
+Parentheses give the steal in CPUs where it was 0.1 or more. All rows of a run's moves have the same steal.
+
+| Runs 1; 2; 3 | Old | New | New divided by old, medians |
+|---|---|---|---|
+| Two copies: autocommit writes, 1,000/s | 64.5 (2.3); 110.4; 96.3 | 64.4 (1.5); 91.6; 98.9 | 0.95 |
+| Transactions, 1,000/s | 22.0 (1.0); 25.7; 24.0 | 15.8 (2.6); 23.0; 27.1 | 0.96 |
+| Pages/s | 8,433; 9,382; 8,332 | 8,792; 7,718; 8,895 | 1.04 |
+| The same through a gateway: autocommit writes, 1,000/s | 78.4; 72.2; 88.1 | 71.3; 66.1 (0.2); 76.8 | 0.91 |
+| Transactions, 1,000/s | 32.8 (0.1); 33.4 (1.3); 32.9 (0.1) | 29.6; 34.2 (0.2); 32.4 (0.3) | 0.99 |
+| Pages/s | 7,871; 3,619 (7.6); 8,256 | 7,866 (0.1); 7,657 (0.4); 7,608 (0.5) | 0.97 |
+| `replication.copies = 1`: autocommit writes, 1,000/s | 119.9; 139.1; 110.5 | 77.9 (1.2); 110.6; 122.3 | 0.92 |
+| Transactions, 1,000/s | 34.3; 37.2; 31.0 | 34.5; 31.1; 32.8 | 0.96 |
+| Accounts with `--copies 1`: autocommit writes, 1,000/s | 124.9; 128.7; 130.1 | 111.7; 116.8; 111.1 | **0.87** |
+| Transactions, 1,000/s | 35.5; 26.5 (0.1); 33.6 | 31.7; 29.9; 27.8 | 0.89 |
+| One client's commit, median µs | 433; 634; 457 | 652; 711; 716 | **1.55** |
+| The standard move: median stall, ms | 1,403 (3.3); 11.2; 9.7 | 10.1; 39.9; 11.8 (0.2) | 1.05 |
+| Worst stall, ms | 5,712; 13.8; 15.5 | 16.2; 92.8; 27.6 | 1.78 |
+| Median stall without a move, ms | 1,189; 9.4; 8.2 | 8.1; 9.9; 12.1 | 1.06 |
+| Median duration, ms | 1,860; 883; 975 | 1,067; 1,155; 1,081 | 1.11 |
+
+- The likely cause of the two bold figures is `af78d770`, which adds [a second sync for each commit on one disk](bugs/single_copy_account_lacks_protections.md).
+  That is read from the diff; the commit was not measured alone. With `replication.copies = 1`, old had that sync already.
+- **Moves may be slower.** The ranges overlap only through old's first run, which had heavy steal. Against old's other two, each run of new had a median duration
+  that was 9% to 31% longer, and a longer worst stall. New's second run had a median stall of 40 ms almost without steal. Neither was traced.
+- Autocommit writes through a gateway were 8% to 13% lower in all three pairs. The median CPU time for a write did not rise: 80 against 79 µs on the server, and 36 µs on the gateway in both.
+
+Not measured: each single fix, commits after `149d75ea`, failovers, and an owner that commits alone after losing its standby, which also takes the second sync.

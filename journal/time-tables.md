@@ -123,6 +123,7 @@ forwards the account's statements and receives its copy at once. Its CPUs were s
 
 The disk had 79 GB free. With `--mover-megabytes 9000`, the copies, their history and the archive left 13 GB of it; with 7000 they left 27.
 Two runs of six moves gave no figures, because a timeout of 540 s ended the first during its moves, and the second during the final `verify`.
+Two shorter runs are [below](#the-largest-account-before-and-after).
 
 ## After the speed work: `3ef429e5`
 
@@ -205,6 +206,18 @@ Only one run, of 18 moves, with a steal of 1.3 CPUs. The limit for its 336 MB is
 The stall fell in `send` in 11 moves. The three longest met a steal of 4.2 to 5.5 CPUs, and none of their transactions took over 36 ms from its actual start.
 The longest without steal was 76 ms. The busy processes got 9 to 11% of s0's CPUs, against 15 to 16% before.
 
+### The largest account, before and after
+
+Each row is one observation on a loaded host, unlike this page's other runs, and the two did not alternate. Each has two moves of an account of 7.2 GB, without `verify`.
+The limit for the duration is 3.7 s.
+
+| Moves 1; 2 | Duration, s | Stall, ms | Steal, CPUs |
+|---|---|---|---|
+| Before the speed work | 13.2; 28.4 | 132; 389 | |
+| `4cfa6c8b` | 21.7; 40.9 | 269; 25,700 | 0; 8 |
+
+**A regression is not ruled out**: even the move without steal took 21.7 s, against 13.2 s for the first move before.
+
 ### The real network
 
 `unshare --net bench/run move --real-network` of `8418d401`, alternating with the server program of `c7f2cd31` under the same benchmark. Times are in seconds.
@@ -246,5 +259,5 @@ and doubled the writes' p99. Without it, the figures are those of `c7f2cd31`.
 
 ### Not measured
 
-The largest account has no table, before or after. The final code was not compared with the baseline `ec553a3`, nor on loopback moves with `c7f2cd31`.
+The largest account has no table of phases, before or after. The final code was not compared with the baseline `ec553a3`, nor on loopback moves with `c7f2cd31`.
 `bench/run drain`, `bench/drain.py` and `bench/hot_move.py` did not run on this machine at this commit.
