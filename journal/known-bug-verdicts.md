@@ -196,7 +196,7 @@ An independent check read each line that was removed or changed in `tests/` from
 | `test_undropped_account_is_restored_live_or_refused` lost its expected failure | Weaker: the case passes only with the new name records. [The bug remains](bugs/missing_undrop_manifest_restores_idle_account_as_dropped.md) for an undrop that 0.4.0 archived, and that expected failure is **restored**. |
 | Eleven tests of recoveries that lose commits run without the archive, and one hides it | Justified: [a recovery now keeps archived commits](bugs/recover_discards_archived_commits.md). Their assertions are unchanged, and `test_recovery_from_archive.py` has the default. |
 | Two tests of a successor's password delete its log instead of erasing it | Justified: an erasure now removes the lost account's history too |
-| An import's test of an event's collation requires a blocker | Weaker, and acceptable: after `--cancel`, an event without string variables still shows another `database_collation`, which changes no result |
+| An import's test of an event's collation requires a blocker | Weaker: after `--cancel`, an event without string variables still has another `database_collation`. That [changes its result](bugs/cancelled_import_changes_event_result.md) if it reads `@@collation_database` |
 | The import's skipped login must be refused | As strict: it also compares the rows after the remedy |
 | The model check expects `kSingleDisk` without the fetch | Weaker at first; `TakeoverWithoutAFetchLosesACommit` has the loss again. The model dropped two assumptions, which is stricter. |
 | A witness test commits 2 MiB instead of 4 | Stricter: the larger commit never completed, and the test now asserts its premise |

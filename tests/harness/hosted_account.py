@@ -12,6 +12,9 @@ from harness.mariadb import MariaDb
 from harness.sql import Connection, open_connection, query_rows
 
 BINLOG_OPTIONS = ("--log-bin=binlog", "--binlog-format=ROW", "--server-id=1")
+# A skipped login that has one of them blocks an import.
+DDL_PRIVILEGES = ("CREATE, DROP, ALTER, TRIGGER, INDEX, EVENT, CREATE VIEW, CREATE ROUTINE, "
+                  "ALTER ROUTINE, EXECUTE")
 
 
 class HostedAccount:

@@ -7,7 +7,7 @@ import pytest
 
 from harness import MariaDb, query_rows, wait_until
 from harness.hosted_account import (
-    BINLOG_OPTIONS, HostedAccount, read_import_result, start_import_command,
+    BINLOG_OPTIONS, DDL_PRIVILEGES, HostedAccount, read_import_result, start_import_command,
 )
 from harness.sql import get_error_number, open_connection
 from imports.contents import assert_same_contents, override_globals
@@ -196,7 +196,7 @@ def test_shared_login_blocks_until_it_is_skipped(customer, cluster, source):
     command = customer.start_import(cluster, "--skip-logins", neighbour.login)
     assert "cannot stop TRUNCATE" in read_import_result(command, 1)
     customer.execute_as_administrator(
-        f"REVOKE CREATE, DROP, ALTER, TRIGGER ON {customer.databases[0]}.* FROM {neighbour.login}")
+        f"REVOKE {DDL_PRIVILEGES} ON {customer.databases[0]}.* FROM {neighbour.login}")
     with neighbour.connect() as connection:
         customer.run_import(cluster, "--skip-logins", neighbour.login)
         assert get_error_number(connection, "CREATE TABLE t SELECT 1") is None

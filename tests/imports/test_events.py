@@ -176,3 +176,21 @@ def test_switched_record_of_the_previous_release_resumes(customer, proxies):
     assert call_admin_api(cluster, "/v1/account/import", json.dumps(request))[0] == 200
     assert "a;b" in str(read_import_result(customer.start_import(cluster))["warnings"])
     assert_same_contents(customer, cluster)
+
+
+@pytest.mark.parametrize("is_imported", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/cancelled_import_changes_event_result.md"))])
+def test_cancelled_import_keeps_the_result_of_an_event(customer, cluster, is_imported):
+    customer.execute(
+        "CREATE TABLE t (s CHAR(30) CHARSET ascii PRIMARY KEY)",
+        "ALTER DATABASE COLLATE latin1_bin",
+        "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND DO REPLACE t VALUES (@@collation_database)",
+        "ALTER DATABASE COLLATE utf8mb4_general_ci")
+    if is_imported:
+        customer.run_import(cluster)
+        customer.run_import(cluster, "--cancel", "--accept-data-loss")
+    for _ in range(2):  # The first row may come from a run that began before the import.
+        customer.execute("DELETE FROM t")
+        rows = wait_until(lambda: customer.execute("SELECT * FROM t"))
+    assert rows == [("latin1_bin",)]

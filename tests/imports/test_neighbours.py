@@ -3,13 +3,13 @@
 import pytest
 
 from harness import query_rows
-from harness.hosted_account import HostedAccount, read_import_result
+from harness.hosted_account import DDL_PRIVILEGES, HostedAccount, read_import_result
 from harness.sql import get_error_number, open_connection
 
 
 @pytest.mark.parametrize("remedy, is_skipped, uses_database", [
     ("ALTER USER {login} ACCOUNT LOCK", True, False),
-    ("REVOKE CREATE, DROP, ALTER, TRIGGER ON {database}.* FROM {login}", True, True),
+    ("REVOKE " + DDL_PRIVILEGES + " ON {database}.* FROM {login}", True, True),
     ("REVOKE ALL ON {database}.* FROM {login}", False, True),
 ], ids=["locked", "ddl_revoked", "all_revoked"])
 def test_session_with_revoked_access_is_closed(
@@ -24,6 +24,28 @@ def test_session_with_revoked_access_is_closed(
         customer.run_import(cluster, *(["--skip-logins", neighbour.login] if is_skipped else []))
         assert get_error_number(connection, f"TRUNCATE {database}.t") in (2006, 2013)
         assert query_rows(administrator, "SELECT * FROM t") == [(1,)]
+
+
+def test_skipped_login_cannot_change_the_sealed_source(customer, cluster, source):
+    neighbour, database = HostedAccount(source), customer.databases[0]
+    customer.execute("CREATE TABLE t SELECT 7 AS n", "CREATE PROCEDURE truncate_table() TRUNCATE t",
+                     "CREATE PROCEDURE delete_rows() DELETE FROM t")
+    customer.execute_as_administrator(
+        f"GRANT ALL ON {database}.* TO {neighbour.login}",
+        f"REVOKE {DDL_PRIVILEGES} ON {database}.* FROM {neighbour.login}")
+    privileges = [f"{name} ON {database}.*" for name in DDL_PRIVILEGES.split(", ")]
+    for privilege in [*privileges, "INDEX ON t", "EXECUTE ON PROCEDURE truncate_table"]:
+        customer.execute_as_administrator(f"GRANT {privilege} TO {neighbour.login}")
+        command = customer.start_import(cluster, "--skip-logins", neighbour.login)
+        assert "the seal cannot stop" in read_import_result(command, 1), privilege
+        customer.execute_as_administrator(f"REVOKE {privilege} FROM {neighbour.login}")
+    customer.run_import(cluster, "--skip-logins", neighbour.login)
+    with neighbour.connect() as connection:
+        for statement in ("CALL {}.delete_rows()", "CALL {}.truncate_table()",
+                          "DROP PROCEDURE {}.delete_rows", "CREATE INDEX i ON {}.t (n)"):
+            assert get_error_number(connection, statement.format(database)) is not None, statement
+    customer.run_import(cluster, "--cancel", "--accept-data-loss")
+    assert customer.execute_as_administrator("SELECT * FROM t") == [(7,)]
 
 
 def test_table_or_alias_named_like_a_database_of_the_account(customer, cluster, proxy, source):

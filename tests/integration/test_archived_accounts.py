@@ -132,6 +132,26 @@ def test_time_before_a_swap_has_the_later_password(make_cluster, commands, passw
     assert Account(target, "acme", password).execute("SELECT id FROM shop.t") == [(1,)]
 
 
+@pytest.mark.parametrize("is_renamed", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception,
+    reason="journal/bugs/restore_all_revives_password_after_swap_and_rename.md"))])
+def test_renamed_copy_supplies_its_password(make_cluster, is_renamed):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    target_time = format_current_time()
+    commands = [("restore", "copy", "--from-account", "acme"), *SWAP_COMMANDS, CHANGE_COMMAND]
+    if is_renamed:
+        commands += [DROP_COMMAND, ("account", "undrop", "acme", "--as", "renamed")]
+    for command in commands:
+        cluster.run(*command)
+        wait_until_archived(cluster)
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", target_time)
+    with pytest.raises(pymysql.Error, match="1045"):
+        Account(target, "acme", "test-password").connect()
+    Account(target, "acme", "replacement").connect().close()
+
+
 def test_successor_without_a_marker_supplies_its_password(make_cluster):
     """The restore may have failed before it wrote the marker."""
     cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)

@@ -467,3 +467,17 @@ def test_no_snapshot_after_an_erasure_has_a_deleted_row(make_source, make_cluste
     target = make_cluster(server_count=1)
     restore_all(target, f"file://{directory}")
     assert read_ids(target, "acme") == [1]
+
+
+@pytest.mark.parametrize("copies_table", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/erasure_keeps_dropped_column.md"))])
+def test_no_snapshot_after_an_erasure_has_a_dropped_column(make_cluster, tmp_path, copies_table):
+    cluster = make_cluster(server_count=1, settings={"archive.url": f"file://{tmp_path}"})
+    account, secret = create_shop(cluster, "acme"), secrets.token_hex(16)
+    account.execute(f"INSERT INTO shop.t VALUES (1, '{secret}')", "ALTER TABLE shop.t DROP v")
+    if copies_table:
+        account.execute("ALTER TABLE shop.t FORCE")
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    wait_until_archived(cluster)
+    assert not contains_secret(tmp_path, secret, ["accounts/*/part-*"])

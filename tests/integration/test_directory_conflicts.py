@@ -11,7 +11,7 @@ import pymysql
 import pytest
 
 from harness import NO_ARCHIVE, CommandError, query_rows, wait_until
-from harness.archive import hide_archive
+from harness.archive import create_shop, hide_archive, insert_row, read_ids
 from harness.delay_relay import DelayRelay
 from harness.directory_loss import (
     Ledger, back_up_etcd, lose_etcd_data, save_etcd_snapshot, wait_until_healthy,
@@ -457,6 +457,32 @@ def test_owner_on_an_unconfirmed_disk_keeps_its_standby_with_one_copy(make_clust
         cluster.run("drain", "s1", "--cancel")
     wait_until(lambda: not account.get_status()["standby"])
     account.execute("USE shop")
+
+
+@pytest.mark.parametrize("copy_count", [1, 2])
+def test_owner_on_an_unconfirmed_disk_gets_a_witness(make_cluster, copy_count):
+    cluster = make_cluster(server_count=3, settings={"sql.routing_timeout": "15s"})
+    owner = cluster.servers[1]
+    owner.kill()
+    unmount_volume(owner)
+    owner.start()
+    account = create_shop(cluster, "acme", "s0")
+    wait_until_healthy(cluster)
+    account.move_to("s1")
+    wait_until_healthy(cluster)
+    cluster.run("account", "placement", "acme", "--copies", copy_count)
+    time.sleep(2)
+    standby = cluster.get_server(wait_until(lambda: account.get_status()["standby"]))
+    standby.kill()
+    insert_row(account, 1)
+    time.sleep(3)
+    insert_row(account, 2)
+    owner.kill()
+    mount_volume(owner)
+    owner.start()
+    standby.start()
+    assert read_ids(cluster, "acme") == [1, 2]
+    insert_row(account, 3)
 
 
 def test_drain_of_the_last_other_server_waits_for_the_owners_disk(make_cluster):

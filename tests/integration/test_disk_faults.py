@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Callable, Optional
 
+import pymysql
 import pytest
 
 from harness import NO_ARCHIVE, Account, Cluster, wait_until
@@ -280,6 +281,52 @@ def test_runtime_directory_reveals_an_image_without_a_reboot(
     server.kill()
     server.start()
     assert count_orders(account) == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+@pytest.mark.parametrize("is_full", [False, True])
+def test_missing_runtime_mark_is_reported(
+    make_cluster: MakeCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, is_full: bool
+) -> None:
+    with mount_small_file_system(tmp_path, 64 << 10):
+        if is_full:
+            fill_file_system(tmp_path, 0)
+        monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+        cluster = make_cluster(server_count=1, copies=1, settings=NO_ARCHIVE)
+        insert_orders(create_orders(cluster), range(3))
+        assert cluster.servers[0].read_log().count("cannot record the end of the WAL") == is_full
+
+
+@pytest.mark.parametrize("has_runtime_directory", [True, pytest.param(
+    False, marks=pytest.mark.xfail(
+        strict=True, raises=pymysql.Error,
+        reason="journal/bugs/stale_runtime_mark_stops_recovered_server.md"))])
+def test_runtime_mark_does_not_outlive_a_recovery(
+    make_cluster: MakeCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path,
+    has_runtime_directory: bool
+) -> None:
+    """`has_runtime_directory` applies to the process that runs during the recovery."""
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+    cluster = make_cluster(server_count=1, copies=1,
+                           settings=NO_ARCHIVE | {"sql.routing_timeout": "3s"})
+    account, server = create_orders(cluster), cluster.servers[0]
+    server.terminate()
+    image_directory = shutil.copytree(server.data_directory, server.directory / "image")
+    server.start()
+    insert_orders(account, range(200))
+    server.terminate()
+    shutil.rmtree(server.data_directory)
+    image_directory.rename(server.data_directory)
+    with monkeypatch.context() as environment:
+        if not has_runtime_directory:
+            environment.delenv("RUNTIME_DIRECTORY")
+        server.start()
+    wait_for_problem(cluster, "needs_recovery")
+    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    insert_orders(account, range(1))
+    server.terminate()
+    server.start()
+    assert count_orders(account) == 1
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")

@@ -352,7 +352,8 @@ void RoleMachine::write_record(std::optional<AccountRecord> next, RecordChange c
   }
   if (next && next->owner.server == server_) {
     next->owner.incarnation = input_.incarnation;
-    next->commits_alone &= cluster::get_copy_count(*next, options_.copy_count) > 1;
+    next->commits_alone &=
+        cluster::get_copy_count(*next, options_.copy_count) > 1 || input_.has_unconfirmed_disk;
     next->is_owner_incomplete &= !(ownership_ && is_current_);
     if (!needs_predecessor(*next)) {
       next->predecessor.reset();

@@ -168,12 +168,16 @@ bool RoleMachine::awaits_disk_confirmation(const ReplicaView& candidate) const {
          candidate.state == ReplicaState::kReady && !candidate.feed.is_peer_disk_confirmed;
 }
 
+// An unconfirmed disk may be the mount point of a missing volume, so it must not become the only
+// copy.
+int RoleMachine::get_required_copy_count() const {
+  const bool is_replicated = !record_.standbys.empty() || !record_.candidates.empty() ||
+                             record_.witness || record_.commits_alone;
+  return std::max(get_copy_count(), input_.has_unconfirmed_disk && is_replicated ? 2 : 1);
+}
+
 OwnerView RoleMachine::make_owner_view() {
-  // An unconfirmed disk may be the mount point of a missing volume, so it must not become the only
-  // copy.
-  const bool keeps_replica =
-      input_.has_unconfirmed_disk && !(record_.standbys.empty() && record_.candidates.empty());
-  OwnerView view{.copy_count = std::max(get_copy_count(), keeps_replica ? 2 : 1),
+  OwnerView view{.copy_count = get_required_copy_count(),
                  .is_current = is_current_,
                  .is_serving = is_serving(),
                  .witness = get_witness_state(),

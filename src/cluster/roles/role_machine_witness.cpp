@@ -40,7 +40,7 @@ bool RoleMachine::is_successor() const {
 }
 
 bool RoleMachine::is_unprotected() const {
-  return get_copy_count() > 1 && record_.standbys.empty() && !record_.witness &&
+  return get_required_copy_count() > 1 && record_.standbys.empty() && !record_.witness &&
          !(record_.commits_alone && options_.allows_commits_alone);
 }
 
@@ -58,7 +58,7 @@ void RoleMachine::update_unreplicated_sequence() {
   const auto has_commits = [&](const ReplicaView& member) {
     return member.state == ReplicaState::kReady && member.feed.durable >= sequence;
   };
-  if (options_.allows_commits_alone || get_copy_count() == 1 ||
+  if (options_.allows_commits_alone || get_required_copy_count() == 1 ||
       find_standby(has_commits) != nullptr) {
     sequence = {};
   } else if (input_.witness && is_witness(record_, input_.witness->location) &&
@@ -126,7 +126,7 @@ WitnessState RoleMachine::get_witness_state() {
     return needs_successor && check_timer(ownership_->witness_time) ? WitnessState::kSought
                                                                     : WitnessState::kReady;
   }
-  if (get_copy_count() == 1 || !record_.standbys.empty()) {
+  if (get_required_copy_count() == 1 || !record_.standbys.empty()) {
     return WitnessState::kNotNeeded;
   }
   if (is_unprotected() && !refuses_commits()) {
@@ -173,7 +173,7 @@ void RoleMachine::keep_replaced_log(AccountRecord& next) {
 }
 
 bool RoleMachine::add_witness(AccountRecord& next, const std::string& failed_server) {
-  if (next.witness || !next.standbys.empty() || get_copy_count() == 1) {
+  if (next.witness || !next.standbys.empty() || get_required_copy_count() == 1) {
     return true;
   }
   const WitnessChoice& choice = witness_results_.choice;

@@ -192,10 +192,12 @@ Result<GrantTables> GrantTables::read(Connection& source,
   TDB_ASSIGN(const auto grants, source.query_rows(fmt::format(
                                     R"(WITH RECURSIVE direct AS (
            SELECT User, Host, Db, CONCAT({}) AS flags,
-             'Y' IN (Create_priv, Drop_priv, Alter_priv, Trigger_priv) AS allows_ddl FROM mysql.db
+             'Y' IN (Create_priv, Drop_priv, Alter_priv, Trigger_priv, Index_priv, Event_priv,
+               Create_view_priv, Create_routine_priv, Alter_routine_priv, Execute_priv)
+               AS allows_ddl FROM mysql.db
            UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '',
-             Table_priv REGEXP 'Create|Drop|Alter|Trigger' FROM mysql.tables_priv
-           UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '', FALSE FROM mysql.procs_priv
+             Table_priv REGEXP 'Create|Drop|Alter|Trigger|Index' FROM mysql.tables_priv
+           UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '', TRUE FROM mysql.procs_priv
            UNION ALL SELECT User, Host, '%', '', FALSE FROM mysql.global_priv
              WHERE (User = '' OR (User = 'PUBLIC' AND Host = ''))
                AND CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & 15 > 0),
@@ -285,7 +287,8 @@ void GrantTables::check_unfenced_access(const AccountScope& scope, AccountLogins
       if (!std::ranges::all_of(user->second.attributes_by_host, is_locked)) {
         findings.add_blocker(
             "the seal cannot stop TRUNCATE or DDL of the skipped login {}; lock it, or revoke its "
-            "CREATE, DROP, ALTER and TRIGGER on database {}",
+            "CREATE, DROP, ALTER, TRIGGER, INDEX, EVENT, CREATE VIEW, CREATE ROUTINE, "
+            "ALTER ROUTINE and EXECUTE on database {}",
             quote_identifier(name), quote_identifier(database));
       }
     }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/io_timer.h"
 #include "base/log.h"
@@ -325,8 +326,15 @@ class LocalStore final : public Store {
 
   // After a failure, the mark is older or torn, and so reveals less.
   void write_runtime_mark(Lsn durable_lsn) {
-    if (runtime_mark_) {
-      std::ignore = runtime_mark_->write_mark(durable_lsn);
+    if (!runtime_mark_) {
+      return;
+    }
+    const Result<void> result = runtime_mark_->write_mark(durable_lsn);
+    if (!result.ok() && !std::exchange(has_runtime_mark_failed_, true)) {
+      log_warning(
+          "cannot record the end of the WAL, so a restored disk image may go undetected: "
+          "runtime_directory={} error={}",
+          options_.runtime_directory, result.error().message);
     }
   }
 
@@ -467,6 +475,7 @@ class LocalStore final : public Store {
   engine::Environment environment_;
   std::atomic<bool> is_disk_short_ = false;  // The WAL exists before `disk_budget_`.
   std::optional<wal::EndMarkWriter> runtime_mark_;
+  bool has_runtime_mark_failed_ = false;  // Only the WAL's writer accesses it.
   std::unique_ptr<wal::Wal> wal_;
   std::optional<DiskBudget> disk_budget_;
   std::unique_ptr<StoreContext> context_;
