@@ -13,7 +13,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Moves | A move to a disk with syncs of 75 to 200 ms can switch and then fail, because the new owner leaves its degraded disk by a failover. |
 | Archive | A password returns after a successor that 0.4.0's `restore --all` has created. |
 | | `account recover` ignores a set-aside copy if its server also has a newer one. A replaced standby of 0.4.0 does not serve its log, so an image from a delayed write still loses commits during an upgrade. |
-| Import | MariaDB 10.6 and 11.x are untested as a source. |
+| Import | MariaDB 10.6 and 11.x are untested as a source. A skipped login may change a sealed table through a routine in another database. |
 | Witnesses | After an owner with a slow disk has promoted its standby, the record has no witness and no `min_owner_sequence` until the new owner's first write. By reading, an image of the new owner in that window is not compared with the former owner. |
 | | In a recovery, an outdated copy that the record names as owner gets archived commits, but no snapshot. |
 | Failover | The check for old files of etcd adds about 1 s when the owner, etcd's leader and a third server are silent: stalls of 1.86 to 2.14 s. 25% packet loss stalled clients for 5.6 s. |
@@ -24,6 +24,8 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Moves | By reading, a hand-over still changes roles if a full link holds the destination's attach for over a second, or if etcd also stores nothing for 0.4 s. On simulated links of 2 MB/s that neighbours fill with commits of 200 kB to 1 MB, moves to a standby failed after 60 s without a change of roles. |
 | | By count, [a move fails](hot-moves.md) if one commit of each writing connection adds up to over 0.75 s of the link. |
 | | A move at 50 Mbit/s with 40 large writers failed once with "does not catch up". A drain behind an etcd with a round trip of 300 ms moves only about 150 idle accounts a second. |
+| Speed | [Moves and writes through a gateway may be about 10% slower](cost-of-fixes.md) since `6337062d`, and [the largest move](time-tables.md) may have regressed before. Neither is traced. |
+| Witnesses | 0.4.0 may carry `disk_first_incarnation` onto a replaced disk as an unknown field, which would mislead `may_have_lost_log`. |
 | Fleet | A machine without CPU time refuses TLS handshakes for tens of seconds, and loses most of its accounts. |
 | Tests | MariaDB itself once answered `DROP DATABASE` with "Directory not empty" in the differential test with audit triggers. |
 | | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |

@@ -5,6 +5,10 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [An outdated runtime mark stops a server that has lost nothing since its recovery](stale_runtime_mark_stops_recovered_server.md)
+- [`restore --all --to-time` revives a replaced password if the swapped-in copy was renamed](restore_all_revives_password_after_swap_and_rename.md)
+- [The snapshot of an erasure has the values of a dropped column](erasure_keeps_dropped_column.md)
+- [After `import --cancel`, an event reads another `@@collation_database` at the source](cancelled_import_changes_event_result.md)
 - [An import takes a program's own `seq_1_to_3` for a Sequence table](import_takes_local_table_for_sequence.md)
 - [An import changes a virtual column that reads malformed JSON](import_changes_virtual_value_of_malformed_json.md)
 - [`SELECT … INTO` reads another value of an earlier target than MariaDB](select_into_depends_on_mariadbs_plan.md)
@@ -32,6 +36,8 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [An owner on an unconfirmed disk committed alone after its standby failed](unconfirmed_disk_commits_alone_after_standby_loss.md)
+- [A skipped login emptied a sealed table through a procedure](skipped_login_truncates_through_procedure.md)
 - [`account recover` deleted the commit for which a copy was set aside](recover_deletes_last_commit_of_set_aside_copy.md)
 - [A witness started after a gap that the owner could not read, although commits on one disk were forbidden](witness_starts_after_unreadable_gap.md)
 - [A suspended machine kept its lease, and served beside its clone](suspended_original_serves_beside_its_clone.md)
@@ -661,6 +667,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [A full runtime directory disabled the detection of a disk image without a message](full_runtime_directory_disables_mark_silently.md)
 - [`account recover` restored a snapshot although a witness had every commit](recover_restores_snapshot_despite_complete_logs.md)
 - [An import misread the renamed table of a `latin1` trigger](import_misreads_renamed_table_of_latin1_trigger.md)
 - [The manual promised that `CHECK TABLE` reports invalid JSON](check_table_misses_invalid_json.md)
