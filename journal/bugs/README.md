@@ -5,6 +5,14 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [A function's skipped subquery starts the transaction's snapshot](skipped_subquery_in_function_starts_snapshot.md)
+- [`SELECT … INTO` of an ordered join fails where MariaDB warns](select_into_of_ordered_join_fails.md)
+- [The replay of an interrupted MyISAM read starts the InnoDB snapshot](replayed_myisam_timeout_starts_snapshot.md)
+- [`account recover` ignores the archive for a set-aside copy that is only outdated](recover_skips_snapshot_for_outdated_copy.md)
+- [`account recover` ignores the archive's snapshot if the witness's log is damaged](recover_skips_snapshot_for_damaged_witness.md)
+- [`account recover` restores a snapshot although a witness has every commit](recover_restores_snapshot_despite_complete_logs.md)
+- [One unacknowledged commit makes `account recover` drop the later archived commits](recover_prefers_unacknowledged_tail.md)
+- [A returned standby without space for the archived commits takes over, and nobody serves](full_predecessor_blocks_archive_takeover.md)
 - [An outdated runtime mark stops a server that has lost nothing since its recovery](stale_runtime_mark_stops_recovered_server.md)
 - [`restore --all --to-time` revives a replaced password if the swapped-in copy was renamed](restore_all_revives_password_after_swap_and_rename.md)
 - [The snapshot of an erasure has the values of a dropped column](erasure_keeps_dropped_column.md)
@@ -668,7 +676,6 @@ independent checks. Each open bug has a test that is expected to fail.
 ## Fixed: other promises
 
 - [A full runtime directory disabled the detection of a disk image without a message](full_runtime_directory_disables_mark_silently.md)
-- [`account recover` restored a snapshot although a witness had every commit](recover_restores_snapshot_despite_complete_logs.md)
 - [An import misread the renamed table of a `latin1` trigger](import_misreads_renamed_table_of_latin1_trigger.md)
 - [The manual promised that `CHECK TABLE` reports invalid JSON](check_table_misses_invalid_json.md)
 - [A burst of readers exceeded a small memory limit on an idle machine](burst_of_readers_exceeds_small_memory_limit.md)

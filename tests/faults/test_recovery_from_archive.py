@@ -174,6 +174,7 @@ def test_recovery_keeps_a_last_commit_that_an_earlier_recovery_omitted(
     assert account.execute("SELECT id FROM d.t") == [(1,)]
 
 
+@pytest.mark.xfail(reason="journal/bugs/recover_restores_snapshot_despite_complete_logs.md")
 def test_recovery_restores_no_snapshot_if_the_logs_are_complete(make_cluster, tmp_path):
     cluster, account, standby = start_without_standby(make_cluster, tmp_path, {})
     witness = cluster.get_server(wait_until(lambda: read_placement(cluster).get("witness")))

@@ -365,15 +365,6 @@ Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& con
   return result;
 }
 
-bool can_recover_from_logs(ReplicationContext& context, const AccountRecord& record,
-                           txn::Account& copy, Sequence target) {
-  std::vector<Witness> witnesses = record.former_witnesses;
-  if (record.witness) {
-    witnesses.push_back(*record.witness);
-  }
-  return can_reach_sequence(context, record, copy, witnesses, target);
-}
-
 Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
                                txn::Account& copy, WitnessFetch purpose) {
   for (int attempt = 1;; ++attempt) {

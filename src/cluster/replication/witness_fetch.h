@@ -31,11 +31,6 @@ Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& con
                                                          const AccountRecord& record,
                                                          txn::Account& copy);
 
-// Whether the witnesses' logs that answer now would extend `copy` through the commit `target` in a
-// recovery. Changes nothing.
-bool can_recover_from_logs(ReplicationContext& context, const AccountRecord& record,
-                           txn::Account& copy, Sequence target);
-
 // All but kExtend use the former witnesses' logs and the archive to reach the witness's log.
 // Returns whether the copy is then known to hold every acknowledged commit, unless a disk is an old
 // image. Fails with kFailedPrecondition if the witness's log is incomplete or does not continue the

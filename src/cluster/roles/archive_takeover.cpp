@@ -4,7 +4,6 @@
 #include "base/probe.h"
 #include "cluster/directory/copy_label.h"
 #include "cluster/replication/history_archive.h"
-#include "cluster/replication/witness_fetch.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -76,8 +75,7 @@ Result<void> ArchiveTakeover::restore_recovery_copy(AccountController& controlle
   }
   TDB_ASSIGN(const Sequence log_start,
              archive.find_log_start(record.id, get_copy_servers(record), record.epoch));
-  if (log_start <= local_copy->get_progress().sequenced.sequence ||
-      can_recover_from_logs(context_.replication, record, *local_copy, log_start)) {
+  if (log_start <= local_copy->get_progress().sequenced.sequence) {
     return {};
   }
   const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
