@@ -92,7 +92,10 @@ def test_restart_under_load_keeps_logs_of_2500_databases_exact(make_cluster):
 
 
 def test_commits_sync_the_wal_once_per_group_and_no_other_file(make_cluster, tmp_path):
-    cluster = make_cluster(server_count=1, settings={"storage.checkpoint_interval": "1h"})
+    # An account that pauses gets a segment for an eighth of archive.segment_size, and the data set
+    # exceeds an eighth of the default.
+    cluster = make_cluster(server_count=1, settings={
+        "storage.checkpoint_interval": "1h", "archive.segment_size": "64MiB"})
     group = prepare_group(cluster, "shop", account_count=10, database_count=10, connection_count=64)
     wait_until_archived(cluster)
     trace_path = tmp_path / "trace"
