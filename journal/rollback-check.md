@@ -46,4 +46,7 @@ The asking server has then received the same messages as if the displaced one ha
 then always waits for an operator would prevent the loss. It is detected when the silent server returns: its copy is set aside, and
 `status` reports it.
 
+A witness without CPU time counts as silent. `test_witness_prevents_an_outdated_copy_from_serving` failed once on a machine whose processes stalled
+for seconds: the standby took over. A pause of the witness for 4 s gave the same log in 2 of 2 runs, and the test passed in 15 of 15 without one.
+
 The simulator's directory has no terms, and the model's never loses a write, so `tests/integration/test_directory_rollback.py` checks this on real processes.
