@@ -82,6 +82,17 @@ Result<void> check_not_abandoned(const Chain& chain, Epoch epoch) {
   return {};
 }
 
+// A lower bound for the size of the commits after `start`, which are compressed in the archive.
+std::uint64_t count_stored_bytes(const Chain& chain, Sequence start) {
+  std::uint64_t byte_count = 0;
+  for (const auto& [extent, through] : chain.links) {
+    if (extent.after.sequence >= start && extent.through.sequence == through) {
+      byte_count += extent.block.size;
+    }
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 HistoryOffloader::HistoryOffloader(Repository& repository, txn::Store& store, net::RpcNode& rpc,
@@ -215,18 +226,18 @@ Result<HistoryOffloader::Extension> HistoryOffloader::find_extension(
                     to_number(committed_head.sequence), to_number(target.sequence));
 }
 
-Result<void> HistoryOffloader::check_extension(txn::Account& copy,
-                                               const std::vector<std::string>& servers,
-                                               const Head& target) {
-  TDB_TRY(find_extension(copy, servers, target, /*keeps_tail=*/false));
-  return {};
-}
-
 Result<void> HistoryOffloader::extend_copy(txn::Account& copy,
                                            const std::vector<std::string>& servers,
                                            const Head& target, bool keeps_tail) {
   constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
   TDB_ASSIGN(const Extension extension, find_extension(copy, servers, target, keeps_tail));
+  const std::uint64_t byte_count = count_stored_bytes(extension.chain, extension.start);
+  if (const std::uint64_t usable_bytes = store_.get_disk_statistics().disk_usable_bytes;
+      byte_count > usable_bytes) {
+    return make_error(ErrorCode::kNoSpace,
+                      "the disk has too little free space: archived_bytes={} usable_bytes={}",
+                      byte_count, usable_bytes);
+  }
   const auto stream = open_chain_stream(repository_, extension.chain, extension.start);
   std::string records;
   TDB_TRY(stream->read_records(records, kChunkBytes));

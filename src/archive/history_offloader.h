@@ -39,8 +39,6 @@ class HistoryOffloader final : public cluster::HistoryArchive {
                                   Epoch epoch) override;
   Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
                            const Head& target, bool keeps_tail) override;
-  Result<void> check_extension(txn::Account& copy, const std::vector<std::string>& servers,
-                               const Head& target) override;
   Result<Head> find_head(txn::Account& copy, Sequence sequence) override;
 
  private:

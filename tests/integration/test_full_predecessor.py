@@ -9,10 +9,7 @@ import pytest
 
 from harness import query_rows, query_value, wait_until
 
-pytestmark = [
-    pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root"),
-    pytest.mark.xfail(reason="journal/bugs/full_predecessor_blocks_archive_takeover.md"),
-]
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
 
 SETTINGS = {"storage.wal_segment_size": "1MiB", "storage.min_free_space": "4MiB",
             "replication.max_witness_bytes": "4MiB", "replication.restore_delay": "3s",

@@ -40,12 +40,9 @@ class HistoryArchive {
                                           const std::vector<std::string>& servers, Epoch epoch) = 0;
   // Makes the log of `copy` end in `target`, with the archived commits after its committed ones.
   // Changes nothing unless those lead to `target`. With `keeps_tail`, they must follow its whole
-  // log. The result is durable.
+  // log. Fails with kNoSpace if they do not fit on the disk. The result is durable.
   virtual Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
                                    const changelog::Head& target, bool keeps_tail) = 0;
-  // Succeeds if extend_copy() without `keeps_tail` would start now. Changes nothing.
-  virtual Result<void> check_extension(txn::Account& copy, const std::vector<std::string>& servers,
-                                       const changelog::Head& target) = 0;
   // As Account::find_head(), but also for commits that only the archive has. kNotFound means that
   // both have removed the commit.
   virtual Result<changelog::Head> find_head(txn::Account& copy, Sequence sequence) = 0;

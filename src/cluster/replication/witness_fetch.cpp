@@ -178,12 +178,15 @@ Result<OpenLog> open_next_log(ReplicationContext& context, const AccountRecord& 
   return open_log(context, record, copy, purpose, location);
 }
 
-// Whether open_next_log() would reach the start of `log` through the archive.
-bool is_gap_archived(ReplicationContext& context, const AccountRecord& record, txn::Account& copy,
-                     const OpenLog& log) {
+// Returns whether the archive has brought the copy to the start of `log`. That precedes a takeover,
+// after which a full disk or a damaged object would keep every other server from taking over.
+bool fill_gap_from_archive(ReplicationContext& context, const AccountRecord& record,
+                           txn::Account& copy, const OpenLog& log) {
   HistoryArchive* archive = context.options.history_archive;
   return archive != nullptr && log.comparison.start > log.comparison.copy_head &&
-         archive->check_extension(copy, get_copy_servers(record), from_wire(log.reply.start()))
+         archive
+             ->extend_copy(copy, get_copy_servers(record), from_wire(log.reply.start()),
+                           /*keeps_tail=*/false)
              .ok();
 }
 
@@ -233,7 +236,7 @@ bool can_reach_sequence(ReplicationContext& context, const AccountRecord& record
   for (const Witness& witness : witnesses) {
     const auto log = open_log(context, record, copy, WitnessFetch::kCheck, witness.location);
     if (log.ok() && (find_splice_point(log->comparison) || reached >= log->comparison.start ||
-                     is_gap_archived(context, record, copy, *log))) {
+                     fill_gap_from_archive(context, record, copy, *log))) {
       reached = std::max(reached.value_or(Sequence{}), log->comparison.head);
     }
   }
@@ -319,7 +322,7 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
         find_splice_point(comparison) ||
         can_reach_sequence(context, record, copy, list_former_witnesses(record, purpose),
                            comparison.start) ||
-        is_gap_archived(context, record, copy, log);
+        fill_gap_from_archive(context, record, copy, log);
     return is_continued ? Result<bool>(false) : make_gap_error(log);
   }
   // Every commit after `min_sequence` has waited for the witness, unless the record says that the

@@ -9,8 +9,8 @@
 namespace tenantdb::cluster {
 
 enum class WitnessFetch : std::uint8_t {
-  // For the predecessor, before it takes over. Changes nothing, and succeeds if kComplete would and
-  // the witness has no feed from the owner either.
+  // For the predecessor, before it takes over. Succeeds if kComplete would and
+  // the witness has no feed from the owner either. Its only change is to add archived commits.
   kCheck,
   // For an incomplete owner. Fences the witness, which must prove that it holds every commit after
   // its start, and makes the copy's log end like the witness's.
