@@ -174,6 +174,27 @@ def test_recovery_keeps_a_last_commit_that_an_earlier_recovery_omitted(
     assert account.execute("SELECT id FROM d.t") == [(1,)]
 
 
+def test_recovery_prefers_the_newest_lineage_to_a_longer_set_aside_copy(make_cluster):
+    cluster = make_cluster(server_count=2, settings={"archive.url": ""})
+    account = cluster.create_account("shop", server="s0")
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
+    former_owner, owner = cluster.servers
+    wait_until(lambda: read_placement(cluster).get("standby"))
+    owner.kill()
+    account.execute(*(f"INSERT INTO d.t VALUES ({index})" for index in range(ROW_COUNT)))
+    former_owner.kill()
+    owner.start()
+    assert recover_rows(cluster, account, owner) == 0
+    account.execute("INSERT INTO d.t VALUES (-1)")
+    former_owner.start()
+    wait_until(lambda: read_placement(cluster).get("standby"))
+    former_owner.kill()
+    wait_until(lambda: not read_placement(cluster).get("standby"))
+    erase_server(owner)
+    former_owner.start()
+    assert recover_rows(cluster, account, former_owner) == 1
+
+
 @pytest.mark.xfail(reason="journal/bugs/recover_restores_snapshot_despite_complete_logs.md")
 def test_recovery_restores_no_snapshot_if_the_logs_are_complete(make_cluster, tmp_path):
     cluster, account, standby = start_without_standby(make_cluster, tmp_path, {})

@@ -4,8 +4,26 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/epoch.h"
+#include "cluster/log_epoch.h"
 
 namespace tenantdb::cluster {
+namespace {
+
+// Sequences do not order two logs that a recovery has separated.
+bool is_later_copy(txn::Account& copy, txn::Account& other) {
+  const Sequence sequence = copy.get_progress().durable;
+  const Sequence other_sequence = other.get_progress().durable;
+  const Result<Epoch> epoch = read_epoch(copy, sequence);
+  const Result<Epoch> other_epoch = read_epoch(other, other_sequence);
+  if (!epoch.ok() || !other_epoch.ok()) {
+    return sequence > other_sequence;
+  }
+  return std::pair(split_epoch(*epoch).recovery_count, sequence) >
+         std::pair(split_epoch(*other_epoch).recovery_count, other_sequence);
+}
+
+}  // namespace
 
 LocalCopies::LocalCopies(ReplicationContext& context,
                          std::vector<std::shared_ptr<txn::Account>> copies)
@@ -39,8 +57,7 @@ std::optional<CopyId> LocalCopies::choose_recovery_copy(CopyRole role) const {
   // A candidate may not have reached the copy that it replaces.
   if (!best || role == CopyRole::kCandidate) {
     for (const auto& copy : retired_copies_.list_copies()) {
-      if (is_usable(copy) &&
-          (!best || copy->get_progress().durable > best->get_progress().durable)) {
+      if (is_usable(copy) && (!best || is_later_copy(*copy, *best))) {
         best = copy;
       }
     }
