@@ -13,7 +13,7 @@ import pytest
 
 from harness import NO_ARCHIVE, Account, Cluster, wait_until
 from harness.archive import hide_archive, wait_until_archived
-from harness.cluster import Server
+from harness.disk_image import restore_image, take_image
 from harness.raw_client import RawClient
 from harness.small_file_systems import fill_file_system
 from harness.sql import query_rows
@@ -162,26 +162,6 @@ def test_copied_files_stop_only_the_account_with_one_copy(
             "account", "recover", account.name, "--server", server.name, "--accept-data-loss")
     server.restart()
     assert count_orders(account) == 0
-
-
-def list_data_files(server: Server) -> set[Path]:
-    return {path for path in server.data_directory.rglob("*")
-            if path.is_file() and path.name != "reserve"}
-
-
-def take_image(server: Server) -> dict[Path, bytes]:
-    server.pause()
-    image = {path: path.read_bytes() for path in list_data_files(server)}
-    server.resume()
-    return image
-
-
-def restore_image(server: Server, image: dict[Path, bytes]) -> None:
-    """Overwrites the files in place, which keeps their birth times as a block-level image does."""
-    for path in list_data_files(server) - image.keys():
-        path.unlink()
-    for path, contents in image.items():
-        path.write_bytes(contents)
 
 
 @pytest.mark.parametrize("pack_age", ["100ms", "6h"], ids=["segment", "pack"])
