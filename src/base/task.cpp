@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstdint>
@@ -26,11 +27,7 @@ class ThreadTask final : public Task {
     std::uint32_t expected = kRunning;
     bool timed_out = false;
     if (state_.compare_exchange_strong(expected, kParked)) {
-      const timespec time = absl::ToTimespec(absl::FromChrono(deadline.time_since_epoch()));
-      timed_out = syscall(SYS_futex, &state_, FUTEX_WAIT_BITSET_PRIVATE, kParked,
-                          deadline == kNoDeadline ? nullptr : &time, nullptr,
-                          FUTEX_BITSET_MATCH_ANY) != 0 &&
-                  (errno == ETIMEDOUT || errno == EINVAL);  // EINVAL: a negative deadline.
+      timed_out = !wait_for_change(deadline);
     }
     state_.exchange(kRunning);
     return !timed_out;
@@ -47,6 +44,20 @@ class ThreadTask final : public Task {
 
  private:
   enum State : std::uint32_t { kRunning, kParked, kNotified };
+
+  // Returns false at `deadline`. The kernel gets a relative timeout: if a preloaded library sets
+  // the process's clock back, each absolute one would expire at once, and real-time threads spin.
+  bool wait_for_change(TimePoint deadline) {
+    timespec timeout{};
+    if (deadline != kNoDeadline) {
+      const TimePoint now = std::chrono::steady_clock::now();
+      timeout = absl::ToTimespec(absl::FromChrono(std::max(deadline, now) - now));
+    }
+    return syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kParked,
+                   deadline == kNoDeadline ? nullptr : &timeout) == 0 ||
+           errno != ETIMEDOUT;
+  }
+
   std::atomic<std::uint32_t> state_ = kRunning;
 };
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from harness.commands import get_build_directory
 
 
 def list_real_time_threads(pid):
@@ -19,9 +20,32 @@ def list_real_time_threads(pid):
     return names
 
 
-def test_loops_and_wal_are_real_time_beside_a_busy_process(make_cluster):
+@pytest.fixture(autouse=True)
+def require_real_time_policy():
     if subprocess.run(["chrt", "--rr", "2", "true"]).returncode != 0:
         pytest.skip("needs CAP_SYS_NICE or an RLIMIT_RTPRIO of 2")
+
+
+def list_governor_states(pid):
+    states = []
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):  # The thread has ended.
+            _, name, state = (path / "stat").read_text().split()[:3]
+            if name == "(governor)":
+                states.append(state)
+    return states
+
+
+def test_governor_sleeps_if_a_library_sets_the_clock_back(make_cluster, monkeypatch):
+    server = make_cluster(server_count=1, copies=1).servers[0]
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(get_build_directory() / "libtenantdb-clock-offset.so"))
+        patch.setenv("SETS_MONOTONIC_CLOCK_BACK", "1")
+        server.restart()
+    wait_until(lambda: all(list_governor_states(server.pid) == ["S"] for _ in range(10)))
+
+
+def test_loops_and_wal_are_real_time_beside_a_busy_process(make_cluster):
     server = make_cluster(server_count=1, copies=1, settings={"threads": 1}).servers[0]
     cpus = os.sched_getaffinity(0)
     os.sched_setaffinity(0, [max(cpus)])
