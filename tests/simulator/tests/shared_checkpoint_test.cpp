@@ -113,8 +113,8 @@ class SharedCheckpointTest : public testing::Test {
 
   static txn::CopyKey get_key(std::size_t index) { return {AccountId{index + 1}, CopyId{1}}; }
 
-  // A killed process's objects still refer to these.
-  Scheduler& scheduler_ = *new Scheduler(1);
+  Scheduler scheduler_{1};
+  // A killed process's objects still refer to it.
   Disk& disk_ = *new Disk(scheduler_, {});
   const std::unique_ptr<FileSystem> file_system_ = make_file_system(disk_);
   txn::StoreOptions options_{.directory = "/data",

@@ -46,8 +46,8 @@ class WalLocationTest : public testing::Test {
     return result;
   }
 
-  // A killed process's objects still refer to these.
-  Scheduler& scheduler_ = *new Scheduler(1);
+  Scheduler scheduler_{1};
+  // A killed process's objects still refer to it.
   Disk& disk_ = *new Disk(scheduler_, {});
   const std::unique_ptr<FileSystem> file_system_ = make_file_system(disk_);
   std::uint64_t copy_count_ = 0;
