@@ -60,7 +60,7 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | KB47 | An account stalls while etcd and its standby are down | Documented limit | [Four designs were rejected](witnesses.md#not-built), by argument |
 | KB48 | With one copy, a cut-off or paused server stops after 8 s | Documented limit | [The cost of the lease](server-identity.md#a-lease-against-clones). [A pause of 5 s](bugs/short_pause_ends_lease_for_etcd_outage.md) no longer ends it. |
 | KB49 | A dead server's registration blocks `account create` | Open | [The cost of KB8's fix](bugs/restored_etcd_frees_name_of_absent_account.md), which its test still shows. The command tries no other server, and no fix was attempted. |
-| KB50 | One disk is lost and the other member restarts | Documented limit | [That copy may be an old image](verdicts.md) (D12). [Reproduced](bugs/standby_restart_interrupts_paced_takeovers.md), with an untried design that would narrow it. |
+| KB50 | One disk is lost and the other member restarts | Documented limit | [That copy may be an old image](verdicts.md) (D12). [Reproduced](bugs/standby_restart_interrupts_paced_takeovers.md), and fixed for takeovers that had begun. |
 | KB51 | A rebuild leaves an account undecided without a member | Documented limit | [Fixed for an absent predecessor](witnesses.md#rebuilding-the-directory-without-a-member); an absent witness may have taken over |
 | KB52 | A replay waits after over 32 skipped inserts | Documented limit | [Reproduced, and the bound raised](bugs/replay_waits_for_lock_taken_later.md) to 1,024 for short keys |
 | KB53 | An interrupted import leaves neither side serving | Documented limit | [Reproduced](import-leads.md); one repetition resolves it |

@@ -28,7 +28,7 @@ None of these fixes adds a request or a wait to a commit, or to a failover that 
 | Lead | Verdict |
 |---|---|
 | Removed standbys and former owners stayed in the fleet | Reproduced in the simulator, and [fixed](bugs/removed_members_miss_their_record.md) |
-| A second crash during paced takeovers leaves idle accounts without an owner | Reproduced in the simulator, and [open](bugs/standby_restart_interrupts_paced_takeovers.md) |
+| A second crash during paced takeovers leaves idle accounts without an owner | Reproduced in the simulator, and [fixed](bugs/standby_restart_interrupts_paced_takeovers.md) |
 | `account placement --copies` is lost with all servers and etcd's data | Reproduced in the simulator, and [fixed](bugs/rebuild_reverts_copy_count.md) |
 | `status` shows a false `archive_gap`, and names an erased witness | [Fixed](bugs/status_shows_false_archive_gap.md) |
 | Two servers that get SIGTERM together each take 30 s | True by reading, and not changed. Each refuses the other's hand-overs, and serves its accounts until the timeout. Giving up earlier would make the server that stops second take over the first one's accounts, just before it stops too. |

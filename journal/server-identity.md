@@ -50,6 +50,7 @@ unless the predecessor and all peers that it reaches are cut off from the etcd t
 5. It writes its registration after the wait, so a crash during the wait passes the duty on. If only some accounts need the lease, it registers at once
    with `awaits_account_lease`, and only those accounts wait. A successor that finds the flag waits too, whatever its proof.
 6. A suspension that the operating system reports (`CLOCK_BOOTTIME`) [ends the lease](bugs/suspended_original_serves_beside_its_clone.md).
+7. So does a peer to which a successor has announced itself, or a gateway that has seen a later owner. Each report does so once, and etcd can restore the lease, so a false one costs one request.
 
 | Option | Result |
 |---|---|
@@ -69,7 +70,7 @@ The simulator's `ReplacementTest` crashes the clone and the peers at 18 moments 
 | The original commits after the image was taken, before its lease ends | It was the rightful owner. This is [a recent disk image](../docs/replication.md#restarts-old-disks-and-damage). |
 | The original, and every peer that it reaches, is cut off from etcd; a cluster's only server has no peers | They cannot tell that from an outage of etcd, through which they must commit. The successor cannot tell it from their failure. |
 | An account that should have a standby has none | Its owner must serve promptly after a reboot, so it has no lease |
-| A hypervisor stops all clocks of the original | [It does not detect the pause](bugs/paused_original_serves_beside_its_clone.md), and serves until its next request to etcd. |
+| A hypervisor stops all clocks of the original | [It does not detect the pause](bugs/paused_original_serves_beside_its_clone.md), and serves until etcd, a peer or a gateway reports the clone. |
 | The clone includes the memory | Both have one incarnation, and the server does not read the VM Generation ID |
 
 ## Reports of replaced disks

@@ -41,6 +41,25 @@ void ActorScheduler::post(Actor& actor, TaskFunction message, Urgency urgency) {
   start_tasks();
 }
 
+void ActorScheduler::run_message(Actor& actor, TaskFunction message) {
+  std::unique_lock lock(lock_);
+  Entry& entry = actor.entry_;
+  if (entry.state == Entry::State::kRunning) {
+    lock.unlock();
+    return post(actor, std::move(message), Urgency::kInUse);
+  }
+  const std::shared_ptr<Actor> running_actor = actor.shared_from_this();
+  make_ready(actor, Urgency::kIdle);
+  get_class(*entry.urgency).ready.erase(entry.position);
+  entry.state = Entry::State::kRunning;
+  lock.unlock();
+  message();
+  lock.lock();
+  end_turn(running_actor, kNoDeadline);
+  lock.unlock();
+  start_tasks();
+}
+
 void ActorScheduler::promote_actor(Actor& actor) {
   std::unique_lock lock(lock_);
   if (const Entry::State state = actor.entry_.state;

@@ -58,6 +58,10 @@ class ActorScheduler {
   ActorScheduler(Runtime& runtime, TaskGroup& tasks, std::size_t idle_request_count);
 
   TimePoint now() const { return runtime_.now(); }
+  // Runs `message` on the calling task, whatever the limits, and queues the actor's step(). During
+  // a turn of the actor, it posts `message` as urgent instead. It suspends if `message` does.
+  // Requires: called on the role loop, and `message` starts no request.
+  void run_message(Actor& actor, TaskFunction message);
   // See Actor. `message` may be empty.
   void post(Actor& actor, TaskFunction message, Urgency urgency);
   // Call it when the actor's urgency has become kInUse.

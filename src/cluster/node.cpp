@@ -90,6 +90,7 @@ class Node::Implementation final : public Membership::Host {
   TransferScheduler transfers;
   DiskMonitor disks;
   TaskGroup tasks;
+  TakeoverIntents takeover_intents;
   ReplicationContext replication;
   FailureDetector detector;
   OutgoingLinks links;
@@ -123,6 +124,7 @@ class Node::Implementation final : public Membership::Host {
   Result<void> handle_hint(void (AccountController::*handler)(AccountRecord),
                            net::RpcStream& stream);
   void handle_lost_peer();
+  void collect_takeover_intents(const TakeoverIntents::Scope& scope);
   void run_housekeeping();
   void run_membership();
   void run_peer_classification();
@@ -161,6 +163,8 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       disks(runtime, file_system, store, identity.data_directory, options,
             [this] { wake_controllers(); }),
       tasks(runtime),
+      takeover_intents(runtime, file_system, directory, writer, tasks, identity.data_directory,
+                       std::bind_front(&Implementation::collect_takeover_intents, this)),
       replication{.runtime = runtime,
                   .file_system = store.get_file_system(),
                   .rpc = rpc,
@@ -179,7 +183,8 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       witness_servers(replication, peers, links),
       context{replication,     directory,   registration,    lease, pauses,
               rollback_check,  write_pacer, detector,        links, peers,
-              witness_servers, routes,      route_publisher, moves, membership.get_local_records()},
+              witness_servers, routes,      route_publisher, moves, membership.get_local_records(),
+              takeover_intents},
       controllers(context),
       history_fetcher(replication),
       copy_check_service(replication),
@@ -195,6 +200,13 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
           controller->check_watermark(watermark);
         }
       });
+  // That owner may be a clone, which has started while this machine and its clocks were paused.
+  routes.set_later_owner_handler([this](const AccountRecord& record) {
+    if (get_copy_count(record, this->options.copy_count) == 1 && record.standbys.empty()) {
+      TDB_PROBE("cluster.gateway_reported_successor");
+      lease.require_confirmation();
+    }
+  });
   routes.set_demand_handler([this](const RouteEntry& entry) {
     if (const auto controller = controllers.find_controller(entry.get_account_id())) {
       controller->record_use();
@@ -306,8 +318,11 @@ void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> 
                        get_copy_servers(assignment.record), order.size());
   }
   std::ranges::sort(order);
-  const bool has_copied_files = !std::exchange(has_assigned_copies_, true) &&
-                                replication.store.get_identity().is_copy_of_open_wal;
+  const bool is_start = !std::exchange(has_assigned_copies_, true);
+  const bool has_copied_files = is_start && replication.store.get_identity().is_copy_of_open_wal;
+  if (is_start && !has_copied_files) {
+    takeover_intents.inherit_intents(registration.get_previous_process(), assignments);
+  }
   for (const auto& [is_replica, servers, index] : order) {
     auto& [record, copies, may_be_outdated] = assignments[index];
     may_be_outdated |= has_copied_files && !is_replica && record.standbys.empty() &&
@@ -479,11 +494,19 @@ void Node::Implementation::wake_controllers() {
 
 void Node::Implementation::handle_lost_peer() {
   // The other peers of a dense server are about to write as many records as this one.
-  if (controllers.list_controllers().size() > options.idle_request_count) {
+  context.is_dense = controllers.list_controllers().size() > options.idle_request_count;
+  if (context.is_dense) {
     // The idle accounts' delay counts from the start of the silence.
     write_pacer.postpone_writes(options.get_idle_failure_delay() - options.standby_timeout);
   }
   wake_controllers();
+}
+
+void Node::Implementation::collect_takeover_intents(const TakeoverIntents::Scope& scope) {
+  for (const auto& controller : controllers.list_controllers()) {
+    controller->request_takeover_intent(scope);
+    yield_if_due();
+  }
 }
 
 void Node::Implementation::run_housekeeping() {

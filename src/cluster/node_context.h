@@ -9,6 +9,7 @@
 #include "cluster/directory/registration.h"
 #include "cluster/directory/rollback_check.h"
 #include "cluster/directory/server_lease.h"
+#include "cluster/directory/takeover_intents.h"
 #include "cluster/directory/write_pacer.h"
 #include "cluster/move/departure_queue.h"
 #include "cluster/move/move_table.h"
@@ -39,10 +40,13 @@ struct NodeContext {
   RoutePublisher& route_publisher;
   MoveTable& moves;
   LocalRecords& local_records;
+  TakeoverIntents& takeover_intents;
 
   Event stopped;
   LoadSampler load;
   DepartureQueue departures{replication.runtime};
+  // At the latest loss of a peer, there were more accounts than `idle_request_count`.
+  std::atomic<bool> is_dense = false;
   std::atomic<bool> has_finished_controller = false;  // Since the last housekeeping.
   // No finished controller has known a later record. Only the role loop writes it.
   std::atomic<Revision> forgotten_revision = kAbsent;

@@ -459,9 +459,8 @@ def test_owner_on_an_unconfirmed_disk_keeps_its_standby_with_one_copy(make_clust
     account.execute("USE shop")
 
 
-@pytest.mark.parametrize("copy_count", [1, 2])
-def test_owner_on_an_unconfirmed_disk_gets_a_witness(make_cluster, copy_count):
-    cluster = make_cluster(server_count=3, settings={"sql.routing_timeout": "15s"})
+def create_account_on_unconfirmed_disk(cluster, copy_count):
+    """Returns the account "acme", its owner s1, and its standby."""
     owner = cluster.servers[1]
     owner.kill()
     unmount_volume(owner)
@@ -472,7 +471,13 @@ def test_owner_on_an_unconfirmed_disk_gets_a_witness(make_cluster, copy_count):
     wait_until_healthy(cluster)
     cluster.run("account", "placement", "acme", "--copies", copy_count)
     time.sleep(2)
-    standby = cluster.get_server(wait_until(lambda: account.get_status()["standby"]))
+    return account, owner, cluster.get_server(wait_until(lambda: account.get_status()["standby"]))
+
+
+@pytest.mark.parametrize("copy_count", [1, 2])
+def test_owner_on_an_unconfirmed_disk_gets_a_witness(make_cluster, copy_count):
+    cluster = make_cluster(server_count=3, settings={"sql.routing_timeout": "15s"})
+    account, owner, standby = create_account_on_unconfirmed_disk(cluster, copy_count)
     standby.kill()
     insert_row(account, 1)
     time.sleep(3)
@@ -483,6 +488,54 @@ def test_owner_on_an_unconfirmed_disk_gets_a_witness(make_cluster, copy_count):
     standby.start()
     assert read_ids(cluster, "acme") == [1, 2]
     insert_row(account, 3)
+
+
+def test_returned_standby_takes_over_from_an_unconfirmed_disk(make_cluster):
+    cluster = make_cluster(server_count=3, settings={"sql.routing_timeout": "15s"} | NO_ARCHIVE)
+    account, owner, standby = create_account_on_unconfirmed_disk(cluster, copy_count=1)
+    standby.kill()
+    insert_row(account, 1)
+    owner.kill()
+    mount_volume(owner)
+    owner.start()
+    standby.start()
+    assert read_ids(cluster, "acme") == [1]
+
+
+def test_status_shows_commits_alone_on_an_unconfirmed_disk(make_cluster):
+    cluster = make_cluster(server_count=2)
+    account, _, standby = create_account_on_unconfirmed_disk(cluster, copy_count=1)
+    standby.kill()
+    insert_row(account, 1)
+    wait_until(lambda: "commits alone" in cluster.run("status", check=False).stdout)
+    cluster.run("drain", "s1", "--cancel")
+    wait_until(lambda: "commits alone" not in cluster.run("status", check=False).stdout)
+
+
+def test_unconfirmed_disk_regains_its_standby_after_a_cancelled_move(make_cluster):
+    cluster = make_cluster(server_count=2, settings={
+        "sql.routing_timeout": "15s", "replication.allow_commits_alone": False})
+    account, owner, standby = create_account_on_unconfirmed_disk(cluster, copy_count=1)
+    insert_row(account, 1)
+
+    def get_placement():
+        return cluster.run_json("account", "show", "acme", "--placement")
+
+    standby.pause()
+    wait_until(lambda: get_placement()["standby"] is None)
+    with cluster.spawn("move", "acme", "--to", "s0") as move:
+        wait_until(lambda: get_placement()["moving_to"])
+        cluster.run("moves", "cancel", "acme")
+        move.communicate()
+    with pytest.raises(pymysql.OperationalError, match="1114"):
+        insert_row(account, 2)
+    standby.resume()
+    wait_until(lambda: get_placement()["standby"] == "s0")
+    wait_until_healthy(cluster)
+    owner.kill()
+    mount_volume(owner)
+    owner.start()
+    assert read_ids(cluster, "acme") == [1]
 
 
 def test_drain_of_the_last_other_server_waits_for_the_owners_disk(make_cluster):

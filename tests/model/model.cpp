@@ -57,16 +57,27 @@ struct Ownership {
   std::array<Byte, kMaxServers> acknowledged_lengths{};
 };
 
+struct Intent {
+  Byte revision = 0;  // 0 without an intent.
+  Byte length = 0;
+};
+
 struct Server {
   Log log;
+  Intent intent;
   Record request;  // Its unanswered compare-and-swap, with the revision that it would create.
   // A restart resets the members below.
   Mode mode = Mode::kConfirming;
   Record view;
   bool is_current = false;
+  bool has_inherited_intent = false;
+  Mode start_mode = Mode::kConfirming;  // To which it returns if that intent ends.
   Byte feed_source = kNobody;
   Byte catch_up_length = 0;
   Ownership ownership;
+
+  // An inherited intent only postpones that, unless its own takeover applies.
+  bool is_yielding() const { return (has_inherited_intent ? start_mode : mode) == Mode::kYielding; }
 };
 
 struct Handover {
@@ -143,6 +154,7 @@ class Model {
       if (index != state.replaced_index || !has_rule(Rule::kCheckIncarnation)) {
         add_directory_transitions(state, index);
       }
+      add_intent_transitions(state, index);
       add_log_transitions(state, index);
       add_restart_transitions(state, index);
       add_receipt_transition(state, index);
@@ -165,7 +177,7 @@ class Model {
       const Server& server = state.servers[index];
       // A successor that is the only member waits for the operator, who has the replaced disk.
       const bool is_disk_available =
-          index != state.replaced_index || state.servers[kSuccessor].mode == Mode::kYielding;
+          index != state.replaced_index || state.servers[kSuccessor].is_yielding();
       if (const Byte name = state.get_name(index);
           is_disk_available && (name == state.record.owner || name == state.record.standby)) {
         durable_writes |= server.log.get_writes(server.log.durable_length);
@@ -246,10 +258,23 @@ class Model {
     server.is_current |= server.view.standby == kNobody;
   }
 
+  static void end_inherited_intent(Server& server) {
+    if (std::exchange(server.has_inherited_intent, false)) {
+      server.mode = server.start_mode;
+      server.ownership = {};
+      server.is_current = false;
+    }
+  }
+
   void adopt_record(Server& server, Byte name, const Record& record) const {
     if (server.mode >= Mode::kFollowing && record.is_newer_than(server.view)) {
       server.view = record;
       take_role(server, name);
+      const bool is_own_takeover = record == server.request && record.owner == name;
+      if (!is_own_takeover && has_rule(Rule::kEndInheritedIntent)) {
+        end_inherited_intent(server);
+      }
+      server.has_inherited_intent = false;
     }
   }
 
@@ -332,6 +357,32 @@ class Model {
     }
   }
 
+  void add_intent_transitions(const State& state, Byte index) {
+    const Server& server = state.servers[index];
+    const Byte name = state.get_name(index);
+    if (state.budget.takeover_intents > 0 && server.is_current && server.mode == Mode::kFollowing &&
+        server.view.standby == name && !server.view.is_unstored &&
+        server.view.destination == kNobody) {
+      State& next = add_transition(state, index, "adds a takeover intent");
+      --next.budget.takeover_intents;
+      next.servers[index].feed_source = kNobody;
+      next.servers[index].intent = {server.view.revision, server.log.durable_length};
+    }
+    const bool is_starting = server.view.revision == 0;
+    if (is_starting && server.intent.revision != 0 && state.record.standby == name &&
+        (server.intent.revision == state.record.revision ||
+         !has_rule(Rule::kBindIntentToRevision))) {
+      Server& resumed = add_transition(state, index, "resumes its takeover").servers[index];
+      resumed.view = state.record;
+      resumed.start_mode = std::exchange(resumed.mode, Mode::kFollowing);
+      resumed.is_current = resumed.has_inherited_intent = true;
+    }
+  }
+
+  static Intent get_stored_intent(const Server& server, Byte log_length) {
+    return log_length >= server.intent.length ? server.intent : Intent{};
+  }
+
   void add_log_transitions(const State& state, Byte index) {
     const Server& server = state.servers[index];
     const Log& log = server.log;
@@ -375,7 +426,7 @@ class Model {
     const bool may_lose_writes =
         !is_sole_member(state.record) &&
         std::ranges::none_of(state.servers, is_sole_member, &Server::request) &&
-        std::ranges::count(state.servers, Mode::kYielding, &Server::mode) == 0;
+        std::ranges::none_of(state.servers, &Server::is_yielding);
     const Byte durable_length = server.log.durable_length;
     for (Byte length = 0;
          may_lose_writes && state.budget.replacements > 0 && length <= durable_length; ++length) {
@@ -384,6 +435,7 @@ class Model {
       next.replaced_index = index;
       next.servers[kSuccessor] = {
           .log = server.log,
+          .intent = get_stored_intent(server, length),
           .mode = has_rule(Rule::kDistrustReplacement) ? Mode::kYielding : Mode::kConfirming};
       next.servers[kSuccessor].log.truncate(length);
     }
@@ -397,12 +449,14 @@ class Model {
           add_transition(state, index, is_old_disk ? "restarts from an old disk" : "restarts");
       --next.budget.restarts;
       next.budget.disk_faults -= is_old_disk ? 1 : 0;
-      Server& restarted = next.servers[index] = {.log = server.log, .request = server.request};
+      Server& restarted = next.servers[index] = {.log = server.log,
+                                                 .intent = get_stored_intent(server, length),
+                                                 .request = server.request};
       restarted.log.truncate(length);
       if (state.get_name(index) == index) {
         next.is_successor_known =
             state.replaced_index != kNobody && has_rule(Rule::kCheckProcessAfterRestart);
-      } else if (server.mode == Mode::kYielding) {
+      } else if (server.is_yielding()) {
         restarted.mode = Mode::kYielding;  // Its registration keeps that.
       }
       if (!has_rule(Rule::kConfirmAfterRestart)) {
@@ -448,6 +502,11 @@ class Model {
     if (!server.is_current && server.log.durable_length < server.log.length &&
         has_rule(Rule::kSyncCatchUp)) {
       return;
+    }
+    if (peer.intent.revision == peer.view.revision && has_rule(Rule::kRefuseFeedUnderIntent)) {
+      Server& refusing = add_transition(state, peer_index, "refuses a feed").servers[peer_index];
+      refusing.mode = Mode::kConfirming;
+      return end_inherited_intent(refusing);
     }
     State& next =
         add_transition(state, index, is_standby ? "attaches its standby" : "attaches a candidate");

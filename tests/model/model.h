@@ -13,6 +13,7 @@
 // - An attach and a confirmation are atomic. A read needs an open feed at every required replica.
 // - An old disk holds a prefix of the durable log. A copy that is, or is about to be, the only
 //   member has no disk fault.
+// - An old disk or an image may hold a takeover intent if it holds the log from that time.
 // - After a forced removal, C starts from an image of A or B under the same name. The replaced
 //   process goes on without the directory. It keeps its feeds, and opens new ones until its peer
 //   has met C or restarted. It may get its peer's record at any time. `account recover` and a
@@ -42,6 +43,9 @@ enum class Rule : std::uint8_t {
   kCheckProcessAfterRestart,
   kConfirmLearnedOwnership,
   kKeepReplicaOnHint,
+  kRefuseFeedUnderIntent,
+  kBindIntentToRevision,
+  kEndInheritedIntent,
 };
 
 enum class Violation : std::uint8_t {
@@ -62,6 +66,7 @@ struct Budget {
   std::uint8_t restarts = 0;
   std::uint8_t disk_faults = 0;
   std::uint8_t replacements = 0;  // At most 1, and only with 2 servers.
+  std::uint8_t takeover_intents = 0;
 };
 
 struct SearchResult {

@@ -68,6 +68,24 @@ TEST(ModelTest, PeerOfAReplacedProcessRestarts) {
       {{Rule::kCheckProcessAfterRestart, Violation::kLostCommit}});
 }
 
+TEST(ModelTest, RestartedStandbyResumesATakeover) {
+  expect_needed_rules(2,
+                      {.writes = 1,
+                       .moves = 1,
+                       .other_requests = 2,
+                       .restarts = 1,
+                       .disk_faults = 1,
+                       .takeover_intents = 1},
+                      {{Rule::kRefuseFeedUnderIntent, Violation::kLostCommit},
+                       {Rule::kBindIntentToRevision, Violation::kLostCommit}});
+}
+
+TEST(ModelTest, ImageOfARunningStandbyResumesATakeover) {
+  expect_needed_rules(2,
+                      {.writes = 1, .other_requests = 2, .replacements = 1, .takeover_intents = 1},
+                      {{Rule::kEndInheritedIntent, Violation::kStaleRead}});
+}
+
 // This takes about 90 s and 1.6 GiB.
 TEST(ModelTest, LargerBounds) {
   expect_no_violation(2, {.writes = 2,

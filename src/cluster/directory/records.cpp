@@ -63,7 +63,11 @@ int get_copy_count(const AccountRecord& record, int default_count) {
 }
 
 bool has_all_standbys(const AccountRecord& record, int default_copy_count) {
-  return std::ssize(record.standbys) + 1 >= get_copy_count(record, default_copy_count);
+  // An owner on an unconfirmed disk needs a standby also for an account that is set to one copy.
+  const bool has_lost_standby =
+      record.standbys.empty() && (record.witness || record.predecessor || record.commits_alone);
+  return !has_lost_standby &&
+         std::ssize(record.standbys) + 1 >= get_copy_count(record, default_copy_count);
 }
 
 Exposure get_exposure(const AccountRecord& record) {

@@ -155,7 +155,7 @@ const CopyLocation* find_predecessor(const AccountRecord& record);
 std::vector<CopyLocation> list_full_members(const AccountRecord& record);
 // The number of copies that the account should have.
 int get_copy_count(const AccountRecord& record, int default_count);
-// Whether it has as many standbys as that takes.
+// Whether it has as many standbys as that takes, and awaits none in place of a lost one.
 bool has_all_standbys(const AccountRecord& record, int default_copy_count);
 // What the loss of the owner's disk would cost an account, the worst first.
 enum class Exposure : std::uint8_t {

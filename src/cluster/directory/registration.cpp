@@ -66,13 +66,16 @@ Result<ServerRecord> Registration::register_server() {
     if (!has_registered_) {
       has_rebooted_ = must_await_lease_ || may_predecessor_hold_account_lease(facts);
       awaits_account_lease_ = has_rebooted_ && !must_await_lease_;
+      previous_process_ = {facts.holder,
+                           facts.registration ? facts.registration->directory_term : 0};
     }
   }
   TDB_TRY(writer_.acquire_name(entries->back()));
   if (must_await_lease_) {
     // The registration still names the predecessor, so a successor of this process waits too.
     Event never_set;
-    if (const auto result = wait_for_lease_expiry(runtime_, writer_, identity_.name, never_set);
+    if (const auto result =
+            wait_for_lease_expiry(runtime_, directory_, writer_, rpc_, identity_.name, never_set);
         !result.ok()) {
       writer_.suspend_requests();
       return result.error();
@@ -108,7 +111,8 @@ Result<ServerRecord> Registration::register_server() {
 }
 
 void Registration::await_account_lease(Event& stopped) {
-  while (!wait_for_lease_expiry(runtime_, writer_, identity_.name, stopped).ok()) {
+  while (
+      !wait_for_lease_expiry(runtime_, directory_, writer_, rpc_, identity_.name, stopped).ok()) {
     if (stopped.wait_until(runtime_.now() + kLeaseRetryDelay)) {
       return;
     }
@@ -350,6 +354,11 @@ std::optional<std::string> Registration::get_rebuild_reason() const {
 ServerRecord Registration::get_record() {
   const std::lock_guard guard(mutex_);
   return record_;
+}
+
+Registration::PreviousProcess Registration::get_previous_process() {
+  const std::lock_guard guard(mutex_);
+  return previous_process_;
 }
 
 Revision Registration::get_revision() {

@@ -19,6 +19,12 @@ namespace tenantdb::cluster {
 // This server's record in the directory. Thread-safe.
 class Registration {
  public:
+  // What the directory held of the process whose name this one has taken.
+  struct PreviousProcess {
+    Incarnation incarnation{};
+    std::uint64_t directory_term = 0;  // See ServerRecord.
+  };
+
   // Registers an RPC handler.
   Registration(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
                DirectoryWriter& writer, net::RpcNode& rpc, txn::Store& store,
@@ -56,6 +62,7 @@ class Registration {
   // Why this server waits for a rebuild, if it does. Never suspends.
   std::optional<std::string> get_rebuild_reason() const;
   ServerRecord get_record();
+  PreviousProcess get_previous_process();
   Revision get_revision();
   // The directory has lost data if it holds an older registration of this disk. Never suspends.
   Revision get_min_revision() const { return min_revision_; }
@@ -139,6 +146,7 @@ class Registration {
   std::optional<std::string> rebuild_reason_ TDB_GUARDED_BY(reason_lock_);
   Mutex mutex_;  // Held during a write.
   ServerRecord record_ TDB_GUARDED_BY(mutex_);
+  PreviousProcess previous_process_ TDB_GUARDED_BY(mutex_);
   bool has_registered_ TDB_GUARDED_BY(mutex_) = false;
   bool must_await_lease_ TDB_GUARDED_BY(mutex_) = false;
   Revision revision_ TDB_GUARDED_BY(mutex_) = kAbsent;

@@ -1,5 +1,7 @@
 #include "cluster/directory/server_lease.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -12,6 +14,8 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr char kRelayMethod[] = "cluster.v1.incarnation";
+// The request is "SERVER/INCARNATION", and the answer that server's highest announced incarnation.
+constexpr char kAnnouncementMethod[] = "cluster.v1.announce_incarnation";
 constexpr std::size_t kPeerCount = 4;
 constexpr Duration kPollInterval = 200ms;
 // Above the interval of the registration's own reads, so a healthy cluster sends nothing.
@@ -30,6 +34,16 @@ Duration measure_suspended_duration(const Runtime& runtime) {
   return boot_time - runtime.now();
 }
 
+// Returns 0 without an answer, as from a server of release 0.4.0.
+Incarnation announce_incarnation(net::RpcNode& rpc, const std::string& peer_address,
+                                 const std::string& server, Incarnation incarnation,
+                                 TimePoint now) {
+  const Result<std::string> answer =
+      rpc.call(peer_address, net::Lane::kControl, kAnnouncementMethod,
+               fmt::format("{}/{}", server, encode_incarnation(incarnation)), now + kRelayTimeout);
+  return answer.ok() ? decode_incarnation({.value = *answer}) : Incarnation{};
+}
+
 }  // namespace
 
 ServerLease::ServerLease(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
@@ -42,6 +56,8 @@ ServerLease::ServerLease(Runtime& runtime, Directory& directory, DirectoryWriter
       is_required_(is_required),
       suspended_duration_(measure_suspended_duration(runtime)) {
   rpc.register_call_handler(kRelayMethod, std::bind_front(&ServerLease::relay_incarnation, this));
+  rpc.register_call_handler(kAnnouncementMethod,
+                            std::bind_front(&ServerLease::record_incarnation, this));
 }
 
 TimePoint ServerLease::get_renewal_time() const {
@@ -55,10 +71,14 @@ bool ServerLease::is_held() const {
   return !writer_.is_replaced() && now < get_renewal_time() + kServerLeaseDuration;
 }
 
+void ServerLease::require_confirmation() {
+  resume_time_ = runtime_.now();
+}
+
 void ServerLease::detect_suspension() {
   if (const Duration duration = measure_suspended_duration(runtime_);
       duration > suspended_duration_.load() + kPollInterval) {
-    resume_time_ = runtime_.now();
+    require_confirmation();
     suspended_duration_ = duration;
   }
 }
@@ -119,6 +139,7 @@ void ServerLease::renew_lease(const std::vector<std::string>& peer_addresses) {
       answers[index + 1] = rpc_.call(peer_addresses[index], net::Lane::kControl, kRelayMethod,
                                      server_, start_time + kRelayTimeout);
     });
+    requests.spawn("successor check", [&, index] { check_for_successor(peer_addresses[index]); });
   }
   answers.front() = relay_incarnation(server_);
   requests.join();
@@ -153,14 +174,45 @@ Result<std::string> ServerLease::relay_incarnation(std::string_view server) {
   return entries.ok() ? entries->front().value : "";
 }
 
-Result<void> wait_for_lease_expiry(Runtime& runtime, DirectoryWriter& writer,
-                                   const std::string& server, Event& stopped) {
+// A pause of all clocks may have hidden the lease's expiry, which an extension must not undo.
+void ServerLease::check_for_successor(const std::string& peer_address) {
+  const Incarnation own = writer_.get_incarnation();
+  const Incarnation highest =
+      announce_incarnation(rpc_, peer_address, server_, own, runtime_.now());
+  const std::lock_guard guard(mutex_);
+  // Once for each, since the directory may have lost that successor.
+  if (Incarnation& known = incarnations_[server_]; highest > std::max(own, known)) {
+    TDB_PROBE("cluster.peer_reported_successor");
+    known = highest;
+    require_confirmation();
+  }
+}
+
+Result<std::string> ServerLease::record_incarnation(std::string_view request) {
+  const std::pair<std::string, std::string> fields = absl::StrSplit(std::string(request), '/');
+  const std::lock_guard guard(mutex_);
+  Incarnation& highest = incarnations_[fields.first];
+  highest = std::max(highest, decode_incarnation({.value = fields.second}));
+  return encode_incarnation(highest);
+}
+
+Result<void> wait_for_lease_expiry(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
+                                   net::RpcNode& rpc, const std::string& server, Event& stopped) {
   // During an outage of the directory, this keeps the retries out of the log.
   TDB_TRY(writer.read_entry(make_server_key(server)));
   log_info(
       "accounts with one copy wait for the lease of the previous process, which may be running on "
       "a cloned machine: server={} seconds={:.1f}",
       server, to_seconds(kExpiryDelay));
+  TDB_ASSIGN(const auto peers,
+             Registry(directory).list_ring_successors(server, kPeerCount, writer.make_deadline()));
+  TaskGroup announcements(runtime);
+  for (const ServerRecord& peer : peers) {
+    announcements.spawn("incarnation announcement", [&] {
+      announce_incarnation(rpc, peer.identity.peer_address, server, writer.get_incarnation(),
+                           runtime.now());
+    });
+  }
   for (const TimePoint end_time = runtime.now() + kExpiryDelay; runtime.now() < end_time;) {
     if (stopped.wait_until(runtime.now() + kPollInterval)) {
       return Error{ErrorCode::kCancelled, "the server is stopping"};

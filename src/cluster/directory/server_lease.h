@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,7 @@ inline constexpr Duration kServerLeaseDuration = 8s;
 // journal/server-identity.md has the invariant. Thread-safe.
 class ServerLease {
  public:
-  // Registers the RPC handler. With `is_required`, every account needs the lease.
+  // Registers the RPC handlers. With `is_required`, every account needs the lease.
   ServerLease(Runtime& runtime, Directory& directory, DirectoryWriter& writer, net::RpcNode& rpc,
               std::string server, bool is_required);
 
@@ -29,6 +30,9 @@ class ServerLease {
   bool is_required() const { return is_required_; }
   // Never suspends.
   bool is_held() const;
+  // Voids the earlier renewals, so that only the directory can restore the lease. Call it on any
+  // evidence of a pause or a successor. Never suspends.
+  void require_confirmation();
 
  private:
   TimePoint get_renewal_time() const;
@@ -37,6 +41,8 @@ class ServerLease {
   void refresh_peers();
   void renew_lease(const std::vector<std::string>& peer_addresses);
   Result<std::string> relay_incarnation(std::string_view server);
+  void check_for_successor(const std::string& peer_address);
+  Result<std::string> record_incarnation(std::string_view request);
 
   Runtime& runtime_;
   Directory& directory_;
@@ -46,18 +52,20 @@ class ServerLease {
   const bool is_required_;
   std::atomic<TimePoint> extension_time_ = TimePoint::min();  // When the peers were asked.
   std::atomic<bool> is_started_ = false;
-  // The machine's suspensions, of which the last was detected at `resume_time_`. Renewals from
-  // before that time are void.
-  std::atomic<Duration> suspended_duration_;
-  std::atomic<TimePoint> resume_time_ = TimePoint::min();
+  std::atomic<Duration> suspended_duration_;               // Of the machine, in total.
+  std::atomic<TimePoint> resume_time_ = TimePoint::min();  // Earlier renewals are void.
+  ThreadMutex mutex_;
+  // The highest that each server has announced. That of `server_` is from the peers' answers.
+  std::map<std::string, Incarnation> incarnations_ TDB_GUARDED_BY(mutex_);
   // Only run_renewals() uses these.
   std::vector<std::string> peer_addresses_;
   TimePoint refresh_time_ = TimePoint::min();
 };
 
 // Returns once the directory has answered for longer than a lease, so that the lease of the process
-// whose name `writer` has taken cannot have been extended. Fails once `stopped` is set.
-Result<void> wait_for_lease_expiry(Runtime& runtime, DirectoryWriter& writer,
-                                   const std::string& server, Event& stopped);
+// whose name `writer` has taken cannot have been extended. Meanwhile it tells that process's
+// peers of this one. Fails once `stopped` is set.
+Result<void> wait_for_lease_expiry(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
+                                   net::RpcNode& rpc, const std::string& server, Event& stopped);
 
 }  // namespace tenantdb::cluster

@@ -30,6 +30,9 @@ AccountController::AccountController(NodeContext& context, const AccountRecord& 
       state_{.status = {.record = record, .role = machine_.get_role()}} {
   context.load.record_placement(CopyRole::kRetired, machine_.get_role(), record.revision);
   copies_.select_copy(find_copy_id(record, context.get_server()));
+  if (restart_health == CopyHealth::kIntact && context.takeover_intents.has_intent(record)) {
+    machine_.resume_takeover();
+  }
 }
 
 AccountController::State AccountController::get_state() const {
@@ -95,6 +98,19 @@ void AccountController::observe_drop() {
   post([this] {
     executor_.dispatch([](RoleMachine& machine) { machine.handle_record(std::nullopt); });
   });
+}
+
+void AccountController::request_takeover_intent(const TakeoverIntents::Scope& scope) {
+  const Urgency urgency = get_urgency(context_.now());
+  std::unique_lock lock(state_lock_);
+  const bool is_in_scope = state_.status.record.owner.server == scope.owner &&
+                           urgency != Urgency::kInUse && urgency <= scope.urgency;
+  lock.unlock();
+  if (is_in_scope) {
+    context_.replication.actors.run_message(*this, [this, owner = scope.owner] {
+      executor_.dispatch([&](RoleMachine& machine) { machine.handle_intent_request(owner); });
+    });
+  }
 }
 
 void AccountController::set_aside() {

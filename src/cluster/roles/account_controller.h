@@ -52,6 +52,8 @@ class AccountController final : public Actor,
   void handle_diverged_history(Epoch epoch);
   void observe_drop();
 
+  // See RoleMachine::handle_intent_request(). Requires: called on the role loop.
+  void request_takeover_intent(const TakeoverIntents::Scope& scope);
   // Finishes the controller, and leaves its copies on the disk.
   void set_aside();
   // See RetiredCopies.

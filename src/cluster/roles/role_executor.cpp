@@ -68,8 +68,19 @@ Result<DirectoryReply> write_paced_record(NodeContext& context, const Actor& act
                                           const action::WriteRecord& write,
                                           DirectoryWriter::WriteOptions options) {
   const auto get_urgency = [&] { return actor.get_urgency(context.now()); };
+  const std::string& owner = write.before.owner.server;
+  const bool may_wait_for_long = context.is_dense && write.after->owner.server != owner &&
+                                 owner != context.get_server() &&
+                                 context.detector.is_peer_lost(owner, CopyRole::kOwner);
+  const bool needs_intent = may_wait_for_long && !context.takeover_intents.has_intent(write.before);
+  if (const Urgency urgency = get_urgency(); needs_intent && urgency != Urgency::kInUse) {
+    context.takeover_intents.request_collection({owner, urgency});
+  }
   std::optional<Result<DirectoryReply>> reply;
   context.write_pacer.run_write(get_urgency, [&] {
+    if (needs_intent && get_urgency() != Urgency::kInUse) {
+      context.takeover_intents.wait_until_saved();
+    }
     options.is_in_use |= get_urgency() == Urgency::kInUse;
     options.is_deferrable &= !options.is_in_use;
     reply = write_record(context, write, options);
@@ -497,6 +508,10 @@ void RoleExecutor::perform(const action::CloseFeed& /*action*/) {
                              to_number(record.epoch)));
   }
   std::exchange(feed_, nullptr)->close();
+}
+
+void RoleExecutor::perform(const action::AddTakeoverIntent& /*action*/) {
+  context_.takeover_intents.add_intent(machine_.get_record(), get_account());
 }
 
 void RoleExecutor::perform(const action::BeginOwnership& action) {

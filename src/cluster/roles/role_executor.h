@@ -76,6 +76,7 @@ class RoleExecutor {
   void perform(const action::SendRecord& action);
   void perform(const action::AvoidServer& action);
   void perform(const action::CloseFeed& action);
+  void perform(const action::AddTakeoverIntent& action);
   void perform(const action::BeginOwnership& action);
   void perform(const action::SetQuorum& action);
   void perform(const action::StartServing& action);

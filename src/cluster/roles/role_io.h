@@ -162,6 +162,7 @@ struct AvoidServer {
 };
 // Afterwards this copy acknowledges nothing more to the feed's owner.
 struct CloseFeed {};
+struct AddTakeoverIntent {};  // See TakeoverIntents.
 // Starts feeds to the replicas. After a hand-over, it first syncs and acknowledges the source's
 // last records, and closes the source's feed.
 struct BeginOwnership {
@@ -208,13 +209,12 @@ struct FinishCommand {
 
 }  // namespace action
 
-using Action =
-    std::variant<action::ReadRecord, action::WriteRecord, action::ChooseServer,
-                 action::ChooseWitness, action::FetchWitnessLog, action::ReviewStandby,
-                 action::MeasureFormerLogs, action::CheckArchive, action::SendRecord,
-                 action::AvoidServer, action::CloseFeed, action::BeginOwnership, action::SetQuorum,
-                 action::StartServing, action::EndOwnership, action::PublishOwner,
-                 action::SendProbe, action::Fence, action::Unfence, action::SendHandover,
-                 action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
+using Action = std::variant<
+    action::ReadRecord, action::WriteRecord, action::ChooseServer, action::ChooseWitness,
+    action::FetchWitnessLog, action::ReviewStandby, action::MeasureFormerLogs, action::CheckArchive,
+    action::SendRecord, action::AvoidServer, action::CloseFeed, action::AddTakeoverIntent,
+    action::BeginOwnership, action::SetQuorum, action::StartServing, action::EndOwnership,
+    action::PublishOwner, action::SendProbe, action::Fence, action::Unfence, action::SendHandover,
+    action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
 
 }  // namespace tenantdb::cluster

@@ -66,6 +66,15 @@ RoleMachine::RoleMachine(const ClusterOptions& options, std::string server, Acco
   }
 }
 
+void RoleMachine::resume_takeover() {
+  if (get_role() == CopyRole::kStandby) {
+    TDB_PROBE("cluster.takeover_resumed");
+    intent_revision_ = record_.revision;
+    has_inherited_intent_ = is_current_ = true;
+    enter_state(kFollowing);
+  }
+}
+
 CopyRole RoleMachine::get_role() const {
   return is_dropped_ ? CopyRole::kRetired : cluster::get_role(record_, server_);
 }
@@ -262,6 +271,11 @@ void RoleMachine::adopt_record(const std::optional<AccountRecord>& record, bool 
     is_current_ &= !(may_lack_commits && record->owner.server == server_);
     record_ = *record;
   }
+  // The earlier process may still run, and its intent ends with the revision.
+  if (has_inherited_intent_ && !(is_own_write && get_role() == CopyRole::kOwner)) {
+    require_confirmation(CopyHealth::kIntact);
+  }
+  has_inherited_intent_ = false;
   if (!has_same_copy) {
     is_current_ = false;
     if (state_ != kConfirming) {
@@ -354,6 +368,11 @@ void RoleMachine::write_record(std::optional<AccountRecord> next, RecordChange c
     next->owner.incarnation = input_.incarnation;
     next->commits_alone &=
         cluster::get_copy_count(*next, options_.copy_count) > 1 || input_.has_unconfirmed_disk;
+    // The end of a move must not leave an unconfirmed disk as the only copy.
+    if (input_.has_unconfirmed_disk && record_.move && next->epoch == record_.epoch &&
+        get_copy_servers(*next).size() == 1 && get_copy_count() == 1) {
+      next->candidates = record_.candidates;
+    }
     next->is_owner_incomplete &= !(ownership_ && is_current_);
     if (!needs_predecessor(*next)) {
       next->predecessor.reset();
@@ -427,7 +446,7 @@ void RoleMachine::handle_directory_reply(const Result<DirectoryReply>& reply) {
 
 void RoleMachine::require_confirmation(CopyHealth health) {
   unconfirmed_health_ = state_ == kConfirming ? std::max(unconfirmed_health_, health) : health;
-  is_current_ &= health == CopyHealth::kIntact;
+  is_current_ &= !std::exchange(has_inherited_intent_, false) && health == CopyHealth::kIntact;
   enter_state(kConfirming);
 }
 
@@ -478,6 +497,10 @@ Result<void> RoleMachine::handle_attach(const AccountRecord& record, CopyId copy
   }
   if (state_ == kHandedOver) {
     enter_state(kFollowing);
+  }
+  if (state_ == kFollowing && intent_revision_ == record_.revision) {
+    TDB_PROBE("cluster.takeover_intent_withdrawn");
+    require_confirmation(CopyHealth::kIntact);
   }
   if (state_ != kFollowing || (request_ && request_->witness_fetch)) {
     return make_error(ErrorCode::kAborted, "the copy cannot follow: account={} server={} state={}",
@@ -560,6 +583,19 @@ void RoleMachine::take_over() {
         fmt::format("took over: account={} previous_owner={} epoch={}{}", next.name,
                     record_.owner.server, to_number(next.epoch), describe_protection(next));
     write_record(std::move(next), RecordChange::kTakeover, std::move(message));
+  }
+}
+
+// A hand-over changes the owner within one revision, so a moving account has no intent.
+void RoleMachine::handle_intent_request(const std::string& owner) {
+  const bool can_take_over = state_ == kFollowing && get_role() == CopyRole::kStandby &&
+                             is_current_ && input_.health == CopyHealth::kIntact &&
+                             !input_.is_attached && !input_.may_have_missed_removal;
+  if (can_take_over && record_.owner.server == owner && record_.is_stored && !record_.move &&
+      !record_.witness && std::exchange(intent_revision_, record_.revision) != record_.revision) {
+    TDB_PROBE("cluster.takeover_intent_added");
+    emit(action::CloseFeed{});
+    emit(action::AddTakeoverIntent{});
   }
 }
 

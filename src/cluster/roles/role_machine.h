@@ -48,6 +48,10 @@ class RoleMachine {
   RoleMachine(const ClusterOptions& options, std::string server, AccountRecord record,
               std::optional<CopyHealth> restart_health, TimePoint now);
 
+  // An earlier process has added a takeover intent for this revision of the record, so the takeover
+  // may replace the confirmation. Call it first.
+  void resume_takeover();
+
   RoleState get_state() const { return state_; }
   // The newest version that this server knows.
   const AccountRecord& get_record() const { return record_; }
@@ -98,6 +102,8 @@ class RoleMachine {
   // So do all other copies: the account stops until an operator recovers it. Ignored unless this
   // copy is in kServing.
   void handle_diverged_history();
+  // The takeovers from `owner` are paced. Adds a takeover intent if this copy is able to take over.
+  void handle_intent_request(const std::string& owner);
   void handle_stop();
 
   void handle_directory_reply(const Result<DirectoryReply>& reply);
@@ -314,7 +320,9 @@ class RoleMachine {
   std::optional<Ownership> ownership_;           // In kAttaching, kServing and kFenced.
   TimePoint takeover_time_ = kNoDeadline;        // In kFollowing, after an unanswered hand-over.
   std::optional<TimePoint> owner_failure_time_;  // In kFollowing and kRetired.
-  TimePoint poll_time_;                          // In kFollowing and kRetired.
+  Revision intent_revision_ = kAbsent;  // No feed is accepted under it; see TakeoverIntents.
+  bool has_inherited_intent_ = false;   // In kFollowing: this process has not written the record.
+  TimePoint poll_time_;                 // In kFollowing and kRetired.
   Duration poll_interval_;
   WitnessResults witness_results_;
   std::optional<Move> move_;

@@ -172,7 +172,7 @@ bool RoleMachine::awaits_disk_confirmation(const ReplicaView& candidate) const {
 // copy.
 int RoleMachine::get_required_copy_count() const {
   const bool is_replicated = !record_.standbys.empty() || !record_.candidates.empty() ||
-                             record_.witness || record_.commits_alone;
+                             record_.witness || record_.predecessor || record_.commits_alone;
   return std::max(get_copy_count(), input_.has_unconfirmed_disk && is_replicated ? 2 : 1);
 }
 

@@ -139,7 +139,8 @@ WitnessState RoleMachine::get_witness_state() {
 }
 
 bool RoleMachine::needs_predecessor(const AccountRecord& record) const {
-  return record.witness || !has_all_standbys(record, options_.copy_count);
+  return record.witness || !has_all_standbys(record, options_.copy_count) ||
+         (record.standbys.empty() && input_.has_unconfirmed_disk);
 }
 
 void RoleMachine::set_predecessor(AccountRecord& next, CopyLocation member) const {

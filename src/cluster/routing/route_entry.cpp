@@ -194,6 +194,11 @@ CommitWatermark RouteEntry::get_watermark() const {
 
 Result<void> RouteEntry::check_watermark(CommitWatermark watermark) {
   Lock lock(lock_);
+  if (local_.account &&
+      watermark.owner_epoch > std::max(local_.inherited.owner_epoch, reported_owner_epoch_)) {
+    reported_owner_epoch_ = watermark.owner_epoch;
+    context_.report_later_owner(record_);
+  }
   if (local_.account && !lacks_commits(local_.inherited, watermark)) {
     return {};
   }

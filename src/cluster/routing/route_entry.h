@@ -41,6 +41,9 @@ struct RoutingContext {
   std::function<void(const RouteEntry&)> report_demand = [](const RouteEntry&) {};
   // In a server, receives the proof that an owner lacks commits. It must not suspend.
   std::function<void(const AccountRecord&, CommitWatermark)> report_missing_commits;
+  // In a server, receives an account that it serves although a gateway has seen a later owner. It
+  // runs under a spin lock.
+  std::function<void(const AccountRecord&)> report_later_owner = [](const AccountRecord&) {};
 
   // The deadline of a directory read for a caller with `deadline`.
   TimePoint get_read_deadline(TimePoint deadline = kNoDeadline) const {
@@ -147,6 +150,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   ConditionVariable changed_;
   AccountRecord record_ TDB_GUARDED_BY(lock_);
   CommitWatermark watermark_ TDB_GUARDED_BY(lock_);
+  Epoch reported_owner_epoch_ TDB_GUARDED_BY(lock_){};  // See RoutingContext::report_later_owner.
   std::string former_owner_ TDB_GUARDED_BY(lock_);
   bool is_owner_unreachable_ TDB_GUARDED_BY(lock_) = false;
   std::string relay_ TDB_GUARDED_BY(lock_);

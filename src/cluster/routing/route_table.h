@@ -51,6 +51,10 @@ class RouteTable final : public Router {
       std::function<void(const AccountRecord&, CommitWatermark)> handler) {
     context_.report_missing_commits = std::move(handler);
   }
+  // See RoutingContext::report_later_owner. Set it before the first session.
+  void set_later_owner_handler(std::function<void(const AccountRecord&)> handler) {
+    context_.report_later_owner = std::move(handler);
+  }
   // Lets this server relay to `server`, which another router cannot reach.
   void prepare_relay(const std::string& server);
   AddressBook& get_addresses() { return addresses_; }

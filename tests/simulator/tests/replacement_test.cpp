@@ -170,7 +170,10 @@ TEST(ReplacementTest, LeaseSurvivesAShortPauseDuringAnOutageOfTheDirectory) {
 }
 
 // The original cannot learn of its clone, since no process reaches the directory afterwards.
-void expect_fenced_original(const std::function<void(Machine&, Duration)>& stop_machine) {
+// `after_resume` runs before its first client.
+void expect_fenced_original(
+    const std::function<void(Machine&, Duration)>& stop_machine,
+    const std::function<void(ScriptedCluster&, AccountId)>& after_resume = [](auto&, auto) {}) {
   ScriptedCluster::run(make_scripted_scenario(2, 1), [&](ScriptedCluster& cluster) {
     const AccountId id = create_single_copy_account(cluster);
     stop_machine(cluster.get_machine("s0"), 20s);
@@ -179,6 +182,7 @@ void expect_fenced_original(const std::function<void(Machine&, Duration)>& stop_
     ASSERT_TRUE(cluster.wait_until([&] { return can_read(cluster, "clone"); }, 19s));
     cluster.cut_off_directory();
     cluster.root.sleep_until(resume_time);
+    after_resume(cluster, id);
     EXPECT_FALSE(cluster.insert_key_locally("s0", id, "key").ok()) << "the original has committed";
     EXPECT_FALSE(can_read(cluster, "s0"));
   });
@@ -188,10 +192,50 @@ TEST(ReplacementTest, SuspendedOriginalDoesNotServeBesideItsClone) {
   expect_fenced_original(&Machine::suspend);
 }
 
+void pause_with_clocks(Machine& machine, Duration duration) {
+  machine.pause(duration, /*stops_clocks=*/true);
+}
+
+TEST(ReplacementTest, PeerEndsTheLeaseOfAnOriginalWithStoppedClocks) {
+  expect_fenced_original(pause_with_clocks,
+                         [](ScriptedCluster& cluster, AccountId) { cluster.root.sleep_for(5s); });
+}
+
+TEST(ReplacementTest, GatewayThatHasUsedTheCloneEndsTheLeaseOfTheOriginal) {
+  expect_fenced_original(pause_with_clocks, [](ScriptedCluster& cluster, AccountId id) {
+    const auto copy = cluster.get_machine("clone").list_copies(id).at(0);
+    cluster
+        .call_node("s0",
+                   [&](cluster::Node& node, TimePoint) {
+                     return node.get_router().check_watermark(
+                         id, {copy->get_first_owner_epoch(), copy->get_progress().committed});
+                   })
+        .value();
+  });
+}
+
+// A rebuild of the directory may leave a gateway with an epoch that no owner has.
+TEST(ReplacementTest, FalseReportOfALaterOwnerCostsOneConfirmation) {
+  ScriptedCluster::run(make_scripted_scenario(2, 1), [](ScriptedCluster& cluster) {
+    const AccountId id = create_single_copy_account(cluster);
+    for (const bool has_directory : {true, false}) {
+      if (!has_directory) {
+        cluster.cut_off_directory();
+      }
+      cluster
+          .call_node("s0",
+                     [&](cluster::Node& node, TimePoint) {
+                       return node.get_router().check_watermark(id, {Epoch{100}, Sequence{1}});
+                     })
+          .value();
+      EXPECT_TRUE(can_read(cluster, "s0")) << has_directory;
+    }
+  });
+}
+
 // test_open_bugs.py expects this to fail.
 TEST(ReplacementTest, DISABLED_OriginalWithStoppedClocksDoesNotServeBesideItsClone) {
-  expect_fenced_original(
-      [](Machine& machine, Duration duration) { machine.pause(duration, /*stops_clocks=*/true); });
+  expect_fenced_original(pause_with_clocks);
 }
 
 // test_open_bugs.py expects this to fail. The original's lease expires during the commit's sync.

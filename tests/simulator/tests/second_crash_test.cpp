@@ -1,4 +1,5 @@
-#include <gtest/gtest-spi.h>
+// The standby of idle accounts fails while their takeovers are paced: journal/takeover-intents.md.
+
 #include <gtest/gtest.h>
 
 #include "simulator/tests/scripted_cluster.h"
@@ -6,37 +7,135 @@
 namespace tenantdb::simulator {
 namespace {
 
-// Expected to fail: journal/bugs/standby_restart_interrupts_paced_takeovers.md.
-TEST(SecondCrashTest, RestartedStandbyCompletesTheTakeoversOfIdleAccounts) {
-  constexpr std::size_t kAccountCount = 20;
-  Scenario scenario = make_scripted_scenario(2, 2);
+constexpr std::size_t kAccountCount = 20;
+
+Scenario make_dense_scenario(std::size_t server_count = 2, int copy_count = 2) {
+  Scenario scenario = make_scripted_scenario(server_count, copy_count);
   scenario.cluster.idle_request_count = 1;  // This makes the servers count as dense.
-  std::size_t ownerless_count = 0;
-  ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
-    std::vector<std::string> names;
+  return scenario;
+}
+
+// Accounts on s0, each of which has the key "key".
+class IdleAccounts {
+ public:
+  explicit IdleAccounts(ScriptedCluster& cluster) : cluster_(cluster) {
     while (names.size() < kAccountCount) {
       cluster.create_account(names.emplace_back(fmt::format("idle{}", names.size())), "s0");
       cluster.insert_key(names.back(), "key").value();
     }
     cluster.root.sleep_for(70s);
-    const auto is_ownerless = [&](const std::string& name) {
-      return cluster.get_record(name).owner.server == "s0";
-    };
+  }
+
+  std::vector<std::string> list_remaining_names() const {
+    std::vector<std::string> remaining_names;
+    std::ranges::copy_if(names, std::back_inserter(remaining_names), [&](const std::string& name) {
+      return cluster_.get_record(name).owner.server == "s0";
+    });
+    return remaining_names;
+  }
+
+  void wait_for_first_takeover() const {
+    ASSERT_TRUE(cluster_.wait_until([&] { return list_remaining_names().size() < kAccountCount; }));
+    ASSERT_FALSE(list_remaining_names().empty());
+  }
+
+  void expect_no_loss() const {
+    for (const std::string& name : names) {
+      EXPECT_EQ(cluster_.count_missing_keys(name, {"key"}), 0) << name;
+    }
+  }
+
+  std::vector<std::string> names;
+
+ private:
+  ScriptedCluster& cluster_;
+};
+
+TEST(SecondCrashTest, RestartedStandbyCompletesTheTakeoversOfIdleAccounts) {
+  ScriptedCluster::run(make_dense_scenario(), [](ScriptedCluster& cluster) {
+    const IdleAccounts accounts(cluster);
     cluster.get_machine("s0").kill(std::nullopt);
-    ASSERT_TRUE(cluster.wait_until([&] { return !std::ranges::all_of(names, is_ownerless); }));
+    accounts.wait_for_first_takeover();
     cluster.get_machine("s1").kill(10ms);
     cluster.root.sleep_for(60s);
-    ownerless_count = std::ranges::count_if(names, is_ownerless);
+    ASSERT_EQ(accounts.list_remaining_names().size(), 0);
+    accounts.expect_no_loss();
+  });
+}
 
-    for (const std::string& name : names) {
-      cluster
-          .call_node("s1", [&](cluster::Node& node,
-                               TimePoint deadline) { return node.recover_account(name, deadline); })
-          .value();
-      EXPECT_EQ(cluster.count_missing_keys(name, {"key"}), 0);
+TEST(SecondCrashTest, TakeoversSurviveRepeatedPowerLosses) {
+  ScriptedCluster::run(make_dense_scenario(), [](ScriptedCluster& cluster) {
+    const IdleAccounts accounts(cluster);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    accounts.wait_for_first_takeover();
+    for (int count = 0; count < 3; ++count) {
+      cluster.get_machine("s1").cut_power(10ms);
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_machine("s1").is_ready(); }));
+      cluster.root.sleep_for(500ms);
+      ASSERT_FALSE(accounts.list_remaining_names().empty());
+    }
+    cluster.root.sleep_for(60s);
+    ASSERT_EQ(accounts.list_remaining_names().size(), 0);
+    accounts.expect_no_loss();
+  });
+}
+
+// The owner returns, and commits with the standby. No watermark reveals the standby's image.
+TEST(SecondCrashTest, ImageWithWithdrawnIntentsTakesNothingOver) {
+  ScriptedCluster::run(make_dense_scenario(), [](ScriptedCluster& cluster) {
+    const IdleAccounts accounts(cluster);
+    Machine& owner = cluster.get_machine("s0");
+    Machine& standby = cluster.get_machine("s1");
+    cluster.isolate_host("s0");
+    accounts.wait_for_first_takeover();
+    std::unique_ptr<Disk> image = standby.get_disk().take_image();
+    cluster.fabric.unblock_all_links();
+    std::vector<std::string> written_names;
+    for (const std::string& name : accounts.list_remaining_names()) {
+      if (cluster.insert_key(name, "later key").ok() &&
+          cluster.get_record(name).owner.server == "s0") {
+        written_names.push_back(name);
+      }
+    }
+    ASSERT_FALSE(written_names.empty());
+    owner.cut_power(std::nullopt);
+    standby.cut_power(10ms);
+    standby.replace_disk(std::move(image));
+    cluster.root.sleep_for(30s);
+    for (const std::string& name : written_names) {
+      EXPECT_EQ(cluster.get_record(name).owner.server, "s0") << name;
+    }
+    owner.start();
+    cluster.root.sleep_for(30s);
+    for (const std::string& name : written_names) {
+      EXPECT_EQ(cluster.count_missing_keys(name, {"key", "later key"}), 0) << name;
     }
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ownerless_count, 0), "ownerless_count");
+}
+
+// The standby loses its power at one of its steps. The owner returns after that, or has never left.
+TEST(SecondCrashTest, EveryAccountConvergesAfterAPowerLossAtEachStep) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    const auto script = [&](ScriptedCluster& cluster) {
+      const IdleAccounts accounts(cluster);
+      Machine& standby = cluster.get_machine("s1");
+      cluster.isolate_host("s0");
+      standby.set_trigger(seed < 8 ? Action::kDiskChange : Action::kDirectoryCommit, 1 + seed % 8,
+                          [&] { standby.cut_power(10ms); });
+      cluster.root.sleep_for(4s + 500ms * (seed % 5));
+      cluster.fabric.unblock_all_links();
+      ASSERT_TRUE(cluster.wait_until(
+          [&] {
+            return std::ranges::all_of(accounts.names,
+                                       std::bind_front(&ScriptedCluster::is_converged, &cluster));
+          },
+          120s))
+          << seed;
+      accounts.expect_no_loss();
+    };
+    const int copy_count = seed % 3 == 2 ? 3 : 2;
+    ScriptedCluster::run(make_dense_scenario(2 + seed % 3, copy_count), script, seed);
+  }
 }
 
 }  // namespace

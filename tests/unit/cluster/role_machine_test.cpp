@@ -24,6 +24,7 @@ constexpr std::array<std::string_view, std::variant_size_v<Action>> kActionNames
     "send_record",
     "avoid_server",
     "close_feed",
+    "add_takeover_intent",
     "own",
     "set_quorum",
     "serve",
