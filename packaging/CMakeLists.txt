@@ -17,8 +17,10 @@ install(PROGRAMS restrict-etcd DESTINATION ${CMAKE_INSTALL_DATADIR}/tenantdb)
 install(FILES ${completion} RENAME tenantdb
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+install(CODE "
+  include(\"${CMAKE_CURRENT_SOURCE_DIR}/install_docs.cmake\")
+  install_docs(\"${PROJECT_SOURCE_DIR}\" \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\"
+    \"${CMAKE_CURRENT_BINARY_DIR}\")")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/dist)

@@ -1,5 +1,6 @@
 """`cmake --install` yields a program that works outside the checkout."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -16,6 +17,10 @@ def test_installed_files(cluster: Cluster, tmp_path: Path) -> None:
         "share/tenantdb/alerts.yml",
     ):
         assert (tmp_path / name).stat().st_size > 0
+
+    for page in (tmp_path / "share/doc/tenantdb").iterdir():
+        for target in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text()):
+            assert (page.parent / target).exists(), page.name
 
     program = tmp_path / "bin/tenantdb"
     subprocess.run([program, "--cluster", cluster.directory, "status"], cwd="/", check=True)
