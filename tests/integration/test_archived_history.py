@@ -469,15 +469,25 @@ def test_no_snapshot_after_an_erasure_has_a_deleted_row(make_source, make_cluste
     assert read_ids(target, "acme") == [1]
 
 
-@pytest.mark.parametrize("copies_table", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="journal/bugs/erasure_keeps_dropped_column.md"))])
-def test_no_snapshot_after_an_erasure_has_a_dropped_column(make_cluster, tmp_path, copies_table):
+@pytest.mark.parametrize("state", ["active", "copied", "suspended", "over_limit", "locked"])
+def test_no_snapshot_after_an_erasure_has_a_dropped_column(make_cluster, tmp_path, state):
     cluster = make_cluster(server_count=1, settings={"archive.url": f"file://{tmp_path}"})
     account, secret = create_shop(cluster, "acme"), secrets.token_hex(16)
     account.execute(f"INSERT INTO shop.t VALUES (1, '{secret}')", "ALTER TABLE shop.t DROP v")
-    if copies_table:
+    erasure = ("log", "discard", "acme", "--archive", "--accept-history-loss")
+    if state == "copied":
         account.execute("ALTER TABLE shop.t FORCE")
-    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+    elif state == "suspended":
+        cluster.run("account", "suspend", "acme")
+    elif state == "over_limit":
+        cluster.run("account", "limits", "acme", "--storage", "1")
+        assert "keep the values of dropped columns" in cluster.run(*erasure, check=False).stderr
+        cluster.run("account", "limits", "acme", "--storage", "default")
+    elif state == "locked":
+        with account.connect() as connection:
+            query_rows(connection, "LOCK TABLES shop.t WRITE")
+            result = cluster.run(*erasure, check=False)
+        assert result.returncode != 0 and "table=shop.t" in result.stderr
+    cluster.run(*erasure)
     wait_until_archived(cluster)
     assert not contains_secret(tmp_path, secret, ["accounts/*/part-*"])

@@ -5,6 +5,7 @@
 #include "archive/placement.h"
 #include "archive/restore.h"
 #include "base/hash.h"
+#include "base/task_group.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/registry.h"
 #include "server/history/archived_credentials.h"
@@ -13,6 +14,7 @@
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
 #include "server/units.h"
+#include "sql/inspect/account_repair.h"
 #include "sql/inspect/restored_defaults.h"
 #include "sql/inspect/restored_events.h"
 #include "sql/inspect/restored_logins.h"
@@ -161,6 +163,26 @@ bool has_replaced_extent(const archive::RestorePlan& old_plan, const archive::Re
                                 old_entry->second.collect_extent_keys());
 }
 
+// An instant DROP COLUMN rewrites no row. Returns a message for each table that keeps such values.
+Result<json::array> erase_dropped_columns(const ServerParts& server, txn::Account& account,
+                                          const archive::CancellationCheck& check_cancelled) {
+  TDB_ASSIGN(const auto transactions, account.get_transactions());
+  Result<std::vector<sql::TableRepair>> tables = std::vector<sql::TableRepair>();
+  TaskGroup(server.runtime).spawn("erase-columns", [&] {  // A session needs a fiber.
+    tables = sql::remove_dropped_fields(server.runtime, server.sql_options, transactions,
+                                        check_cancelled);
+  });
+  TDB_TRY(tables);
+  json::array failures;
+  for (const sql::TableRepair& table : *tables) {
+    if (table.state == sql::TableRepair::State::kFailed) {
+      failures.emplace_back(
+          fmt::format("table={}.{}: {}", table.database, table.table, table.message));
+    }
+  }
+  return failures;
+}
+
 }  // namespace
 
 OperationResult get_archive_status(const ServerParts& server, Request& /*request*/) {
@@ -202,9 +224,11 @@ OperationResult erase_archived_history(const ServerParts& server, Request& reque
     TDB_TRY(get_owned_copy(server, name));
     return request.check_connected();
   };
+  TDB_ASSIGN(json::array failures, erase_dropped_columns(server, *copy.account, check_cancelled));
   TDB_TRY(server.archiver->erase_history(copy.status.record.id, check_cancelled));
   TDB_TRY(erase_lost_accounts(server, *copy.account, check_cancelled));
-  return json::object{{"erased_sequence", to_number(copy.account->get_progress().applied)}};
+  return json::object{{"erased_sequence", to_number(copy.account->get_progress().applied)},
+                      {"rewrite_failures", std::move(failures)}};
 }
 
 OperationResult restore_from_archive(const ServerParts& server, Request& request) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/sync.h"
 #include "base/task_group.h"
@@ -24,7 +25,9 @@ struct RepairPlan {
   std::vector<TableRepair> tables;
 };
 
-RepairPlan plan_repair(txn::TransactionManager& transactions) {
+using TableFilter = bool (TableDefinition::*)() const;
+
+RepairPlan plan_repair(txn::TransactionManager& transactions, TableFilter is_selected) {
   const auto transaction = transactions.begin({.is_single_statement = true});
   get_or_throw(transaction->begin_statement({}));
   RepairPlan plan;
@@ -34,18 +37,18 @@ RepairPlan plan_repair(txn::TransactionManager& transactions) {
   CatalogStore store(*transaction, txn::LockMode::kNone);
   for (const Database& database : store.list_databases()) {
     store.visit_tables(database, [&](const TablePtr& table) {
-      if (table->definition->has_generated_column())
+      if (std::invoke(is_selected, *table->definition))
         plan.tables.push_back({database.name, table->definition->name});
     });
   }
   return plan;
 }
 
-Result<void> repair_table(InternalSession& session, TableRepair& repair) {
+Result<void> repair_table(InternalSession& session, std::string_view verb, TableRepair& repair) {
   constexpr std::size_t kTypeColumn = 2;
   constexpr std::size_t kTextColumn = 3;
   const auto rows = session.execute(fmt::format(
-      "REPAIR TABLE {}.{}", quote_identifier(repair.database), quote_identifier(repair.table)));
+      "{} TABLE {}.{}", verb, quote_identifier(repair.database), quote_identifier(repair.table)));
   if (rows.has_error(ErrorCode::kNotOwner)) return rows.error();
   if (!rows) {
     repair.state = TableRepair::State::kFailed;
@@ -61,13 +64,13 @@ Result<void> repair_table(InternalSession& session, TableRepair& repair) {
   return {};
 }
 
-}  // namespace
-
-Result<std::vector<TableRepair>> repair_generated_columns(
+Result<std::vector<TableRepair>> repair_tables(
     Runtime& runtime, const SqlOptions& options,
-    const std::shared_ptr<txn::TransactionManager>& transactions,
-    absl::FunctionRef<Result<void>()> check_cancelled) {
-  TDB_ASSIGN(RepairPlan plan, catch_errors([&] { return plan_repair(*transactions); }));
+    const std::shared_ptr<txn::TransactionManager>& transactions, std::string_view verb,
+    TableFilter is_selected, absl::FunctionRef<Result<void>()> check_cancelled) {
+  TDB_ASSIGN(RepairPlan plan,
+             catch_errors([&] { return plan_repair(*transactions, is_selected); }));
+  if (plan.tables.empty()) return std::move(plan.tables);
   InternalSession session(runtime, options, transactions, plan.main_login);
   Semaphore completion(0);
   TaskGroup watcher(runtime);
@@ -79,10 +82,28 @@ Result<std::vector<TableRepair>> repair_generated_columns(
   });
   TDB_TRY(session.execute(kSettings));
   for (TableRepair& repair : plan.tables) {
-    TDB_TRY(repair_table(session, repair));
+    TDB_TRY(repair_table(session, verb, repair));
     TDB_TRY(check_cancelled());
   }
   return std::move(plan.tables);
+}
+
+}  // namespace
+
+Result<std::vector<TableRepair>> repair_generated_columns(
+    Runtime& runtime, const SqlOptions& options,
+    const std::shared_ptr<txn::TransactionManager>& transactions,
+    absl::FunctionRef<Result<void>()> check_cancelled) {
+  return repair_tables(runtime, options, transactions, "REPAIR",
+                       &TableDefinition::has_generated_column, check_cancelled);
+}
+
+Result<std::vector<TableRepair>> remove_dropped_fields(
+    Runtime& runtime, const SqlOptions& options,
+    const std::shared_ptr<txn::TransactionManager>& transactions,
+    absl::FunctionRef<Result<void>()> check_cancelled) {
+  return repair_tables(runtime, options, transactions, "OPTIMIZE",
+                       &TableDefinition::has_dropped_fields, check_cancelled);
 }
 
 }  // namespace tenantdb::sql
