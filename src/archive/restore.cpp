@@ -51,16 +51,6 @@ void choose_base_within(ArchivedAccount& account, Sequence segment_end) {
   }
 }
 
-Result<std::string> read_extent_name(Repository& repository, const std::vector<PackEntry>& packed,
-                                     const Extent& extent) {
-  const auto entry = std::ranges::find_if(
-      packed, [&](const PackEntry& candidate) { return candidate.extent.key == extent.key; });
-  if (entry != packed.end()) {
-    return entry->account_name;
-  }
-  return read_account_name(repository, extent);
-}
-
 bool is_dropped_name(const std::string& name) {
   return name != remove_drop_suffix(name);
 }
@@ -119,6 +109,34 @@ Result<std::string> find_name(Repository& repository, const AccountListing& list
                       lost_snapshot->get_key(), format_time_option(known_time));
   }
   return name;
+}
+
+// Fails if the account's last commits or state have a live name, but no object records an undrop
+// after `known_time`. Release 0.4.0 wrote only a manifest, whose loss no marker shows.
+Result<void> check_for_unrecorded_undrop(Repository& repository, const AccountListing& listing,
+                                         const std::vector<PackEntry>& packed,
+                                         const RestoreEvidence& evidence, const Chain& chain,
+                                         WallTime known_time) {
+  const auto is_later = [known_time](WallTime time) { return time > known_time; };
+  if (std::ranges::any_of(listing.snapshots, is_later, &Snapshot::upload_time) ||
+      std::ranges::any_of(listing.damaged_snapshots, is_later, &Snapshot::upload_time)) {
+    return {};
+  }
+  bool is_live = evidence.position &&
+                 evidence.position->origin.epoch >= find_tip(listing).max_epoch &&
+                 is_later(evidence.position_time) && !is_dropped_name(evidence.position->name);
+  if (!is_live && !chain.links.empty() && is_later(chain.links.back().extent.first_time)) {
+    const auto name = read_extent_name(repository, packed, chain.links.back().extent);
+    TDB_TRY(name.ok() || is_object_lost(name) ? Result<void>() : name.error());
+    is_live = name.ok() && !is_dropped_name(*name);
+  }
+  if (!is_live) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "a missing snapshot may record its undrop; it can be restored live without "
+                    "--to-time, or as a dropped account with {}",
+                    format_time_option(known_time));
 }
 
 // Empty unless an intact object from after `time` has a name.
@@ -223,6 +241,11 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
     known.is_recorded = true;
   }
   TDB_ASSIGN(name, find_name(repository, listing, packed, evidence, time, known));
+  if (is_dropped_name(name) && is_dropped_name(known.name) && known.known_time < time &&
+      time != WallTime::max() && listing.name_records.empty()) {
+    TDB_TRY(check_for_unrecorded_undrop(repository, listing, packed, evidence, account.chain,
+                                        known.known_time));
+  }
   plan.name_holders[name].push_back(id);
   if (!listing.supersessions.empty() && listing.supersessions.front().time <= time &&
       !is_dropped_name(name)) {
@@ -235,9 +258,11 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
                read_later_name(repository, listing, account.chain, time));
     account.later_dropped_name = is_dropped_name(later_name) ? later_name : "";
   }
-  const WallTime known_time = last != nullptr                     ? last->first_time
-                              : account.base->upload_time <= time ? account.base->upload_time
-                                                                  : account.base->time;
+  // The last extents of a lost account and of its successor can start with the same commit.
+  const WallTime known_time = last != nullptr && time == WallTime::max() ? last->last_time
+                              : last != nullptr                          ? last->first_time
+                              : account.base->upload_time <= time        ? account.base->upload_time
+                                                                         : account.base->time;
   account.name_time = std::max(
       {listing.creation_time, known_time, known.is_recorded ? recorded->time : known_time});
   account.placement_key = find_placement_key(listing);
@@ -336,25 +361,6 @@ void inspect_successors(ObjectsByAccount& objects, PackCatalog& catalog,
   }
 }
 
-// `latest` is the plan of the latest state, in which a live holder of a name is the last one.
-void add_name_successors(const RestorePlan& latest, const std::string& name,
-                         ArchivedAccount& account) {
-  std::multimap<WallTime, const ArchivedAccount*, std::greater<>> holders;
-  if (const auto live = latest.accounts.find(name); live != latest.accounts.end()) {
-    holders.emplace(WallTime::max(), &live->second);
-  }
-  for (auto dropped = latest.accounts.lower_bound(name + "~");
-       dropped != latest.accounts.end() && remove_drop_suffix(dropped->first) == name; ++dropped) {
-    holders.emplace(dropped->second.name_time, &dropped->second);
-  }
-  for (const auto& [time, holder] : holders) {
-    if (holder->id == account.id || time < account.name_time) {
-      break;
-    }
-    account.name_successors.push_back({holder->id, holder->chain});
-  }
-}
-
 }  // namespace
 
 std::string format_time_option(WallTime time) {
@@ -425,20 +431,30 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
     }
     yield_if_due();
   }
-  RestorePlan latest;
+  // A successor that 0.4.0 has restored has no creation time. It shares a name, or begins later.
+  has_restored_account |=
+      !plan.errors.empty() || std::ranges::any_of(plan.name_holders, [](const auto& entry) {
+        return entry.second.size() > 1;
+      });
+  NameHistory names(repository, time);
   if (time != WallTime::max() && has_restored_account) {
     for (const auto& [id, packed] : catalog.accounts) {
+      const AccountListing listing = parse_listing(id, account_objects[id]);
+      RestorePlan latest;
       const Result<void> result =
-          add_account(repository, id, parse_listing(id, account_objects[id]), packed, evidence[id],
-                      WallTime::max(), latest);
+          add_account(repository, id, listing, packed, evidence[id], WallTime::max(), latest);
       TDB_TRY(is_object_lost(result) ? Result<void>() : result);
+      for (auto& [name, state] : latest.accounts) {
+        TDB_TRY(names.add_account(id, listing, packed,
+                                  {name, state.name_time, std::move(state.chain)}));
+      }
       yield_if_due();
     }
   }
   for (auto& [name, account] : plan.accounts) {
     TDB_TRY(add_successor_chains(repository, account_objects, catalog, account));
     if (!is_dropped_name(name)) {
-      add_name_successors(latest, name, account);
+      account.name_successors = names.list_successors(account.id, name, account.name_time);
     }
     yield_if_due();
   }
@@ -557,6 +573,28 @@ Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, c
   std::erase_if(lost_ranges, [&](SequenceRange range) { return range.through <= after; });
   std::ranges::sort(lost_ranges, {}, &SequenceRange::through);
   return lost_ranges;
+}
+
+Result<bool> have_common_history(Repository& repository, const Chain& first, const Chain& second) {
+  const Sequence sequence = std::max({Sequence{1}, first.floor, second.floor});
+  if (sequence > std::min(first.end.sequence, second.end.sequence)) {
+    return false;
+  }
+  const auto read_hash = [&](const Chain& chain) -> Result<std::uint64_t> {
+    if (sequence == chain.end.sequence) {
+      return chain.end.hash;
+    }
+    const auto reader = open_chain_reader(repository, chain, sequence);
+    TDB_ASSIGN(const std::optional<changelog::Record> record, reader->read_next());
+    return record.value().header.previous_hash;
+  };
+  const auto compare_hashes = [&]() -> Result<bool> {
+    TDB_ASSIGN(const std::uint64_t first_hash, read_hash(first));
+    TDB_ASSIGN(const std::uint64_t second_hash, read_hash(second));
+    return first_hash == second_hash;
+  };
+  const Result<bool> result = compare_hashes();
+  return is_object_lost(result) ? false : result;
 }
 
 Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "archive/chain.h"
+#include "archive/name_history.h"
 #include "archive/snapshots.h"
 #include "txn/store.h"
 
@@ -16,12 +17,6 @@ enum class SuccessorState : std::uint8_t {
   kRetained,  // Also if the account has no successor.
 };
 
-// An account that has had another one's name after it.
-struct NameSuccessor {
-  AccountId id{};
-  Chain chain;
-};
-
 struct ArchivedAccount {
   AccountId id{};  // Only in a RestorePlan.
   Chain chain;
@@ -32,7 +27,7 @@ struct ArchivedAccount {
   // Of the accounts that have replaced it after a loss, oldest first. Only in a RestorePlan.
   std::vector<Chain> successor_chains;
   SuccessorState successor_state = SuccessorState::kRetained;
-  std::vector<NameSuccessor> name_successors;  // Newest first. Only in a RestorePlan.
+  std::vector<NameSuccessor> name_successors;  // See NameHistory. Only in a RestorePlan.
   std::string later_dropped_name;  // Set if its latest state is dropped, but not the restored one.
 
   // It may have later commits; see RestoreEvidence.
@@ -80,6 +75,8 @@ Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& 
 Result<std::vector<SequenceRange>> visit_later_records(Repository& repository, const Chain& chain,
                                                        Sequence after,
                                                        changelog::RecordVisitor visitor);
+// Compares the earliest commit that both have. Returns false if there is none, or it is lost.
+Result<bool> have_common_history(Repository& repository, const Chain& first, const Chain& second);
 // Requires: `copy` is a new replica that starts at the snapshot's head. In an archive that the
 // server has joined, it marks a damaged snapshot and returns kUnavailable.
 Result<void> install_archived_snapshot(Repository& repository, const Snapshot& snapshot,

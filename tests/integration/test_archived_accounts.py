@@ -132,19 +132,32 @@ def test_time_before_a_swap_has_the_later_password(make_cluster, commands, passw
     assert Account(target, "acme", password).execute("SELECT id FROM shop.t") == [(1,)]
 
 
-@pytest.mark.parametrize("is_renamed", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception,
-    reason="journal/bugs/restore_all_revives_password_after_swap_and_rename.md"))])
-def test_renamed_copy_supplies_its_password(make_cluster, is_renamed):
+RENAME_COMMANDS = [DROP_COMMAND, ("account", "undrop", "acme", "--as", "renamed")]
+RENAMED_SWAP_COMMANDS = [
+    ("account", "drop", "renamed"), ("restore", "renamed", "--from-account", "copy"),
+    ("account", "password", "renamed", "--password", "replacement")]
+
+
+@pytest.mark.parametrize("commands, has_name_records", [
+    pytest.param([*SWAP_COMMANDS, CHANGE_COMMAND, *RENAME_COMMANDS], True, id="copy"),
+    pytest.param([*SWAP_COMMANDS, CHANGE_COMMAND, *RENAME_COMMANDS], False, id="only_manifests"),
+    pytest.param([*SWAP_COMMANDS, CHANGE_COMMAND, *RENAME_COMMANDS,
+                  ("account", "create", "acme", "--password", "other")], True, id="reused_name"),
+    pytest.param([*RENAME_COMMANDS, *RENAMED_SWAP_COMMANDS], True, id="original"),
+    pytest.param([*SWAP_COMMANDS, *RENAME_COMMANDS, *RENAMED_SWAP_COMMANDS], True, id="two_swaps"),
+    pytest.param([CHANGE_COMMAND, *RENAME_COMMANDS, ("account", "drop", "renamed"),
+                  ("account", "create", "renamed", "--password", "other")], True, id="unrelated")])
+def test_renamed_copy_supplies_its_password(make_cluster, commands, has_name_records):
     cluster = make_cluster(server_count=1, settings=SETTINGS)
     create_packed_shop(cluster)
     target_time = format_current_time()
-    commands = [("restore", "copy", "--from-account", "acme"), *SWAP_COMMANDS, CHANGE_COMMAND]
-    if is_renamed:
-        commands += [DROP_COMMAND, ("account", "undrop", "acme", "--as", "renamed")]
+    cluster.run("restore", "copy", "--from-account", "acme")
     for command in commands:
         cluster.run(*command)
         wait_until_archived(cluster)
+    cluster.stop()
+    for path in [] if has_name_records else cluster.directory.glob("archive/accounts/*/name-*"):
+        path.unlink()
     target = make_cluster(server_count=1)
     restore_all(target, get_url(cluster), "--to-time", target_time)
     with pytest.raises(pymysql.Error, match="1045"):

@@ -46,9 +46,7 @@ def run_restore(target, archive_directory, *arguments):
 @pytest.mark.parametrize("fault, has_later_commit, has_name_records", [
     (None, True, False), ("damaged", True, False), ("missing", True, False),
     ("damaged", False, False), ("damaged", False, True), ("missing", False, True),
-    pytest.param("missing", False, False, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="journal/bugs/missing_undrop_manifest_restores_idle_account_as_dropped.md"))])
+    ("missing", False, False)])
 def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_later_commit,
                                                        has_name_records):
     """An archive of release 0.4.0 has no name records."""
@@ -84,6 +82,26 @@ def test_undropped_account_is_restored_live_or_refused(make_cluster, fault, has_
     else:
         assert result.returncode != 0
         assert "account=acme" in result.stderr and "may record its undrop" in result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/missing_undrop_manifest_restores_idle_account_as_dropped.md")
+def test_missing_undrop_manifest_before_a_later_snapshot(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    upload_snapshot(cluster, "drop")
+    manifest_paths = upload_snapshot(cluster, "undrop")
+    target_time = datetime.now(timezone.utc).isoformat()
+    upload_snapshot(cluster, "drop")
+    upload_snapshot(cluster, "undrop")
+    cluster.stop()
+    for path in (manifest_paths | list_objects(cluster, "accounts/*/name-*") |
+                 list_objects(cluster, "states/*/*")):
+        path.unlink()
+    result = run_restore(
+        make_cluster(server_count=1), cluster.directory / "archive", "--to-time", target_time)
+    assert "restored_as_dropped" not in result.stdout
 
 
 def test_missing_manifest_does_not_undo_a_drop(make_cluster):

@@ -82,14 +82,41 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
     // A successor may have been restored to a commit before `target`.
     TDB_TRY(add_chain(chain, Sequence{0}));
   }
-  // After a swap, a restored copy has the name, and its passwords are the current ones.
+  // After a swap, a restored copy has the name, and its passwords are the current ones. That copy
+  // can be renamed, and then be replaced under its new name.
   TDB_ASSIGN(const auto own_origin, sql::read_restore_origin(restored));
-  for (const auto& [id, chain] : source.name_successors) {
-    TDB_ASSIGN(const auto origin, read_origin(chain));
-    if (const auto shared = sql::find_shared_sequence(source.id, own_origin, id, origin)) {
-      TDB_TRY(add_chain(chain, *shared));
-      break;
+  AccountId current_id = source.id;
+  sql::stored::RestoreOrigin current_origin = own_origin;
+  const auto follow_name = [&](const std::string& name) -> Result<std::string> {
+    for (const archive::NameSuccessor& holder : source.name_successors) {
+      if (holder.name != name) {
+        continue;
+      }
+      if (holder.id == current_id) {
+        return holder.last_name;
+      }
+      const bool is_source = holder.id == source.id;
+      const archive::Chain& chain = is_source ? source.chain : holder.chain;
+      TDB_ASSIGN(const auto origin, is_source ? own_origin : read_origin(chain));
+      auto shared = sql::find_shared_sequence(current_id, current_origin, holder.id, origin);
+      if (!shared) {  // Release 0.4.0's `restore --all` stored no origin.
+        TDB_ASSIGN(const bool is_related,
+                   archive::have_common_history(repository, source.chain, chain));
+        shared = is_related ? std::optional(Sequence{0}) : std::nullopt;
+      }
+      if (shared) {
+        TDB_TRY(add_chain(chain, *shared));
+        current_id = holder.id;
+        current_origin = origin;
+        return holder.last_name;
+      }
     }
+    return name;
+  };
+  std::set<std::string> visited_names;
+  std::string name = source.name_successors.empty() ? "" : source.name_successors.front().name;
+  while (visited_names.insert(name).second) {
+    TDB_ASSIGN(name, follow_name(name));
   }
   return changes;
 }

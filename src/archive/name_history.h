@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "archive/chain.h"
+#include "archive/packs.h"
+
+// Which accounts have had a name since the target time of a restore.
+namespace tenantdb::archive {
+
+// An account that has had `name`. Neither name has the suffix of a dropped account.
+struct NameSuccessor {
+  AccountId id{};
+  std::string name;
+  std::string last_name;
+  Chain chain;  // Empty for the restored account itself.
+};
+
+// `packed` are the account's entries in packs.
+Result<std::string> read_extent_name(Repository& repository, const std::vector<PackEntry>& packed,
+                                     const Extent& extent);
+
+class NameHistory {
+ public:
+  struct LatestState {
+    std::string name;
+    WallTime name_time;
+    Chain chain;
+  };
+
+  NameHistory(Repository& repository, WallTime target_time)
+      : repository_(repository), target_time_(target_time) {}
+
+  // Skips the objects that are damaged or missing.
+  Result<void> add_account(AccountId id, const AccountListing& listing,
+                           const std::vector<PackEntry>& packed, LatestState state);
+  // Starts with the holders of `name`, which account `id` had at `name_time`, newest first and up
+  // to that account. The holders of each listed account's last name follow in the same order.
+  std::vector<NameSuccessor> list_successors(AccountId id, const std::string& name,
+                                             WallTime name_time) const;
+
+ private:
+  // Whether an account still has the name, and when it was last known to have it.
+  using Recency = std::pair<bool, WallTime>;
+
+  Repository& repository_;
+  const WallTime target_time_;
+  std::map<AccountId, LatestState> states_;
+  std::map<std::string, std::map<AccountId, Recency>> holders_by_name_;
+};
+
+}  // namespace tenantdb::archive
