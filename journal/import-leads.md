@@ -22,7 +22,7 @@ Each row is a suspected or known bug of `c7f2cd31`, with its verdict and what wa
 | `--on-switch` runs before the source is identified | Reproduced, and [fixed](bugs/import_runs_switch_command_for_other_source.md) |
 | A view whose definer matches no login works after the import | It works only for a reader with privileges on its tables, and the import warns. That it lent the main login's privileges is [fixed](bugs/import_lends_privileges_to_missing_definer.md), also [for `root` and the account's name](bugs/import_lends_privileges_to_missing_root_definer.md). |
 | A skipped login with DDL privileges is refused, although the seal should stop it | Stays [a blocker](bugs/skipped_login_truncates_sealed_table.md). No trigger fires for DDL, and the documented grants cannot revoke a single privilege. Locking the login would stop its other databases. `test_shared_login_blocks_until_it_is_skipped` replaces the reproducer: it requires the refusal, and after the remedy a refused `TRUNCATE` and equal rows. |
-| KB13: an administrator writes with `sql_log_bin=0` | Reproduced, and [open](bugs/import_misses_unlogged_write.md) |
+| KB13: an administrator writes with `sql_log_bin=0` | Reproduced, and [fixed except for large tables with logged writes](bugs/import_misses_unlogged_write.md) |
 | KB13: an administrator runs DDL after the switch | True. The matrix shows that DDL and grants arrive up to the last read of their kind. MariaDB cannot refuse an administrator's DDL in one database, and the command has ended by then. |
 | KB14: the source restarts before the seal is complete | True. In the matrix the customer's logins stayed locked, and a repetition completed the seal. It reports an administrator's write (`test_late_write_of_an_administrator_is_reported`). No lock outlasts a restart, and [earlier triggers were rejected](import.md#the-fence). |
 | KB53: an interruption between the fence and the opening leaves neither side serving | True, by design: neither server can learn the outcome without the command, and a guess could open both. In the matrix the command resolved every other fault by itself, and one repetition resolved its own death. |

@@ -33,10 +33,11 @@ bool may_warn(const Table& table) {
   });
 }
 
-// The destination computes such a value again, and the result can depend on the writer's session.
+// The destination computes such a value again, and the result can depend on the writer's session,
+// or on how malformed JSON is read.
 bool has_stored_expression(const Table& table) {
   return std::ranges::any_of(table.columns, [](const Column& column) {
-    return column.is_generated && !column.is_virtual;
+    return (column.is_generated && !column.is_virtual) || !column.malformed_json_condition.empty();
   });
 }
 
@@ -223,10 +224,11 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
   }
   const RowDecoder& decoder = entry->second;
   const Table& table = decoder.get_table();
-  const CopiedTable* const copy = context_.state.find_table(table.name);
+  CopiedTable* const copy = context_.state.find_table(table.name);
   if (copy == nullptr || stream_->get_position() <= copy->schema_position) {
     return {};
   }
+  copy->last_write_position = stream_->get_position();
   if (!rows.is_readable) {
     return reject_tables({&table}, "libmariadb cannot expand a compressed event of its rows");
   }

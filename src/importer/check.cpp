@@ -1,6 +1,7 @@
 #include "importer/check.h"
 
 #include "importer/destination/trial.h"
+#include "importer/source/outside_programs.h"
 #include "importer/source/server_check.h"
 #include "importer/source/session_defaults.h"
 #include "sql/access/reserved_names.h"
@@ -26,11 +27,12 @@ Result<void> check_login_names(AccountAdmin& admin, AccountCheck& check) {
 }
 
 Result<AccountCheck> check_account(Connection& source, const GrantTables& grants,
-                                   const AccountScope& scope, const ImportOptions& options,
-                                   DefinitionTrial& trial) {
+                                   const OutsidePrograms& programs, const AccountScope& scope,
+                                   const ImportOptions& options, DefinitionTrial& trial) {
   for (int attempt = 1;; ++attempt) {
     Result<SourceAccount> account = read_account(source, grants, scope, options.max_locked_bytes);
     if (account) {
+      programs.check_account(grants, scope, account->logins, account->findings);
       if (sql::is_reserved_login_name(scope.name)) {
         account->findings.add_blocker("the account name {} is reserved; choose another",
                                       scope.name);
@@ -59,6 +61,7 @@ Result<ServerCheck> check_source(Runtime& runtime, const ImportOptions& options,
   ServerCheck check;
   TDB_ASSIGN(check.findings, check_server(options.source, source.front()));
   TDB_ASSIGN(const GrantTables grants, GrantTables::read(source.front()));
+  TDB_ASSIGN(const OutsidePrograms programs, OutsidePrograms::read(source.front()));
   const std::vector<AccountScope> scopes = is_whole_server
                                                ? grants.list_accounts(options.scope.skipped_logins)
                                                : std::vector{options.scope};
@@ -75,8 +78,8 @@ Result<ServerCheck> check_source(Runtime& runtime, const ImportOptions& options,
   check.accounts.resize(scopes.size());
   progress.begin_phase("checking", scopes.size());
   const auto check_scope = [&](std::size_t worker_index, std::size_t index) -> Result<void> {
-    TDB_ASSIGN(check.accounts[index],
-               check_account(source[worker_index], grants, scopes[index], options, *trial));
+    TDB_ASSIGN(check.accounts[index], check_account(source[worker_index], grants, programs,
+                                                    scopes[index], options, *trial));
     progress.add_work(1);
     return admin != nullptr ? check_login_names(*admin, check.accounts[index]) : Result<void>();
   };

@@ -23,7 +23,7 @@ std::string quote_text(std::string_view text) {
   return literal;
 }
 
-std::string format_select(const Table& table) {
+std::string format_select(const Table& table, std::string_view leading_items) {
   std::vector<std::string> items;
   for (const Column& column : table.columns) {
     if (column.is_virtual) {
@@ -40,7 +40,18 @@ std::string format_select(const Table& table) {
       items.push_back(column.quoted_name);
     }
   }
-  return fmt::format("SELECT SQL_NO_CACHE {} FROM {}", fmt::join(items, ","), table.quoted_name);
+  std::vector<std::string> json_values;
+  for (const Column& column : table.columns) {
+    if (!column.malformed_json_condition.empty()) {
+      json_values.push_back(fmt::format("IF({}, IFNULL(MD5({}), 'NULL'), '')",
+                                        column.malformed_json_condition, column.quoted_name));
+    }
+  }
+  if (!json_values.empty()) {
+    items.push_back(fmt::format("CONCAT_WS(',', {})", fmt::join(json_values, ",")));
+  }
+  return fmt::format("SELECT SQL_NO_CACHE {}{} FROM {}", leading_items, fmt::join(items, ","),
+                     table.quoted_name);
 }
 
 std::string format_insert_prefix(const Table& table) {

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <thread>
 
+#include "importer/unlogged_writes.h"
 #include "sql/parser/lexer.h"
 
 namespace tenantdb::importer {
@@ -133,6 +134,11 @@ Result<bool> Switchover::switch_under_lock(TableLock& lock) {
   }
   if (!is_copy_complete()) {
     return false;
+  }
+  if (Result<bool> is_equal =
+          check_for_unlogged_writes(parts_.context, parts_.account.schema, lock);
+      !is_equal || !*is_equal) {
+    return is_equal;
   }
   TDB_TRY(copy_counters(&lock));
   TDB_TRY(record_fence(end));

@@ -1,35 +1,10 @@
 #include "importer/table_comparison.h"
 
-#include "base/hash.h"
+#include "importer/range_digest.h"
+#include "importer/unlogged_writes.h"
 
 namespace tenantdb::importer {
 namespace {
-
-// A hash of a multiset of rows.
-class RangeDigest {
- public:
-  Result<void> add_row(std::span<const Field> row) {
-    buffer_.clear();
-    for (const Field& field : row) {
-      append_varint(buffer_, field ? field->size() + 1 : 0);
-      buffer_ += field.value_or("");
-    }
-    const Hash128 hash = compute_hash128(buffer_);
-    value.sum += static_cast<unsigned __int128>(hash.high) << 64 | hash.low;
-    ++value.row_count;
-    return {};
-  }
-
-  struct Value {
-    unsigned __int128 sum = 0;
-    std::uint64_t row_count = 0;
-
-    bool operator==(const Value&) const = default;
-  } value;
-
- private:
-  std::string buffer_;
-};
 
 struct RangeComparison {
   std::optional<BinlogPosition> position;
@@ -39,7 +14,8 @@ struct RangeComparison {
 
 class DigestSink final : public RangeSink {
  public:
-  explicit DigestSink(RangeComparison& comparison) : comparison_(comparison) {}
+  DigestSink(const Table& table, RangeComparison& comparison)
+      : comparison_(comparison), digest_(table) {}
 
   Result<void> add_row(std::span<const Field> row) override { return digest_.add_row(row); }
 
@@ -58,7 +34,7 @@ Result<std::vector<RangeComparison>> hash_ranges(ImportContext& context, BinlogA
                                                  std::span<const TableRange> ranges) {
   std::vector<RangeComparison> comparisons(ranges.size());
   const auto make_sink = [&](std::size_t /*worker_index*/, std::size_t range_index) {
-    return std::make_unique<DigestSink>(comparisons[range_index]);
+    return std::make_unique<DigestSink>(*ranges[range_index].table, comparisons[range_index]);
   };
   TDB_TRY(scan_ranges(context.source, ranges, make_sink, "hashing", context.progress));
   std::map<BinlogPosition, std::vector<std::size_t>> ranges_by_position;
@@ -75,7 +51,7 @@ Result<std::vector<RangeComparison>> hash_ranges(ImportContext& context, BinlogA
     const auto hash_range = [&](std::size_t worker_index, std::size_t task_index) -> Result<void> {
       const std::size_t index = entry.second[task_index];
       if (context.state.find_table(ranges[index].table->name) != nullptr) {
-        RangeDigest digest;
+        RangeDigest digest(*ranges[index].table);
         TDB_TRY(context.destination[worker_index].stream_rows(
             ranges[index].query, [&digest](auto row) { return digest.add_row(row); }));
         comparisons[index].destination = digest.value;
@@ -86,6 +62,19 @@ Result<std::vector<RangeComparison>> hash_ranges(ImportContext& context, BinlogA
     TDB_TRY(run_on_workers(context.destination.size(), entry.second.size(), hash_range));
   }
   return comparisons;
+}
+
+// Another copy would differ in the same way.
+Error make_json_error(const Table& table) {
+  std::set<std::string_view> conditions;
+  for (const Column& column : table.columns) {
+    conditions.insert(column.malformed_json_condition);
+  }
+  conditions.erase("");
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a VIRTUAL column of table {} reads malformed JSON, and would have another "
+                    "value in tenantdb; correct the source's rows WHERE {}",
+                    table.quoted_name, fmt::join(conditions, " OR "));
 }
 
 }  // namespace
@@ -100,6 +89,7 @@ Result<std::uint64_t> compare_tables(ImportContext& context, const Schema& schem
       tables.push_back(&table);
     }
   }
+  TDB_TRY(record_table_times(context, tables));
   TDB_ASSIGN(const std::vector<TableRange> ranges, plan_ranges(context.source.front(), tables));
   TDB_ASSIGN(const auto comparisons, hash_ranges(context, applier, ranges));
   std::set<const Table*> unequal_tables;
@@ -108,6 +98,9 @@ Result<std::uint64_t> compare_tables(ImportContext& context, const Schema& schem
     const RangeComparison& comparison = comparisons[index];
     if (comparison.destination == comparison.source) {
       equal_row_count += comparison.source.row_count;
+    } else if (comparison.destination &&
+               comparison.destination->stored_sum == comparison.source.stored_sum) {
+      return make_json_error(*ranges[index].table);
     } else if (unequal_tables.insert(ranges[index].table).second && comparison.destination) {
       context.progress.report_retry(
           fmt::format("table {} differs from the source: source_row_count={} "

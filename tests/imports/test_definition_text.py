@@ -3,6 +3,7 @@
 import pytest
 
 from harness import query_rows
+from harness.hosted_account import read_import_result
 
 
 def test_latin1_trigger_of_a_renamed_table(customer, cluster):
@@ -34,23 +35,62 @@ def test_comment_without_backslash_escapes(customer, cluster, charset):
             for statement in (query, "CALL p(1)")] == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/import_takes_local_table_for_sequence.md")
 @pytest.mark.parametrize("body", [
     "WITH seq_1_to_3 AS (SELECT 7) SELECT * FROM seq_1_to_3",
-    "BEGIN CREATE TEMPORARY TABLE seq_1_to_3 SELECT 7; SELECT * FROM seq_1_to_3; END"],
-    ids=["common_table_expression", "temporary_table"])
+    "BEGIN CREATE TEMPORARY TABLE seq_1_to_3 SELECT 7; SELECT * FROM seq_1_to_3; END",
+    "WITH seq_1_to_3 AS (SELECT 7), u AS (SELECT * FROM seq_1_to_3) SELECT * FROM u",
+    "WITH RECURSIVE seq_1_to_3 AS (SELECT 7 UNION SELECT * FROM seq_1_to_3) "
+    "SELECT * FROM seq_1_to_3",
+    "BEGIN CALL create_table(); SELECT * FROM seq_1_to_4; END"],
+    ids=["common_table_expression", "temporary_table", "sibling", "recursive", "other_program"])
 def test_local_table_named_like_a_sequence(customer, cluster, body):
+    customer.execute("CREATE PROCEDURE create_table() CREATE TEMPORARY TABLE seq_1_to_4 SELECT 7")
     assert customer.execute(f"CREATE PROCEDURE p() {body}", "CALL p()") == [(7,)]
     customer.run_import(cluster)
     assert customer.execute("CALL p()", port=cluster.servers[0].sql_port) == [(7,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/import_changes_virtual_value_of_malformed_json.md")
-def test_virtual_column_of_malformed_json(customer, cluster):
-    expected = customer.execute(
-        "CREATE TABLE t (body TEXT, a INT AS (JSON_VALUE(body, '$.a')))",
-        """INSERT t (body) VALUES ('{"a":1, }')""", "SELECT a FROM t")
+@pytest.mark.parametrize("body", [
+    "WITH seq_1_to_3 AS (SELECT * FROM seq_1_to_3) SELECT * FROM seq_1_to_3",
+    "SELECT * FROM (WITH seq_1_to_3 AS (SELECT 7) SELECT * FROM seq_1_to_3) u, seq_1_to_3",
+    "WITH seq_1_to_3 AS (SELECT 7) SELECT * FROM {database}.seq_1_to_3"],
+    ids=["own_definition", "outer_query", "qualified"])
+def test_sequence_outside_the_scope_of_a_local_table(customer, cluster, body):
+    customer.execute(f"CREATE PROCEDURE p() {body.format(database=customer.databases[0])}")
+    assert "Sequence engine" in read_import_result(customer.start_import(cluster), 1)
+
+
+MALFORMED_INSERT = """INSERT t (id, body) VALUES (0, '{"a":1, }')"""
+
+
+@pytest.mark.parametrize("key, is_late", [("", False), ("", True), ("PRIMARY KEY", True)])
+def test_virtual_column_of_malformed_json(customer, cluster, proxy, key, is_late):
+    """The table is too large to be compared under the switch's lock."""
+    customer.execute(
+        f"CREATE TABLE t (id INT {key}, body MEDIUMTEXT, a INT AS (JSON_VALUE(body, '$.a')))",
+        "INSERT t (id, body) SELECT seq, JSON_OBJECT('a', 2, 'b', SPACE(1e5)) FROM seq_1_to_40",
+        "ANALYZE TABLE t")
+    if is_late:
+        proxy.intercept_statement("` WRITE", lambda: customer.execute(MALFORMED_INSERT))
+    else:
+        customer.execute(MALFORMED_INSERT)
+    message = read_import_result(customer.start_import(cluster, port=proxy.port), 1)
+    assert "The source is unchanged" in message
+    condition = message.split("correct the source's rows ")[1].split(". ")[0]
+    customer.execute(f"""UPDATE t SET body = '{{"a":1}}' {condition}""")
     customer.run_import(cluster)
-    assert customer.execute("SELECT a FROM t", port=cluster.servers[0].sql_port) == expected
+    assert customer.execute("SELECT SUM(a) FROM t", port=cluster.servers[0].sql_port) == [(81,)]
+
+
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_virtual_json_columns_with_equal_values(customer, cluster, proxy, key):
+    insert = """INSERT IGNORE t (id, name, body) VALUES ({0}1, 'ä', '{{"a":1.5}}'), ({0}2, 'b', ''),
+                ({0}3, NULL, NULL), ({0}4, '', 'text'), ({0}5, 'c', '{{"a":[2]}}')"""
+    customer.execute(
+        f"CREATE TABLE t (id INT {key}, name CHAR(5) CHARSET latin1, body TEXT, "
+        "a DOUBLE AS (JSON_VALUE(body, '$.a')), is_valid BOOL AS (JSON_VALID(body)), "
+        "label TEXT AS (CONCAT(name, JSON_EXTRACT(body, '$.a'))), "
+        "noise DOUBLE AS (JSON_VALUE(body, '$.a') + RAND()))", insert.format(1))
+    proxy.intercept_statement("` WRITE", lambda: customer.execute(
+        insert.format(2), "UPDATE IGNORE t SET id = id + 100"))
+    assert customer.run_import(cluster, port=proxy.port)["retries"] == []

@@ -178,19 +178,26 @@ def test_switched_record_of_the_previous_release_resumes(customer, proxies):
     assert_same_contents(customer, cluster)
 
 
-@pytest.mark.parametrize("is_imported", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="journal/bugs/cancelled_import_changes_event_result.md"))])
-def test_cancelled_import_keeps_the_result_of_an_event(customer, cluster, is_imported):
+@pytest.mark.parametrize("statement, expected", [
+    ("REPLACE t VALUES (@@collation_database)", "latin1_bin"),
+    ("EXECUTE IMMEDIATE 'REPLACE t VALUES (@@SESSION.CHARACTER_SET_DATABASE)'", "latin1")])
+def test_event_that_reads_an_earlier_database_collation(customer, cluster, statement, expected):
+    """The fence's ALTER EVENT would change its result at the source, also after `--cancel`."""
+    def read_result():
+        for _ in range(2):  # The first row may come from a run that began before the import.
+            customer.execute("DELETE FROM t")
+            rows = wait_until(lambda: customer.execute("SELECT * FROM t"))
+        return rows[0][0]
+
     customer.execute(
         "CREATE TABLE t (s CHAR(30) CHARSET ascii PRIMARY KEY)",
         "ALTER DATABASE COLLATE latin1_bin",
-        "CREATE EVENT e ON SCHEDULE EVERY 1 SECOND DO REPLACE t VALUES (@@collation_database)",
+        f"CREATE EVENT e ON SCHEDULE EVERY 1 SECOND DO {statement}",
         "ALTER DATABASE COLLATE utf8mb4_general_ci")
-    if is_imported:
-        customer.run_import(cluster)
-        customer.run_import(cluster, "--cancel", "--accept-data-loss")
-    for _ in range(2):  # The first row may come from a run that began before the import.
-        customer.execute("DELETE FROM t")
-        rows = wait_until(lambda: customer.execute("SELECT * FROM t"))
-    assert rows == [("latin1_bin",)]
+    assert "reads @@" in read_import_result(customer.start_import(cluster), 1)
+    assert read_result() == expected
+    customer.execute("ALTER DATABASE COLLATE latin1_bin")
+    customer.run_import(cluster)
+    customer.run_import(cluster, "--cancel", "--accept-data-loss")
+    assert read_result() == expected
+    customer.execute("DROP EVENT e")

@@ -48,6 +48,33 @@ def test_skipped_login_cannot_change_the_sealed_source(customer, cluster, source
     assert customer.execute_as_administrator("SELECT * FROM t") == [(7,)]
 
 
+@pytest.mark.parametrize("definition, remedy", [
+    ("DEFINER = {login} PROCEDURE p() TRUNCATE {database}.t",
+     "ALTER PROCEDURE p SQL SECURITY INVOKER"),
+    ("PROCEDURE p() TRUNCATE `{database}`.t", "ALTER USER {neighbour} ACCOUNT LOCK"),
+    ("DEFINER = {login} PROCEDURE p(statement TEXT) EXECUTE IMMEDIATE statement",
+     "DROP PROCEDURE p"),
+    ("EVENT p ON SCHEDULE AT NOW() + INTERVAL 1 DAY DO DROP TABLE {database}.t",
+     "ALTER EVENT p DISABLE")], ids=["customer", "administrator", "dynamic", "event"])
+def test_program_in_another_database_cannot_change_the_sealed_source(
+        customer, cluster, source, definition, remedy):
+    neighbour = HostedAccount(source)
+    names = {"login": customer.login, "database": customer.databases[0],
+             "neighbour": neighbour.login}
+    customer.execute("CREATE TABLE t SELECT 7 AS n")
+    harmless_definitions = [
+        "PROCEDURE delete_rows() DELETE FROM {database}.t",
+        "DEFINER = {neighbour} PROCEDURE denied() TRUNCATE {database}.t",
+        "PROCEDURE other_database() TRUNCATE {database}0.t",
+        "PROCEDURE copy_rows() CREATE TEMPORARY TABLE u SELECT * FROM {database}.t"]
+    neighbour.execute_as_administrator(
+        *(f"CREATE {text.format(**names)}" for text in [definition, *harmless_definitions]))
+    message = read_import_result(customer.start_import(cluster), 1)
+    assert message.count("the seal cannot stop") == 1 and ".`p`" in message
+    neighbour.execute_as_administrator(remedy.format(**names))
+    customer.run_import(cluster)
+
+
 def test_table_or_alias_named_like_a_database_of_the_account(customer, cluster, proxy, source):
     neighbour, (first, second) = HostedAccount(source), customer.databases
     customer.execute("CREATE TABLE t (n INT)")

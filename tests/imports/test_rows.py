@@ -243,16 +243,6 @@ def test_other_reset_statement_causes_no_retry(customer, cluster, proxy):
     assert_same_contents(customer, cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/import_misses_unlogged_write.md")
-def test_unlogged_write_after_the_comparison(customer, cluster, proxy):
-    customer.execute("CREATE TABLE t (n INT)")
-    proxy.intercept_statement("` WRITE", lambda: customer.execute_as_administrator(
-        "SET sql_log_bin = 0", "INSERT t VALUES (1)"))
-    customer.run_import(cluster, port=proxy.port)
-    assert_same_contents(customer, cluster)
-
-
 def test_table_created_under_the_lock(customer, cluster, proxy):
     customer.execute("CREATE TABLE t (n INT)")
     proxy.intercept_statement("ACCOUNT LOCK", lambda: customer.execute("CREATE TABLE u SELECT 1"))

@@ -14,17 +14,24 @@ void append_condition(std::string& output, const Table& table, const RowImage& r
   std::string_view separator = " WHERE ";
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
     const Column& column = table.columns[index];
-    const bool is_checked = includes_generated && column.is_generated && !column.is_virtual;
+    const bool is_json = !column.malformed_json_condition.empty();
+    const bool is_checked =
+        includes_generated && column.is_generated && (!column.is_virtual || is_json);
     if (!is_checked && (has_key ? !column.is_key : column.is_generated)) {
       continue;
     }
-    output.append(std::exchange(separator, " AND ")).append(column.quoted_name);
+    output.append(std::exchange(separator, " AND "));
+    if (is_json) {
+      output += fmt::format("(NOT ({}) OR ", column.malformed_json_condition);
+    }
+    output.append(column.quoted_name);
     append_literal(output += row[index] ? "=" : "<=>", column, row[index]);
     if ((!has_key || is_checked) && column.format == ValueFormat::kText) {
       // The first comparison can use an index, but also matches other spellings.
       output.append(" AND BINARY ").append(column.quoted_name);
       append_literal(output += "<=>", {.format = ValueFormat::kBinary}, row[index]);
     }
+    output += is_json ? ")" : "";
   }
   output += has_key ? "" : " LIMIT 1";
 }

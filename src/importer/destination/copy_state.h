@@ -10,6 +10,12 @@
 
 namespace tenantdb::importer {
 
+// As information_schema.tables shows them.
+struct TableTimes {
+  std::string create_time;
+  std::string update_time;
+};
+
 struct CopiedTable {
   std::uint64_t definition_hash = 0;
   // DDL on the table after this position invalidates the copy.
@@ -18,6 +24,11 @@ struct CopiedTable {
   std::map<RangeKey, BinlogPosition> range_positions;
   // This is not stored: a source that has restarted may have lost commits that its binlog has.
   bool is_compared = false;
+  // These are not stored either; see importer/unlogged_writes.h.
+  TableTimes times;  // From before the comparison, and after `times_position`.
+  BinlogPosition times_position;
+  BinlogPosition last_write_position;
+  int time_change_count = 0;  // How often `times` changed without a logged write.
 
   bool has_position_after(const BinlogPosition& end) const;
 };

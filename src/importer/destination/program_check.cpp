@@ -36,17 +36,49 @@ bool has_default_charset(const ast::VariableDeclaration& variable) {
          std::ranges::count(kStringTypes, variable.type.name) > 0;
 }
 
+ObjectName qualify_name(const StoredObject& object, const ast::TableName& table) {
+  return {table.database.empty() ? object.name.database : std::string(table.database),
+          std::string(table.name)};
+}
+
+// A program also sees the temporary tables of its callers, and of the programs that it has called.
+std::set<ObjectName> list_temporary_tables(const SourceAccount& account) {
+  std::set<ObjectName> names;
+  for (const StoredObject& object : account.objects) {
+    if (object.kind == "VIEW" || !absl::StrContains(object.definition, "seq_")) {
+      continue;
+    }
+    try {
+      sql::Arena arena;
+      for (const ast::Instruction& instruction : parse_body(object, arena).instructions) {
+        if (const ast::Statement* statement = instruction.statement;
+            statement != nullptr && statement->kind == ast::StatementKind::kCreateTable &&
+            statement->as<ast::CreateTable>().is_temporary) {
+          names.insert(qualify_name(object, statement->as<ast::CreateTable>().name));
+        }
+      }
+    } catch (const sql::SqlError&) {
+      continue;  // check_program_bodies() reports it.
+    }
+  }
+  return names;
+}
+
 class BodyCheck {
  public:
-  BodyCheck(SourceAccount& account, const StoredObject& object)
+  BodyCheck(SourceAccount& account, const StoredObject& object,
+            const std::set<ObjectName>& temporary_tables)
       : account_(account),
         object_(object),
+        temporary_tables_(temporary_tables),
         description_(absl::AsciiStrToLower(object.kind) + ' ' + object.name.to_quoted()) {}
 
   void check_program(const ast::Program& program) {
     for (const ast::TableUse& table : program.tables) {
       check_database(table.name.database);
-      check_sequence_table(table.name);
+      if (!table.is_common_table) {
+        check_sequence_table(table.name);
+      }
       if (sql::is_information_schema(table.name.database)) {
         sql::get_information_table(table.name.name);  // It throws for a table that tenantdb lacks.
       }
@@ -75,8 +107,20 @@ class BodyCheck {
   void check_event_collation(const ast::Program& program) {
     const Database& database =
         *std::ranges::find(account_.schema.databases, object_.name.database, &Database::name);
-    if (object_.database_collation != database.collation &&
-        std::ranges::any_of(program.variables, has_default_charset)) {
+    if (object_.database_collation == database.collation) {
+      return;
+    }
+    // The whole text is searched, since a string may become dynamic SQL.
+    const std::string text = absl::AsciiStrToLower(object_.definition);
+    for (const std::string_view variable : {"collation_database", "character_set_database"}) {
+      if (text.find(variable) != std::string::npos) {
+        account_.findings.add_blocker(
+            "{} reads @@{}, and disabling it at the source would change its database collation "
+            "from {} to {}; write the value into its body, or create it again",
+            description_, variable, object_.database_collation, database.collation);
+      }
+    }
+    if (std::ranges::any_of(program.variables, has_default_charset)) {
       account_.findings.add_blocker(
           "the string variables of {} have the collation {}, which disabling it at the source "
           "would "
@@ -88,11 +132,9 @@ class BodyCheck {
   // MariaDB's Sequence engine provides these tables in every database.
   void check_sequence_table(const ast::TableName& table) {
     static const std::regex kPattern(R"(seq_\d{1,20}_to_\d{1,20}(_step_\d{1,20})?)");
-    const ObjectName name{
-        table.database.empty() ? object_.name.database : std::string(table.database),
-        std::string(table.name)};
+    const ObjectName name = qualify_name(object_, table);
     if (std::regex_match(name.name, kPattern) && !account_.schema.tables.contains(name) &&
-        !std::exchange(has_sequence_table_, true)) {
+        !temporary_tables_.contains(name) && !std::exchange(has_sequence_table_, true)) {
       account_.findings.add_blocker(
           "{} reads the table {} of the Sequence engine, which is not supported; use a recursive "
           "common table expression",
@@ -135,6 +177,7 @@ class BodyCheck {
 
   SourceAccount& account_;
   const StoredObject& object_;
+  const std::set<ObjectName>& temporary_tables_;
   const std::string description_;
   std::set<std::string> reported_databases_;
   std::set<std::string> reported_functions_;
@@ -144,13 +187,14 @@ class BodyCheck {
 }  // namespace
 
 void check_program_bodies(SourceAccount& account) {
+  const std::set<ObjectName> temporary_tables = list_temporary_tables(account);
   for (const StoredObject& object : account.objects) {
     if (object.kind == "VIEW") {
       continue;
     }
     try {
       sql::Arena arena;
-      BodyCheck(account, object).check_program(parse_body(object, arena));
+      BodyCheck(account, object, temporary_tables).check_program(parse_body(object, arena));
     } catch (const sql::SqlError& error) {
       account.findings.add_blocker("cannot check the body of {}: {}", object.name.to_quoted(),
                                    error.what());

@@ -26,6 +26,8 @@ class TableLock {
   Result<void> connect(const Endpoint& source);
   // Waits briefly for open transactions, and then fails with kLockTimeout.
   Result<void> acquire(const Schema& schema);
+  // Only this connection can read the locked tables. No other method may run meanwhile.
+  Connection& get_connection() { return connection_; }
   // Thread-safe, and cheap enough to call after each statement.
   Result<void> renew_if_due();
   // Success proves that the locks have been held without a gap.

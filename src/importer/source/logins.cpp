@@ -153,6 +153,27 @@ bool GrantTables::User::can_use(const std::string& database) const {
       grants, [&](const Grant& grant) { return sql::matches_pattern(database, grant.pattern); });
 }
 
+bool GrantTables::User::can_run_ddl(const std::string& database) const {
+  return std::ranges::any_of(grants, [&](const Grant& grant) {
+    return grant.allows_ddl && sql::matches_pattern(database, grant.pattern);
+  });
+}
+
+bool GrantTables::User::is_locked() const {
+  return std::ranges::all_of(attributes_by_host, [](const auto& entry) {
+    return LoginAttributes(entry.second).is_locked();
+  });
+}
+
+bool GrantTables::has_outside_caller(const std::string& database,
+                                     const AccountLogins& logins) const {
+  return public_user_.can_run_ddl(database) || std::ranges::any_of(users_, [&](const auto& entry) {
+           const auto& [name, user] = entry;
+           return !user.is_administrator && !logins.names.contains(name) &&
+                  user.can_run_ddl(database) && !user.is_locked();
+         });
+}
+
 Result<GrantTables> GrantTables::read(Connection& source,
                                       std::span<const std::string> fenced_logins) {
   GrantTables tables;
@@ -271,20 +292,14 @@ void GrantTables::check_unfenced_access(const AccountScope& scope, AccountLogins
           "account's logins instead",
           quote_identifier(database));
     }
-    const auto allows_ddl = [&database](const Grant& grant) {
-      return grant.allows_ddl && sql::matches_pattern(database, grant.pattern);
-    };
-    const auto is_locked = [](const auto& entry) {
-      return LoginAttributes(entry.second).is_locked();
-    };
     for (const std::string& name : scope.skipped_logins) {
       const auto user = users_.find(name);
       if (user == users_.end() || user->second.is_administrator ||
-          std::ranges::none_of(user->second.grants, allows_ddl)) {
+          !user->second.can_run_ddl(database)) {
         continue;
       }
       logins.skipped_ddl_names.insert(name);
-      if (!std::ranges::all_of(user->second.attributes_by_host, is_locked)) {
+      if (!user->second.is_locked()) {
         findings.add_blocker(
             "the seal cannot stop TRUNCATE or DDL of the skipped login {}; lock it, or revoke its "
             "CREATE, DROP, ALTER, TRIGGER, INDEX, EVENT, CREATE VIEW, CREATE ROUTINE, "

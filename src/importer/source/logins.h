@@ -55,6 +55,9 @@ class GrantTables {
   // The system databases are left out.
   const std::vector<std::string>& get_databases() const { return databases_; }
   AccountLogins select_logins(const AccountScope& scope, Findings& findings) const;
+  // Whether a login that is neither locked, an administrator nor one of `logins` may have EXECUTE
+  // in `database`.
+  bool has_outside_caller(const std::string& database, const AccountLogins& logins) const;
   // Divides the server's databases into the smallest groups that share no login. A group is named
   // after its first login, or else after its first database.
   std::vector<AccountScope> list_accounts(const std::vector<std::string>& skipped_logins) const;
@@ -74,6 +77,8 @@ class GrantTables {
     bool is_administrator = false;  // It can read or write every database.
 
     bool can_use(const std::string& database) const;
+    bool can_run_ddl(const std::string& database) const;
+    bool is_locked() const;  // At every host.
   };
 
   static void add_user(const std::string& name, const User& user, bool is_main,

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 #include <cstdlib>
+#include <regex>
 
 #include "base/hash.h"
 #include "importer/source/table_definition.h"
@@ -45,6 +46,16 @@ std::string format_max_value(const std::string& type, const std::string& column_
   const std::uint64_t precision = parse_count(column_type.substr(type.size() + 1));
   const std::uint64_t scale = parse_count(column_type.substr(comma + 1));
   return fmt::format("0{}.{}0", std::string(precision - scale, '9'), std::string(scale, '9'));
+}
+
+std::string format_malformed_json_condition(const Table& table, const std::string& expression) {
+  std::vector<std::string> conditions;
+  for (const Column& column : table.columns) {
+    if (column.format >= ValueFormat::kText && absl::StrContains(expression, column.quoted_name)) {
+      conditions.push_back(fmt::format("JSON_VALID({}) <=> 0", column.quoted_name));
+    }
+  }
+  return fmt::format("{}", fmt::join(conditions, " OR "));
 }
 
 std::uint64_t hash_definition(std::string definition) {
@@ -123,11 +134,13 @@ class SchemaReader {
   }
 
   Result<void> read_columns() {
-    TDB_ASSIGN(const auto rows,
-               query_catalog("SELECT table_schema, table_name, column_name, data_type, "
-                             "character_set_name, column_type, column_key, extra, "
-                             "datetime_precision FROM information_schema.columns "
-                             "WHERE table_schema = {0} ORDER BY ordinal_position"));
+    TDB_ASSIGN(
+        const auto rows,
+        query_catalog("SELECT table_schema, table_name, column_name, data_type, "
+                      "character_set_name, column_type, column_key, extra, "
+                      "datetime_precision, generation_expression FROM information_schema.columns "
+                      "WHERE table_schema = {0} ORDER BY ordinal_position"));
+    std::vector<std::tuple<Table*, std::size_t, std::string>> json_expressions;
     for (const Row& row : rows) {
       Table* const table = find_table(row[0], row[1]);
       if (table == nullptr) {
@@ -144,6 +157,10 @@ class SchemaReader {
                                 .is_generated = absl::StrContains(extra, " GENERATED"),
                                 .is_virtual = absl::StrContains(extra, "VIRTUAL"),
                                 .updates_to_current_time = absl::StrContains(extra, "on update")});
+      static const std::regex kJsonCall(R"(\bjson_\w+\()");
+      if (table->columns.back().is_virtual && std::regex_search(row[9], kJsonCall)) {
+        json_expressions.emplace_back(table, table->columns.size() - 1, row[9]);
+      }
       if (parse_count(row[8]) > 0 && absl::StrContains(column_type, "mariadb-5.3")) {
         findings_.add_blocker(
             "table {} stores fractional seconds in the format of MariaDB 5.3, which the binlog "
@@ -151,6 +168,10 @@ class SchemaReader {
             "not describe; run ALTER TABLE ... FORCE at the source",
             table->quoted_name);
       }
+    }
+    for (const auto& [table, index, expression] : json_expressions) {
+      table->columns[index].malformed_json_condition =
+          format_malformed_json_condition(*table, expression);
     }
     for (auto& [name, table] : schema_.tables) {
       if (table.columns.empty()) {
@@ -201,6 +222,10 @@ class SchemaReader {
 
 std::string ObjectName::to_quoted() const {
   return quote_identifier(database) + '.' + quote_identifier(name);
+}
+
+bool Table::has_virtual_json_column() const {
+  return !std::ranges::all_of(columns, &std::string::empty, &Column::malformed_json_condition);
 }
 
 Result<Schema> read_schema(Connection& source, std::span<const std::string> databases,

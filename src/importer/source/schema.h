@@ -38,6 +38,9 @@ struct Column {
   std::string charset;
   // Of FLOAT(M,D) or DOUBLE(M,D), such as 99.9. The stored value that is nearest can be larger.
   std::string max_value;
+  // Of a virtual column that calls a JSON function: the SQL condition that an operand is malformed.
+  // MariaDB then reads the text up to the fault, and tenantdb may compute another value.
+  std::string malformed_json_condition;
   bool is_unsigned = false;
   bool is_key = false;  // It is part of the primary key, or of the unique key that serves as one.
   bool is_generated = false;
@@ -61,6 +64,8 @@ struct Table {
   // Equal for tables that foreign keys connect. The binlog omits the effects of cascades, so the
   // destination repeats them, and needs such tables at one position.
   std::size_t group = 0;
+
+  bool has_virtual_json_column() const;
 };
 
 struct Database {

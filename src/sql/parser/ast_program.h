@@ -87,6 +87,7 @@ struct Handler {
 struct TableUse {
   TableName name;
   bool is_written = false;
+  bool is_common_table = false;  // It is in the scope of a WITH clause that defines its name.
 };
 
 struct Program {

@@ -1,5 +1,7 @@
 #include "sql/parser/program_builder.h"
 
+#include <absl/strings/ascii.h>
+
 #include "sql/types/encoding.h"
 
 namespace tenantdb::sql::grammar {
@@ -117,6 +119,21 @@ void ProgramBuilder::mark_read(std::uint32_t index) {
 void ProgramBuilder::mark_table_written(std::size_t first_index, const ast::TableName& name) {
   for (std::size_t index = first_index; index < tables_.size(); ++index) {
     tables_[index].is_written |= tables_[index].name.name.data() == name.name.data();
+  }
+}
+
+void ProgramBuilder::mark_common_tables(ast::List<ast::CommonTable> common_tables,
+                                        std::span<const std::size_t> scope_starts) {
+  absl::flat_hash_map<std::string, std::size_t> starts_by_name;
+  for (std::size_t index = 0; index < common_tables.size(); ++index) {
+    starts_by_name.emplace(absl::AsciiStrToLower(std::string(common_tables[index].name)),
+                           scope_starts[index]);
+  }
+  for (std::size_t index = scope_starts.front(); index < tables_.size(); ++index) {
+    ast::TableUse& use = tables_[index];
+    const auto start = starts_by_name.find(absl::AsciiStrToLower(std::string(use.name.name)));
+    use.is_common_table |=
+        use.name.database.empty() && start != starts_by_name.end() && start->second <= index;
   }
 }
 

@@ -66,6 +66,9 @@ class ProgramBuilder {
   std::size_t get_table_count() const { return tables_.size(); }
   // `name` is a copy of one that was added at `first_index` or later.
   void mark_table_written(std::size_t first_index, const ast::TableName& name);
+  // Each of `common_tables` is in scope from its table count in the ascending `scope_starts` on.
+  void mark_common_tables(ast::List<ast::CommonTable> common_tables,
+                          std::span<const std::size_t> scope_starts);
 
  private:
   using SymbolKey = std::pair<SymbolKind, std::string>;

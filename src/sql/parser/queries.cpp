@@ -278,11 +278,24 @@ const Query* parse_query_with_into(TokenStream& tokens, IntoVariables* into) {
   const TokenStream::Level level(tokens);
   ast::List<ast::CommonTable> common_tables;
   bool is_recursive = false;
+  ProgramBuilder* const program = tokens.get_program();
+  const std::size_t first_index = program != nullptr ? program->get_table_count() : 0;
+  std::vector<std::size_t>
+      scope_starts;  // For each common table, an index of the program's tables.
   if (tokens.accept("WITH")) {
     is_recursive = tokens.accept("RECURSIVE");
-    common_tables = tokens.read_list(parse_common_table);
+    common_tables = tokens.read_list([&](TokenStream& stream) {
+      const ast::CommonTable table = parse_common_table(stream);
+      if (program != nullptr) {
+        scope_starts.push_back(is_recursive ? first_index : program->get_table_count());
+      }
+      return table;
+    });
   }
   Query* query = parse_query_tail(tokens, parse_query_primary(tokens, into), into);
+  if (program != nullptr && !common_tables.empty()) {
+    program->mark_common_tables(common_tables, scope_starts);
+  }
   if (!common_tables.empty()) {
     query = query->common_tables.empty() ? query : wrap_query(tokens, query);
     query->common_tables = common_tables;
