@@ -239,7 +239,8 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
   const bool has_after = rows.operation != RowOperation::kDelete;
   RowImage before;
   RowImage after;
-  for (ByteReader reader(rows.images); !reader.empty();) {
+  std::size_t row_count = 0;
+  for (ByteReader reader(rows.images); !reader.empty(); ++row_count) {
     Result<void> decoded;
     if (has_before) {
       decoded = decoder.read_image(reader, rows.first_columns, before);
@@ -269,7 +270,27 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
     written_tables_.insert(&table);
     TDB_TRY(send_batch_if_full());
   }
+  if (has_before && row_count > 1 && table.has_uncertain_cascades) {
+    require_group_comparison(table);
+  }
   return send_batch_if_full();
+}
+
+void BinlogApplier::require_group_comparison(const Table& parent) {
+  bool was_compared = false;
+  for (const auto& [name, table] : schema_.tables) {
+    if (CopiedTable* copy = context_.state.find_table(name);
+        copy != nullptr && table.group == parent.group &&
+        stream_->get_position() > copy->times_position) {
+      was_compared |= std::exchange(copy->is_compared, false);
+    }
+  }
+  if (was_compared) {
+    context_.progress.report_retry(fmt::format(
+        "table {}: a stored program may have changed foreign_key_checks between the rows of one "
+        "statement, which the binlog does not show",
+        parent.quoted_name));
+  }
 }
 
 void BinlogApplier::add_insert(const Table& table, const RowImage& row) {

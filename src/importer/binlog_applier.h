@@ -65,6 +65,8 @@ class BinlogApplier {
   bool try_rollback(const std::optional<std::string>& savepoint_name);
   void map_table(const TableMapEvent& map);
   Result<void> apply_rows(const RowsEvent& rows);
+  // Has the tables that foreign keys connect with `parent` compared again.
+  void require_group_comparison(const Table& parent);
   // Whether the range of `row` was read before the current event.
   bool needs_event(const Table& table, const RowImage& row) const;
   void add_insert(const Table& table, const RowImage& row);

@@ -345,18 +345,23 @@ def test_account_gets_the_defaults_of_the_source(cluster, tmp_path, monkeypatch,
         "--collation-server=latin1_german1_ci", "--div-precision-increment=7",
         "--transaction-isolation=READ-COMMITTED", "--lc-time-names=de_DE",
         "--auto-increment-increment=5", "--max-sp-recursion-depth=9", "--ft-min-word-len=2",
+        "--ft-stopword-file=", "--default-regex-flags=DOTALL",
     )) as source:
         customer = HostedAccount(source)
-        customer.execute_as_administrator("SET GLOBAL check_constraint_checks = 0")
+        customer.execute_as_administrator(
+            "SET GLOBAL check_constraint_checks = 0, GLOBAL foreign_key_checks = 0")
         query = ("SELECT t, MONTHNAME(t), 1 / 3, @@sql_mode, @@character_set_server, "
                  "@@auto_increment_increment, @@max_sp_recursion_depth, @@check_constraint_checks, "
-                 "@@collation_server, @@tx_isolation FROM t ORDER BY t")
+                 "@@collation_server, @@tx_isolation, @@foreign_key_checks FROM t ORDER BY t")
         expected = customer.execute(
             "CREATE EVENT e ON SCHEDULE AT '2036-07-01' DO DO 1",
             "CREATE TABLE t (t TIMESTAMP)", "INSERT t VALUES ('1978-07-01'), ('2024-07-01')", query)
         if arguments:
             assert "--system-time-zone" in read_import_result(customer.start_import(cluster), 1)
-        assert "ft_min_word_len=2" in str(customer.run_import(cluster, *arguments)["warnings"])
+        warnings = str(customer.run_import(cluster, *arguments)["warnings"])
+        assert warnings.count("tenantdb always has") == 3
+        for setting in ("ft_min_word_len=2", "ft_stopword_file=,", "default_regex_flags=DOTALL"):
+            assert setting in warnings
         assert customer.execute(query, port=cluster.servers[0].sql_port) == expected
         assert customer.execute(
             "SELECT time_zone = @@time_zone, execute_at = '2036-07-01'"
@@ -435,3 +440,15 @@ def test_missing_definer_lends_no_privileges(customer, cluster, source, definiti
     warnings = customer.run_import(cluster)["warnings"]
     assert get_use_error(cluster.servers[0].sql_port) is not None
     assert "does not exist at the source" in str(warnings)
+
+
+@pytest.mark.parametrize("method", ["mysql_native_password USING PASSWORD('other')", "unix_socket"])
+def test_login_with_two_authentication_methods(customer, cluster, method):
+    customer.execute_as_administrator(
+        f"ALTER USER {customer.login} IDENTIFIED VIA {method} OR "
+        f"mysql_native_password USING PASSWORD('{customer.password}')")
+    assert "several authentication methods" in read_import_result(customer.start_import(cluster), 1)
+    customer.execute_as_administrator(
+        f"ALTER USER {customer.login} IDENTIFIED BY '{customer.password}'")
+    customer.run_import(cluster)
+    assert customer.execute("SELECT 1", port=cluster.servers[0].sql_port) == [(1,)]

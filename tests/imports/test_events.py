@@ -48,6 +48,30 @@ def test_event_of_a_missing_definer_stays_disabled(customer, cluster):
     assert_same_contents(customer, cluster)
 
 
+@pytest.mark.parametrize("statements, status", [
+    (["GRANT ALL ON {database}.* TO {definer}", "REVOKE EVENT ON {database}.* FROM {definer}"],
+     "DISABLED"),
+    ([], "DISABLED"),
+    (["CREATE ROLE {definer}_role", "GRANT ALL ON {database}.* TO {definer}_role",
+      "GRANT {definer}_role TO {definer}", "SET DEFAULT ROLE {definer}_role FOR {definer}",
+      "ALTER USER {definer} ACCOUNT LOCK"], "DISABLED"),
+    (["GRANT ALL ON `{name}\\_%`.* TO {definer}"], "ENABLED"),
+    (["GRANT SELECT, INSERT, EVENT ON *.* TO {definer}"], "ENABLED")],
+    ids=["revoked", "no_grant", "role", "pattern", "global"])
+def test_event_needs_the_privilege_of_its_definer(customer, cluster, statements, status):
+    names = {"name": customer.name, "database": customer.databases[0],
+             "definer": f"{customer.name}_old"}
+    customer.execute_as_administrator(*(statement.format(**names) for statement in [
+        "CREATE TABLE t (name TEXT)", "CREATE USER {definer} IDENTIFIED BY 'password'", *statements,
+        "CREATE DEFINER = {definer} EVENT e ON SCHEDULE EVERY 1 SECOND DO INSERT t VALUES ('e')",
+        "CREATE EVENT tick ON SCHEDULE EVERY 1 SECOND DO INSERT t VALUES ('tick')"]))
+    wait_until(lambda: len(customer.execute("SELECT * FROM t WHERE name = 'tick'")) >= 3)
+    assert bool(customer.execute("SELECT * FROM t WHERE name = 'e'")) == (status == "ENABLED")
+    has_role = "ROLE" in str(statements)
+    customer.run_import(cluster, *(["--skip-logins", names["definer"]] if has_role else []))
+    assert customer.execute(STATUS_QUERY, port=cluster.servers[0].sql_port)[0][1] == status
+
+
 def test_event_that_completes_during_the_import_does_not_run_again(customer, cluster, proxy):
     # The scheduler records a run without an entry in the binlog.
     def run_event():

@@ -349,3 +349,24 @@ def test_invalid_json_behaves_as_at_the_source(customer, cluster):
     assert_behavior(port)
     assert customer.execute("UPDATE t SET settings = '{}'", "UPDATE t SET n = 1", "SELECT n FROM t",
                             port=port) == [(1,)]
+
+
+@pytest.mark.parametrize("statements", [
+    ["DO delete_parents(1)"], ["DO delete_parents(0)"],
+    ["SET sql_mode = ANSI_QUOTES", """PREPARE s FROM 'TRUNCATE "children"'""",
+     "SET sql_mode = DEFAULT", "EXECUTE s", "INSERT children VALUES (1, '')"],
+], ids=["extra_cascade", "missing_cascade", "prepared_truncate"])
+def test_event_with_the_settings_of_another_moment(customer, cluster, proxy, statements):
+    """The child table is too large to be compared under the switch's lock."""
+    customer.execute(
+        "CREATE TABLE parents (id INT PRIMARY KEY) SELECT seq AS id FROM seq_1_to_4000",
+        "CREATE TABLE children (id INT REFERENCES parents (id) ON DELETE CASCADE, s TEXT)",
+        "INSERT children SELECT id, SPACE(1000) FROM parents", "ANALYZE TABLE children",
+        "CREATE FUNCTION delete_parents(is_first_checked INT) RETURNS INT BEGIN "
+        "SET foreign_key_checks = is_first_checked; DELETE FROM parents WHERE id = 1; "
+        "SET foreign_key_checks = 1 - is_first_checked; DELETE FROM parents WHERE id = 2; "
+        "SET foreign_key_checks = 1; RETURN 1; END")
+    proxy.intercept_statement("` WRITE", lambda: customer.execute(*statements))
+    retries = customer.run_import(cluster, port=proxy.port)["retries"]
+    assert "sql_log_bin" not in str(retries)
+    assert_same_contents(customer, cluster)

@@ -25,8 +25,8 @@ def wait_for_next_second(customer):
 @pytest.mark.parametrize("engine", ["InnoDB", "MyISAM", "Aria", "MEMORY"])
 def test_unlogged_write_after_the_comparison(customer, cluster, proxy, engine):
     customer.execute(f"CREATE TABLE t (n INT) ENGINE = {engine}", "CREATE TABLE u SELECT 1 AS n")
-    result = run_import_with_writes(
-        customer, cluster, proxy, "INSERT t VALUES (1)", "SET sql_log_bin = 0", "UPDATE t SET n = 2")
+    result = run_import_with_writes(customer, cluster, proxy, "INSERT t VALUES (1)",
+                                    "SET sql_log_bin = 0", "UPDATE t SET n = 2")
     assert result["tables_copied"] == 3
 
 
@@ -40,7 +40,8 @@ def test_unlogged_ddl(customer, cluster, proxy, statement):
 
 @pytest.mark.parametrize("engine, has_logged_write", [
     ("InnoDB", False), ("MyISAM", False), pytest.param("InnoDB", True, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="journal/bugs/import_misses_unlogged_write.md"))])
+        strict=True, raises=AssertionError,
+        reason="journal/bugs/import_misses_unlogged_write.md"))])
 def test_unlogged_write_to_a_large_table(customer, cluster, proxy, engine, has_logged_write):
     customer.execute(f"CREATE TABLE t (id INT PRIMARY KEY, s TEXT) ENGINE = {engine}",
                      FILL_STATEMENT, "ANALYZE TABLE t")

@@ -119,19 +119,8 @@ Kind classify_tokens(const std::vector<Token>& tokens) {
   return Kind::kAnyTable;
 }
 
-}  // namespace
-
-bool StatementEffect::may_change(const ObjectName& table) const {
-  return kind == Kind::kAnyTable ||
-         (kind == Kind::kNamedTables && may_contain(identifiers, table.name));
-}
-
-std::set<ObjectName> list_qualified_names(const StatementEvent& statement) {
-  return collect_qualified_names(statement, read_tokens(statement));
-}
-
-StatementEffect classify_statement(const StatementEvent& statement,
-                                   std::span<const std::string> databases) {
+StatementEffect classify_in_dialect(const StatementEvent& statement,
+                                    std::span<const std::string> databases) {
   const std::vector<Token> tokens = read_tokens(statement);
   StatementEffect effect{classify_tokens(tokens),
                          absl::AsciiStrToUpper(std::string(tokens[0].text))};
@@ -167,6 +156,40 @@ StatementEffect classify_statement(const StatementEvent& statement,
   const bool is_write = effect.kind == Kind::kAnyTable && !tokens[0].matches("DROP");
   return {.verb = effect.verb,
           .other_databases = is_write ? std::move(qualifiers) : std::set<std::string>()};
+}
+
+}  // namespace
+
+bool StatementEffect::may_change(const ObjectName& table) const {
+  return kind == Kind::kAnyTable ||
+         (kind == Kind::kNamedTables && may_contain(identifiers, table.name));
+}
+
+std::set<ObjectName> list_qualified_names(const StatementEvent& statement) {
+  return collect_qualified_names(statement, read_tokens(statement));
+}
+
+StatementEffect classify_statement(const StatementEvent& statement,
+                                   std::span<const std::string> databases) {
+  StatementEffect effect = classify_in_dialect(statement, databases);
+  if (statement.dialect.ansi_quotes || statement.text.find('"') == std::string_view::npos) {
+    return effect;
+  }
+  // A prepared statement is logged with the sql_mode of its execution, not of its preparation.
+  StatementEvent variant = statement;
+  variant.dialect.ansi_quotes = true;
+  const std::vector<Token> tokens = read_tokens(variant);
+  if (std::ranges::count(tokens, TokenType::kInvalid, &Token::type) > 0) {
+    return effect;
+  }
+  StatementEffect other = classify_in_dialect(variant, databases);
+  effect.kind = std::max(effect.kind, other.kind);
+  effect.identifiers.merge(other.identifiers);
+  effect.other_databases.merge(other.other_databases);
+  if (effect.kind != Kind::kNone) {
+    effect.other_databases.clear();
+  }
+  return effect;
 }
 
 }  // namespace tenantdb::importer

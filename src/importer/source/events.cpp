@@ -17,11 +17,20 @@ std::string format_alter_event(const std::string& definer, const StoredObject& e
 }  // namespace
 
 Result<EventStates> read_event_states(Connection& source, std::span<const std::string> databases) {
-  // Unlike information_schema.events, mysql.event has its times in UTC.
+  // Unlike information_schema.events, mysql.event has its times in UTC. Each run needs the
+  // definer's EVENT privilege, which is bit 26 of `access`. The definer's roles do not count.
   TDB_ASSIGN(const auto rows, query_each_database(source, R"(
-      SELECT db, name, status = 'ENABLED', @@global.event_scheduler <> 'ON',
+      SELECT db, name, status = 'ENABLED', @@global.event_scheduler <> 'ON' OR NOT (
+               EXISTS (SELECT 1 FROM mysql.db grants
+                       WHERE User IN (definer_name, '', 'PUBLIC') AND Event_priv = 'Y'
+                         AND events.db LIKE grants.Db
+                         AND (LOWER(definer_host) LIKE LOWER(Host) OR Host = '' OR Host LIKE '%/%'))
+               OR EXISTS (SELECT 1 FROM mysql.global_priv WHERE User IN (definer_name, 'PUBLIC')
+                            AND CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & (1 << 26))),
              last_executed >= execute_at, IFNULL(UNIX_TIMESTAMP(last_executed), 0), definer
-      FROM mysql.event WHERE db = {0})",
+      FROM (SELECT *, REGEXP_REPLACE(definer, '@[^@]*$', '') AS definer_name,
+                   SUBSTRING_INDEX(definer, '@', -1) AS definer_host
+            FROM mysql.event WHERE db = {0}) events)",
                                                   databases));
   EventStates states;
   if (rows.empty()) {

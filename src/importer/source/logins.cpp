@@ -66,6 +66,12 @@ class LoginAttributes {
     return value != nullptr && *value == true;
   }
 
+  // IDENTIFIED VIA a OR b. The method that the other members describe is an empty element.
+  bool has_alternative_method() const {
+    const json::value* value = members_.if_contains("auth_or");
+    return value != nullptr && value->is_array() && value->get_array().size() > 1;
+  }
+
   std::string get_password_hash() const { return get_text("authentication_string"); }
   bool requires_tls() const { return get_number("ssl_type") >= kRequiresTls; }
   // MAX_USER_CONNECTIONS -1 refuses every connection.
@@ -83,6 +89,11 @@ void check_attributes(const std::string& login, const LoginAttributes& attribute
     findings.add_blocker(
         "login {} uses the plugin {}; give it a mysql_native_password, or name it in --skip-logins",
         login, plugin);
+  } else if (attributes.has_alternative_method()) {
+    findings.add_blocker(
+        "login {} has several authentication methods; give it one mysql_native_password, or name "
+        "it in --skip-logins",
+        login);
   }
   if (attributes.get_number("ssl_type") > kRequiresTls) {
     findings.add_blocker("login {} requires a client certificate, which is not supported", login);

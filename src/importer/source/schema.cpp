@@ -199,7 +199,8 @@ class SchemaReader {
       if (row[2] == "PRIMARY" && column != table->columns.end() &&
           column->format == ValueFormat::kInteger) {
         table->range_column = column - table->columns.begin();
-      } else if (const Table* parent = find_table(row[4], row[5])) {
+      } else if (Table* const parent = find_table(row[4], row[5])) {
+        parent->is_referenced = true;
         groups.union_set(table->group, parent->group);
       } else if (!row[4].empty() && std::ranges::count(databases_, row[4]) == 0) {
         findings_.add_blocker("table {} has a foreign key to database {}; add that to --databases",

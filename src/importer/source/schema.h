@@ -64,6 +64,10 @@ struct Table {
   // Equal for tables that foreign keys connect. The binlog omits the effects of cascades, so the
   // destination repeats them, and needs such tables at one position.
   std::size_t group = 0;
+  bool is_referenced = false;  // By a foreign key.
+  // A function or trigger may change foreign_key_checks between two rows of one statement, and the
+  // binlog has only the first row's setting.
+  bool has_uncertain_cascades = false;
 
   bool has_virtual_json_column() const;
 };

@@ -38,8 +38,15 @@ struct FixedSetting {
 
 // They change some results, and an account cannot choose them.
 constexpr FixedSetting kFixedSettings[] = {
+    {"default_regex_flags", ""},
     {"explicit_defaults_for_timestamp", "ON"},
+    {"ft_boolean_syntax", R"(+ -><()~*:""&|)"},
+    {"ft_max_word_len", "84"},
     {"ft_min_word_len", "4"},
+    {"ft_stopword_file", "(built-in)"},
+    {"innodb_ft_max_token_size", "84"},
+    {"innodb_ft_server_stopword_table", ""},
+    {"innodb_ft_user_stopword_table", ""},
     {"innodb_ft_min_token_size", "3"},
     {"innodb_ft_enable_stopword", "ON"},
     {"sql_auto_is_null", "OFF"},
@@ -109,7 +116,7 @@ Result<Findings> check_server(const Endpoint& endpoint, Connection& source) {
     if (const auto entry = settings.find(fixed.name);
         entry != settings.end() && entry->second != fixed.value) {
       findings.add_warning("the source has {}={}, and tenantdb always has {}", fixed.name,
-                           entry->second, fixed.value);
+                           entry->second, fixed.value.empty() ? "none" : fixed.value);
     }
   }
   TDB_ASSIGN(const bool uses_handshake_charset, is_handshake_charset_used(endpoint));

@@ -169,7 +169,7 @@ void assign_event_status(StoredObject& event, const EventState& state, Findings&
   if (state.is_enabled && state.is_dormant) {
     findings.add_warning(
         "event {} is imported disabled: it does not run at the source, where event_scheduler is "
-        "not ON or its definer does not exist",
+        "not ON, or its definer does not exist or lacks the EVENT privilege",
         event.name.to_quoted());
   }
 }
