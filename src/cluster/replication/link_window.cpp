@@ -201,6 +201,18 @@ bool LinkWindow::Share::has_waiting_commit() const {
   return waiter_count_ > 0;
 }
 
+void LinkWindow::Share::record_attach() {
+  const std::lock_guard guard(window_->lock_);
+  last_message_before_attach_ = window_->message_count_;
+}
+
+TimePoint LinkWindow::Share::get_attach_progress_time() const {
+  const std::lock_guard guard(window_->lock_);
+  return window_->acknowledged_message_ > last_message_before_attach_
+             ? TimePoint::min()
+             : window_->meter_.get_progress_time();
+}
+
 void LinkWindow::Share::open(Sequence sent_sequence, Sequence backlog_end) {
   const std::lock_guard guard(window_->lock_);
   is_open_ = !is_closed_;

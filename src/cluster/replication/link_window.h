@@ -118,8 +118,12 @@ class LinkWindow::Share : public std::enable_shared_from_this<Share> {
   void release_bytes(std::uint64_t byte_count, std::uint64_t generation);
   bool has_waiting_commit() const;
 
-  // The feed's side. Commits wait for the window only between the first two calls.
+  // The feed's side. Commits wait for the window only between open() and close().
 
+  // The feed sends its attach, behind the link's earlier records.
+  void record_attach();
+  // LinkMeter::get_progress_time(), unless later messages have overtaken the attach.
+  TimePoint get_attach_progress_time() const;
   // The records through `backlog_end` were sequenced without this window.
   void open(Sequence sent_sequence, Sequence backlog_end);
   void close();
@@ -167,6 +171,7 @@ class LinkWindow::Share : public std::enable_shared_from_this<Share> {
   // Of large and of small commits, so that an import does not delay its account's other writes.
   std::array<std::uint64_t, 2> finish_times_{};
   std::uint64_t unsent_bytes_ = 0;
+  std::uint64_t last_message_before_attach_ = 0;
   // Only the link's sending task changes it after open(), and so reads it without the lock.
   Sequence sent_sequence_{};
   Sequence backlog_end_{};

@@ -57,6 +57,7 @@ void OutgoingFeed::start() {
           std::max(attach.durable(), to_number(parameters_.quorum->get_acknowledged())));
     }
   }
+  share_->record_attach();
   link_->send_message(get_id(), std::move(message));
   request_heartbeat();
   if (parameters_.follows_handover) {

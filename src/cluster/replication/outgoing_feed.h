@@ -66,6 +66,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   FeedStatus get_status() const;
   // Whether a commit of the account waits for the link's window or for backpressure.
   bool has_waiting_commit() const { return share_->has_waiting_commit(); }
+  TimePoint get_attach_progress_time() const { return share_->get_attach_progress_time(); }
   // Notifies the owner once the replica is durable through `sequence`.
   void watch_durable(Sequence sequence);
   // Whether each commit watermark is sent at once. Otherwise it waits for the next records or the

@@ -111,6 +111,9 @@ void ReplicaTracker::poll_feed() {
   supports_member_lists_ = status_.supports_member_lists.value_or(supports_member_lists_);
   was_deferred_ |= status_.action == AttachAction::kDefer;
   witness_bytes_ = std::max(witness_bytes_, status_.witness_bytes);
+  if (status_.phase == FeedPhase::kAttaching && !error_) {
+    attach_progress_time_ = std::max(attach_progress_time_, feed_->get_attach_progress_time());
+  }
   const bool is_following = status_.phase == FeedPhase::kFollowing;
   if (is_following || previous.phase == FeedPhase::kFollowing) {
     following_time_ = progress_time_ = now;
@@ -268,9 +271,9 @@ bool ReplicaTracker::has_standby_failed() const {
   }
   const bool is_suspected =
       error_ || context_.now() - following_time_ > context_.get_options().get_suspicion_timeout();
-  return is_suspected &&
-         context_.detector.has_peer_failed(get_location().server, CopyRole::kStandby,
-                                           following_time_, actor_.get_demand());
+  return is_suspected && context_.detector.has_peer_failed(
+                             get_location().server, CopyRole::kStandby,
+                             std::max(following_time_, attach_progress_time_), actor_.get_demand());
 }
 
 OutgoingFeed* ReplicaTracker::get_following_feed() const {

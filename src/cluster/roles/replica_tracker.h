@@ -75,6 +75,8 @@ class ReplicaTracker {
   TimePoint retry_time_;
   Duration retry_delay_;
   TimePoint following_time_;
+  // When the link last delivered records that precede an unanswered attach.
+  TimePoint attach_progress_time_ = TimePoint::min();
   // Of the failure that reached kMaxCopyFailures, or else of this copy's first failure.
   std::optional<TimePoint> copy_failure_time_;
   TimePoint progress_time_;

@@ -135,6 +135,42 @@ TEST(OverloadTest, CommitThatTakesLongerThanTheFeedTimeoutKeepsTheStandby) {
   });
 }
 
+// Small commits pass an empty window together, so the new owner's attach waits behind all of them.
+TEST(OverloadTest, StandbyWhoseAttachWaitsBehindABurstIsNotRemoved) {
+  ScriptedCluster::run(make_scenario(3, 3), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.create_account("blog", "s1");
+    cluster
+        .call_node("s1",
+                   [](cluster::Node& node, TimePoint deadline) {
+                     return node.set_copy_count("blog", 2, deadline);
+                   })
+        .value();
+    cluster.root.sleep_for(5s);
+    if (cluster.get_record("blog").standbys.at(0).server != "s2") {
+      cluster
+          .call_node("s1",
+                     [](cluster::Node& node, TimePoint deadline) {
+                       return node.move_standby("blog", "s2", deadline);
+                     })
+          .value();
+      cluster.root.sleep_for(5s);
+    }
+    const RoleCheck role_check;
+    TaskGroup tasks(cluster.root);
+    for (int index = 0; index < 2000; ++index) {
+      tasks.spawn("insert", [&] {
+        std::ignore = cluster.insert_key("blog", cluster.generate_bytes(8), 3500);
+      });
+    }
+    cluster.root.sleep_for(50ms);
+    EXPECT_EQ(cluster.move_account("shop", "s1")->phase, cluster::MovePhase::kCompleted);
+    EXPECT_TRUE(cluster.insert_key("shop", "key").ok());
+    tasks.join();
+    EXPECT_EQ(role_check.describe_changes(), "");
+  });
+}
+
 TEST(OverloadTest, MovesOnAFullLinkChangeNoRoleAndComplete) {
   ScriptedCluster::run(make_scenario(), [](ScriptedCluster& cluster) {
     const std::vector<std::string> names = create_accounts(cluster, 8, 1'100'000);
