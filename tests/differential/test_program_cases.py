@@ -10,7 +10,7 @@ from differential.dumps import find_dump_differences
 from differential.outcome import Outcome, find_difference
 from differential.runner import open_clients, open_databases
 from differential.statement import Statement
-from harness.sql import query_rows
+from harness.sql import get_error_number, query_rows
 
 CASE_PATHS = sorted((Path(__file__).parent / "program_cases").glob("*.sql"))
 
@@ -39,12 +39,44 @@ def test_case(oracle: Endpoint, subject: Endpoint, path: Path) -> None:
         assert not differences, "\n".join(differences)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/select_into_depends_on_mariadbs_plan.md")
+@pytest.mark.parametrize("row_count", [2, 10])
+def test_select_into_of_an_ordered_join(
+    oracle: Endpoint, subject: Endpoint, row_count: int
+) -> None:
+    joins = ("JOIN t other USING (id, a, z, s)", "JOIN t other USING (id)", "JOIN t other",
+             "JOIN t other USING (z)", "LEFT JOIN t other USING (z)",
+             "JOIN t other ON other.id = 1")
+    rows = ", ".join(f"({number}, {number}, 0, 'x')" for number in range(1, row_count + 1))
+    errors = []
+    with open_databases(oracle, subject, "joins") as connections:
+        for connection in connections:
+            query_rows(connection,
+                       "CREATE TABLE t (id INT PRIMARY KEY, a INT, z INT, s VARCHAR(9), KEY (a))")
+            query_rows(connection, f"INSERT INTO t VALUES {rows}")
+            query_rows(connection, "ANALYZE TABLE t")
+            errors.append({(join, order): get_error_number(
+                connection, "BEGIN NOT ATOMIC DECLARE quotient INT;"
+                f" SELECT t.a / t.z INTO quotient FROM t {join} {order} LIMIT 1; END")
+                for join in joins for order in ("", "ORDER BY t.id DESC")})
+    assert errors[1] == errors[0]
+
+
+MIXES_BOTH_VALUES = pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/select_into_depends_on_mariadbs_plan.md")
+
+
 @pytest.mark.parametrize("query", [
-    "SELECT DISTINCT 2, @a + 1", "SELECT id, @a + id FROM t WHERE n = 20 GROUP BY id",
-    "SELECT 2, (SELECT COUNT(*) FROM t WHERE id <= @a)", "SELECT 2, ROUND(1.234, @a)",
-], ids=["distinct", "unique_group", "range", "scale"])
+    "SELECT DISTINCT 2, @a + 1", "SELECT DISTINCT id, @a + n FROM t WHERE id = 2",
+    "SELECT id, @a + id FROM t WHERE n = 20 GROUP BY id",
+    "SELECT id, @a + id FROM t WHERE id > 2 GROUP BY n",
+    "SELECT id, @a + id FROM t GROUP BY id HAVING id = 2",
+    "SELECT DISTINCT id, @a + id FROM t WHERE n = 20",
+    "SELECT DISTINCT n, @a + n FROM t WHERE id > 2",
+    pytest.param("SELECT 2, (SELECT COUNT(*) FROM t WHERE id <= @a)", marks=MIXES_BOTH_VALUES),
+    pytest.param("SELECT 2, ROUND(1.234, @a)", marks=MIXES_BOTH_VALUES),
+], ids=["distinct", "distinct_row", "unique_group", "other_group", "constant_group",
+        "distinct_key", "distinct_column", "range", "scale"])
 def test_select_into_reads_an_earlier_target(
     oracle: Endpoint, subject: Endpoint, query: str
 ) -> None:

@@ -1,6 +1,7 @@
 #include "sql/binder/binder.h"
 
 #include "sql/binder/binders.h"
+#include "sql/executor/output_timing.h"
 #include "sql/planner/input_locks.h"
 
 namespace tenantdb::sql {
@@ -48,6 +49,7 @@ class StatementBinder {
   }
 
   static void add_ordered_targets(ast::List<ast::VariableTarget> targets, SelectPlan& select) {
+    if (!targets.empty()) remove_redundant_distinct(*select.block);
     const ExpressionList& outputs = select.block->outputs;
     const auto is_slot = [](const ExpressionPtr& output) { return get_slot(*output).has_value(); };
     if (targets.size() != outputs.size() || std::ranges::all_of(outputs, is_slot)) return;

@@ -5,6 +5,7 @@
 #include "sql/executor/block_runner.h"
 #include "sql/executor/unevaluated_blocks.h"
 #include "sql/expression/call.h"
+#include "sql/planner/access_paths.h"
 #include "sql/planner/nodes.h"
 
 namespace tenantdb::sql {
@@ -108,11 +109,48 @@ bool hides_warnings(const Expression& node) {
           std::ranges::any_of(block->join.sources, has_constant_unique_key));
 }
 
-bool sorts_temporary_table(const QueryBlock& block, const JoinOrder& order) {
+bool has_covering_index(const Source& source) {
+  return std::ranges::any_of(source.indexes, [&](const IndexOption& index) {
+    return std::ranges::all_of(source.used_slots, [&](Slot slot) {
+      return std::ranges::count(index.parts, slot - source.first_slot, &KeyPart::column_index) != 0;
+    });
+  });
+}
+
+// Whether MariaDB scans `source` instead of looking up the rows that match `outer_sources`.
+bool is_scanned_in_join(const Source& source, SourceSet outer_sources, Execution& execution) {
+  // Up to this size, its cost model prefers a scan to an index that is not covering.
+  constexpr std::uint64_t kMaxScannedRowCount = 6;
+  const auto has_lookup = [&](const IndexOption& index) {
+    return !make_access_path(source, index, outer_sources).equalities.empty();
+  };
+  return source.kind == Source::Kind::kTable &&
+         (std::ranges::none_of(source.indexes, has_lookup) ||
+          (!has_covering_index(source) &&
+           execution.get_table_statistics(source).key_count <= kMaxScannedRowCount));
+}
+
+// A join buffer loses the order of the first table's rows.
+bool uses_join_buffer(const Join& join, Execution& execution) {
+  SourceSet outer_sources = 0;
+  bool has_outer_loop = false;
+  for (const JoinStep& step : execution.get_order(join).steps) {
+    if (step.kind != JoinStep::Kind::kSource) continue;
+    if (!has_constant_unique_key(*step.source) && std::exchange(has_outer_loop, true) &&
+        is_scanned_in_join(*step.source, outer_sources, execution))
+      return true;
+    outer_sources |= make_source_set(static_cast<std::size_t>(step.source - join.sources.data()));
+  }
+  return false;
+}
+
+bool sorts_temporary_table(const QueryBlock& block, Execution& execution) {
+  if (block.order_by.empty()) return false;
+  if (uses_join_buffer(block.join, execution)) return true;
   const auto is_random = [](const SortKey& key) {
     return key.expression->volatility() == Volatility::kPerCall;
   };
-  return needs_sort(block, order) &&
+  return needs_sort(block, execution.get_order(block.join)) &&
          !std::ranges::all_of(block.join.sources, has_constant_unique_key) &&
          (block.join.sources.size() > 1 || std::ranges::any_of(block.order_by, is_random));
 }
@@ -128,6 +166,31 @@ bool groups_in_temporary_table(const QueryBlock& block) {
   return !block.group_by.empty() && std::ranges::none_of(block.join.sources, may_order_groups);
 }
 
+// Whether `has_slot` accepts every column of a unique NOT NULL key of the block's only table.
+bool contains_unique_key(const QueryBlock& block, absl::FunctionRef<bool(Slot)> has_slot) {
+  if (block.join.sources.size() != 1) return false;
+  const Source& source = block.join.sources.front();
+  const auto has_part = [&](const KeyPart& part) {
+    return !source.definition->columns[part.column_index].type.is_nullable &&
+           has_slot(source.first_slot + part.column_index);
+  };
+  return std::ranges::any_of(source.indexes, [&](const IndexOption& index) {
+    return index.unique_part_count != 0 &&
+           std::ranges::all_of(std::span(index.parts).first(index.unique_part_count), has_part);
+  });
+}
+
+// MariaDB drops GROUP BY of a unique key, unless it has read the table's only row in advance.
+bool keeps_grouping(const QueryBlock& block) {
+  const auto is_group_key = [&](Slot slot) {
+    return std::ranges::any_of(
+        block.group_by, [&](const SortKey& key) { return get_slot(*key.expression) == slot; });
+  };
+  return block.is_grouped && (!block.aggregates.empty() || !block.rollup_slots.empty() ||
+                              !contains_unique_key(block, is_group_key) ||
+                              has_constant_unique_key(block.join.sources.front()));
+}
+
 // Whether MariaDB copies `output` to a temporary table, for HAVING, or at the start of a group.
 bool is_buffered(const QueryBlock& block, const Expression& output, Execution& execution) {
   const SlotList slots = list_slots(output);
@@ -136,16 +199,35 @@ bool is_buffered(const QueryBlock& block, const Expression& output, Execution& e
   };
   if (std::ranges::any_of(slots, is_aggregate)) return false;
   if (slots.empty()) {
-    return block.is_grouped && !groups_in_temporary_table(block) &&
+    return keeps_grouping(block) && !groups_in_temporary_table(block) &&
            dynamic_cast<const ProgramVariableNode*>(&output) == nullptr;
   }
   const auto is_output = [&](const Expression& node) { return &node == &output; };
-  return block.is_grouped || !block.windows.empty() ||
-         sorts_temporary_table(block, execution.get_order(block.join)) ||
+  return keeps_grouping(block) || !block.windows.empty() ||
+         sorts_temporary_table(block, execution) ||
          (block.having && contains_node(*block.having, is_output));
 }
 
 }  // namespace
+
+void remove_redundant_distinct(QueryBlock& block) {
+  if (!block.is_distinct || block.is_grouped || !block.windows.empty() || !block.order_by.empty())
+    return;
+  const auto is_output = [&](Slot slot) {
+    return std::ranges::any_of(
+        block.outputs, [&](const ExpressionPtr& output) { return get_slot(*output) == slot; });
+  };
+  if (!std::ranges::all_of(block.join.sources, has_constant_unique_key) &&
+      !contains_unique_key(block, is_output))
+    return;
+  for (const ComputedSlot& computed : std::exchange(block.computed_before_distinct, {})) {
+    std::ranges::replace_if(
+        block.outputs,
+        [&](const ExpressionPtr& output) { return get_slot(*output) == computed.slot; },
+        computed.expression);
+  }
+  block.is_distinct = false;
+}
 
 OutputTiming get_output_timing(const SelectPlan& select, std::size_t column, Execution& execution) {
   const Expression& output = *select.block->outputs[column];

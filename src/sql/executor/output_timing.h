@@ -13,6 +13,10 @@ struct OutputTiming {
   bool obeys_strict_mode = true;
 };
 
+// DISTINCT computes all outputs before the first assignment. As MariaDB does, this removes it from
+// an analyzed block if a unique key rules out duplicates.
+void remove_redundant_distinct(QueryBlock& block);
+
 // Requires: `select` has ordered targets.
 OutputTiming get_output_timing(const SelectPlan& select, std::size_t column, Execution& execution);
 
