@@ -1,11 +1,11 @@
 # A function's skipped subquery starts the transaction's snapshot
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
 - Reproducer: the test
 - Found by: an independent check of the fixes of stored programs
 - Symptom: A function whose subquery is not evaluated, as in `IF(0, (SELECT …), 'x')`, starts the transaction's snapshot. In MariaDB, the first read does.
-- Cause: Not traced.
-- Fix: None has been attempted yet.
-- Test: `tests/differential/test_open_program_bugs.py::test_skipped_subquery_starts_no_snapshot`, expected to fail. It passed with the trigger left out.
+- Cause: A program's expression runs as a `SELECT` without tables, and so got [that statement's rule](impossible_where_takes_snapshot.md) for blocks that have not run. MariaDB optimizes an expression's subquery only when it evaluates it.
+- Fix: In `RETURN`, `SET` and conditions, the rule applies only to the blocks within a subquery that was evaluated.
+- Test: `tests/differential/test_program_locks.py::test_skipped_subquery_starts_no_snapshot`, with 17 function bodies
 - Cost: None.

@@ -47,7 +47,9 @@ bool selects_constant_text(const Query& query, std::size_t column_index) {
 QueryPtr SubqueryBinder::bind_nested_query(const ast::Query& syntax, Scope& scope) {
   const ScopedValue in_subquery(scope.is_in_subquery, true);
   const std::size_t outer_max_depth = std::exchange(state_.max_depth, state_.depth);
+  const std::size_t first_block_index = plan_.blocks.size();
   QueryPtr query = binders_.queries.bind_query(syntax, &scope, "SUBQUERY");
+  query->first_block_index = first_block_index;
   query->depth = state_.max_depth - state_.depth;
   state_.max_depth = std::max(state_.max_depth, outer_max_depth);
   return query;
@@ -134,6 +136,7 @@ ExpressionPtr SubqueryBinder::decorrelate_exists(const QueryPtr& query) {
     return nullptr;
 
   block->role = original.role;
+  block->first_block_index = original.first_block_index;
   block->join = copy_join(original.join, state_.allocate_state());
   block->join.nest.conditions = std::move(remaining);
   analyze_block(*block, factory_, plan_);
@@ -218,6 +221,8 @@ ExpressionPtr SubqueryBinder::make_subquery_node(Subquery subquery, ExpressionTy
     is_volatile |= operand->volatility() == Volatility::kPerCall;
   }
   sort_and_deduplicate(subquery.outer_slots);
+  for (const auto& block : std::span(plan_.blocks).subspan(subquery.query->first_block_index))
+    block->subquery_state = subquery.state;
   return std::make_shared<SubqueryNode>(std::move(subquery), std::move(type),
                                         is_volatile ? Volatility::kPerCall : Volatility::kPerRow,
                                         depth);

@@ -31,6 +31,13 @@ bool has_searched_tables(const QueryBlock& block, const Execution& execution) {
          });
 }
 
+// A program's expression has no query block in MariaDB, which therefore optimizes each of its
+// subqueries only when it is first evaluated.
+bool is_optimized(const QueryBlock& block, const SelectPlan& select, const Execution& execution) {
+  return !select.is_expression_list ||
+         (block.subquery_state && execution.has_state(*block.subquery_state));
+}
+
 // Returns a table whose plain read in `block` would use the snapshot, or null.
 const Table* find_snapshot_table(const QueryBlock& block, Execution& execution) {
   for (const Source& source : block.join.sources) {
@@ -54,12 +61,14 @@ bool has_constant_unique_key(const Source& source) {
 
 void acquire_snapshot_for_unevaluated_blocks(Execution& execution) {
   const Plan& plan = execution.plan();
-  const QueryBlock& outermost = *std::get<SelectPlan>(plan.body).block;
+  const auto& select = std::get<SelectPlan>(plan.body);
+  const QueryBlock& outermost = *select.block;
   const std::vector<Source>& sources = outermost.join.sources;
   const bool is_set_operation = sources.size() == 1 && sources.front().query &&
                                 sources.front().query->kind == Query::Kind::kSetOperation;
   for (const auto& block : plan.blocks) {
-    if (has_searched_tables(*block, execution)) continue;
+    if (has_searched_tables(*block, execution) || !is_optimized(*block, select, execution))
+      continue;
     const Table* table = find_snapshot_table(*block, execution);
     if (table == nullptr) continue;
     txn::Transaction& transaction = execution.get_transaction(*table);

@@ -28,6 +28,7 @@ struct Query {
   SlotList outer_slots;  // The slots of enclosing queries that it reads; sorted.
   bool is_volatile = false;
   std::size_t depth = 0;  // Of a subquery: its levels, with those of the aliases that it reads.
+  std::size_t first_block_index = 0;  // Of a subquery: where its blocks start in Plan::blocks.
 
   // Whether two runs within one statement can differ.
   bool is_correlated() const { return is_volatile || !outer_slots.empty(); }
@@ -127,7 +128,8 @@ struct QueryBlock final : Query {
   // The same for grouping and DISTINCT, of a row that they spill to disk.
   SlotList grouping_input_slots;
   SlotList distinct_input_slots;
-  std::string_view role;  // EXPLAIN's select_type.
+  std::string_view role;                  // EXPLAIN's select_type.
+  std::optional<StateId> subquery_state;  // Of the outermost subquery that contains it.
 };
 
 // Both inputs have this query's column types.
