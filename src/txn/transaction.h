@@ -110,6 +110,8 @@ struct StatementInputs {
   // Whether the client has seen a reply that rests on these inputs. Otherwise the statement uses
   // those that are present where it can.
   bool is_repeated = false;
+  // It has begun no multi-statement transaction, although autocommit is off.
+  bool is_outside_transaction = false;
   std::optional<Snapshot> snapshot;
   std::optional<Snapshot> statement_snapshot;  // See ReadOptions::uses_statement_snapshot.
   absl::InlinedVector<CounterRange, 1> counter_ranges;

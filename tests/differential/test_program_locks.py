@@ -269,8 +269,6 @@ def test_transaction_reads_a_myisam_table_that_is_newer_than_its_snapshot(
     assert results[1] == results[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/myisam_read_fixes_isolation_level.md")
 def test_myisam_read_leaves_the_isolation_level_open(oracle: Endpoint, subject: Endpoint) -> None:
     results = []
     for endpoint in (oracle, subject):
@@ -281,4 +279,59 @@ def test_myisam_read_leaves_the_isolation_level_open(oracle: Endpoint, subject: 
                 query_rows(reader, statement)
             writer.query("UPDATE t SET v = 2 WHERE id = 1")
             results.append(query_rows(reader, ROW_QUERY))
+    assert results[1] == results[0]
+
+
+@pytest.mark.parametrize("engine", ["MyISAM", "MEMORY", "Aria"])
+def test_read_begins_a_transaction_as_in_mariadb(
+    oracle: Endpoint, subject: Endpoint, engine: str
+) -> None:
+    queries = ("SELECT * FROM m", "SELECT * FROM v", "SELECT COUNT(*) INTO @n FROM m",
+               "SELECT * FROM m, t", f"SELECT ({ROW_QUERY}) FROM m", "SELECT f() FROM m",
+               "SELECT (SELECT id FROM m)", "EXPLAIN SELECT * FROM m", "CALL count_rows()")
+    results: list[list[object]] = [[], []]
+    for endpoint, states in zip((oracle, subject), results):
+        with open_sessions(
+            endpoint, *SCHEMA, f"CREATE TABLE m (id INT) ENGINE={engine}",
+            "INSERT INTO m VALUES (1), (2)", "CREATE VIEW v AS SELECT * FROM m",
+            f"CREATE FUNCTION f() RETURNS INT RETURN ({ROW_QUERY})",
+            "CREATE PROCEDURE count_rows() SELECT COUNT(*) INTO @n FROM m", "SET autocommit = 0",
+        ) as (reader, writer):
+            writer.query("SET lock_wait_timeout = 0")
+            for query in queries:
+                reader.query("SET TRANSACTION READ ONLY")
+                states.append((
+                    query, run_statement(reader, query).error_number,
+                    query_rows(reader, "SELECT @@in_transaction"),
+                    is_blocked(writer, "ALTER TABLE m COMMENT ''"),
+                    run_statement(reader, "DELETE FROM log").error_number))
+                reader.query("ROLLBACK")
+    assert results[1] == results[0]
+
+
+def test_skipped_subquery_starts_no_snapshot(oracle: Endpoint, subject: Endpoint) -> None:
+    bodies = [f"RETURN {expression}" for expression in (
+        f"IF(flag, ({ROW_QUERY}), 0)", f"IF(flag, 0, ({ROW_QUERY}))", f"IF(0, ({ROW_QUERY}), 0)",
+        f"COALESCE(flag, ({ROW_QUERY}))", f"CASE WHEN flag THEN ({ROW_QUERY}) END",
+        "flag AND EXISTS (SELECT * FROM t)", "NOT flag OR 1 IN (SELECT v FROM t)",
+        "IF(flag, (SELECT MAX(id) FROM t), (SELECT MAX(id) FROM m))",
+        "IF(flag, (SELECT v FROM t UNION SELECT v FROM t LIMIT 1), 0)",
+        "IF(flag, (SELECT COUNT(*) FROM t WHERE EXISTS (SELECT * FROM log WHERE id = t.v)), 0)",
+        f"(SELECT IF(flag, ({ROW_QUERY}), 0) FROM m)", "flag IN (SELECT v FROM t)",
+        "EXISTS (SELECT 1 UNION ALL SELECT v FROM t WHERE id = 1)")]
+    bodies += [f"BEGIN {statement}; RETURN 1; END" for statement in (
+        f"SET flag = IF(flag, ({ROW_QUERY}), 0)", f"SET @n = IF(flag, ({ROW_QUERY}), 0)",
+        f"IF flag AND ({ROW_QUERY}) THEN SET flag = 1; END IF",
+        f"SELECT IF(flag, ({ROW_QUERY}), 0) INTO flag")]
+    results: list[list[object]] = [[], []]
+    for endpoint, values in zip((oracle, subject), results):
+        with open_sessions(endpoint, *SCHEMA, "CREATE TABLE m (id INT) ENGINE=MyISAM",
+                           "INSERT INTO m VALUES (1)") as (reader, writer):
+            for body in bodies:
+                reader.query(f"CREATE OR REPLACE FUNCTION f(flag INT) RETURNS INT {body}")
+                reader.query("BEGIN")
+                query_rows(reader, "SELECT f(0)")
+                writer.query("UPDATE t SET v = v + 1 WHERE id = 2")
+                values.append((body, query_rows(reader, "SELECT v FROM t WHERE id = 2")))
+                reader.query("COMMIT")
     assert results[1] == results[0]

@@ -272,3 +272,16 @@ def test_insert_select_regains_its_statement_lock_after_a_move(tenant: Tenant) -
     first.commit()
     second_insert.result()
     assert tenant.execute("SELECT code FROM tags ORDER BY id") == [(1,), (2,)]
+
+
+def test_read_begins_a_transaction_if_its_table_becomes_innodb(tenant: Tenant) -> None:
+    holder = open_session(tenant, "CREATE TABLE counters ENGINE=MyISAM SELECT 1 AS n",
+                          "LOCK TABLES counters WRITE")
+    reader = open_session(tenant, "SET autocommit = 0")
+    read = start_blocked_statement(tenant, reader, "SELECT n FROM counters")
+    query_rows(holder, "ALTER TABLE counters ENGINE=InnoDB")
+    query_rows(holder, "UNLOCK TABLES")
+    assert read.result() == [(1,)]
+    query_rows(holder, "UPDATE counters SET n = 2")
+    assert query_rows(reader, "SELECT n FROM counters") == [(1,)]
+    reader.commit()

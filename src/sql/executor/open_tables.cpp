@@ -87,6 +87,22 @@ bool is_query(const Plan& plan) {
   return select != nullptr && !select->is_expression_list;
 }
 
+// Whether the statement only reads MyISAM and MEMORY tables, without row locks. MariaDB begins no
+// transaction for that.
+bool is_nontransactional_query(const Plan& plan, const TableList& tables) {
+  const auto is_nontransactional = [](const Table* table) {
+    const TableEngine engine = table->definition->engine;
+    return is_view_entry(table) ||
+           (is_shared_base_table(*table) &&
+            (engine == TableEngine::kMyIsam || engine == TableEngine::kMemory));
+  };
+  const auto is_plain_read = [](const TableReference& reference) {
+    return reference.lock == ReadLock::kNone;
+  };
+  return !tables.empty() && std::ranges::all_of(tables, is_nontransactional) && is_query(plan) &&
+         plan.functions.empty() && std::ranges::all_of(plan.tables, is_plain_read);
+}
+
 }  // namespace
 
 bool has_stored_function(const QualifiedName& name, const StatementContext& context,
@@ -196,12 +212,23 @@ bool TableLocker::lock_program_uses(const ProgramUses& uses) {
          });
 }
 
+// Between two attempts, DDL may have changed a table's engine or a view's tables.
+void TableLocker::choose_transaction(const Plan& plan, const TableList& tables) {
+  if (is_nontransactional_query(plan, tables)) [[unlikely]] {
+    is_outside_transaction_ |= context_.host.try_run_outside_transaction();
+  } else if (std::exchange(is_outside_transaction_, false)) {
+    context_.host.run_inside_transaction();
+    transaction_ = nullptr;
+  }
+}
+
 bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
   if (plan.lock_timeout_seconds) context_.host.set_lock_timeout(*plan.lock_timeout_seconds);
   // The outermost statement takes the statement locks for all nested ones, in one order.
   StatementLocks statement_locks;
   ProgramUses uses;
   if (context_.invoker == nullptr) {
+    choose_transaction(plan, tables);
     for (std::size_t index = 0; index < tables.size(); ++index) {
       statement_locks.add_table(*tables[index], (plan.tables[index].access & ~kAccessSelect) != 0,
                                 1);

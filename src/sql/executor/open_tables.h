@@ -35,6 +35,7 @@ class TableLocker {
  private:
   struct ProgramUses;
 
+  void choose_transaction(const Plan& plan, const TableList& tables);
   ProgramUses find_program_uses(const Plan& plan, const TableList& tables);
   // As in MariaDB, a statement locks the tables and routines that its functions and triggers can
   // reach before it starts, so that it can still give way to a schema change.
@@ -47,6 +48,7 @@ class TableLocker {
   ProgramAccess& program_access_;
   txn::Transaction* transaction_ = nullptr;
   bool has_earlier_locks_ = false;
+  bool is_outside_transaction_ = false;
 };
 
 // Call before reading `space` of `table` without locks. Takes the snapshot unless there is one, and

@@ -52,6 +52,11 @@ class StatementHost {
   virtual txn::Transaction& get_temporary_transaction() = 0;
   // For the rest of the statement. Call it before get_transaction().
   virtual void set_lock_timeout(std::uint64_t seconds) = 0;
+  // Keeps a query from beginning the transaction that `autocommit = 0` implies. Returns false if it
+  // has no effect. Call it before get_transaction().
+  virtual bool try_run_outside_transaction() = 0;
+  // Reverts that, and releases the statement's metadata locks. Requires: it has read no row.
+  virtual void run_inside_transaction() = 0;
 
   // Plan with the result: it is the same when another server repeats the statement.
   virtual double record_estimate(double estimate) = 0;

@@ -53,6 +53,14 @@ void SessionStatementHost::set_lock_timeout(std::uint64_t seconds) {
   context_.get_timer().set_lock_timeout(seconds);
 }
 
+bool SessionStatementHost::try_run_outside_transaction() {
+  return context_.get_transactions().try_run_outside_transaction();
+}
+
+void SessionStatementHost::run_inside_transaction() {
+  context_.get_transactions().run_inside_transaction();
+}
+
 double SessionStatementHost::record_estimate(double estimate) {
   return context_.get_inputs().record_estimate(estimate);
 }

@@ -20,6 +20,8 @@ class SessionStatementHost final : public StatementHost {
   txn::Transaction& get_transaction() override;
   txn::Transaction& get_temporary_transaction() override;
   void set_lock_timeout(std::uint64_t seconds) override;
+  bool try_run_outside_transaction() override;
+  void run_inside_transaction() override;
   double record_estimate(double estimate) override;
   const Table* find_session_table(std::string_view database, std::string_view name) override;
   void check_table_access(std::string_view database, std::string_view name, std::string_view alias,

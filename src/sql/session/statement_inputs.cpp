@@ -22,6 +22,7 @@ void export_snapshots(const txn::StatementInputs& inputs, exported::StatementRec
   }
   output.set_snapshot_sequence(to_number(snapshot->sequence));
   output.set_snapshot_catalog_version(to_number(snapshot->catalog_version));
+  output.set_lacks_transaction_snapshot(!inputs.snapshot);
   const auto statement_snapshot =
       inputs.statement_snapshot.value_or(txn::StatementInputs::Snapshot());
   output.set_statement_snapshot_sequence(to_number(statement_snapshot.sequence));
@@ -29,14 +30,17 @@ void export_snapshots(const txn::StatementInputs& inputs, exported::StatementRec
 }
 
 void import_snapshots(const exported::StatementRecord& input, txn::StatementInputs& inputs) {
-  inputs.snapshot = {Sequence{input.snapshot_sequence()},
-                     Sequence{input.snapshot_catalog_version()}};
+  const txn::StatementInputs::Snapshot snapshot{Sequence{input.snapshot_sequence()},
+                                                Sequence{input.snapshot_catalog_version()}};
+  if (!input.lacks_transaction_snapshot()) {
+    inputs.snapshot = snapshot;
+  }
   if (input.statement_snapshot_sequence() != 0) {
     inputs.statement_snapshot = {Sequence{input.statement_snapshot_sequence()},
                                  Sequence{input.statement_snapshot_catalog_version()}};
   } else if (!input.has_statement_snapshot_sequence() &&
-             inputs.snapshot->sequence != txn::StatementInputs::kDiscardedSequence) {
-    inputs.statement_snapshot = inputs.snapshot;
+             snapshot.sequence != txn::StatementInputs::kDiscardedSequence) {
+    inputs.statement_snapshot = snapshot;
   }
 }
 
@@ -72,6 +76,7 @@ void StatementRecord::restart_statement(std::string_view bytes) {
     import_inputs(bytes);
     discard_import();
     transaction_inputs_.is_repeated = false;
+    transaction_inputs_.is_outside_transaction = false;
     transaction_inputs_.lock_queue_rank = start_time_;
     transaction_inputs_.snapshot.reset();
     transaction_inputs_.statement_snapshot.reset();
@@ -95,6 +100,7 @@ void StatementRecord::export_inputs(std::string& output) const {
     message.set_secret_seed(secret_seed_);
   }
   export_snapshots(transaction_inputs_, message);
+  message.set_is_outside_transaction(transaction_inputs_.is_outside_transaction);
   for (const txn::CounterRange& values : transaction_inputs_.counter_ranges) {
     exported::StatementRecord::CounterRange& range = *message.add_counter_ranges();
     range.set_space(txn::pack_space(values.space));
@@ -146,7 +152,8 @@ void StatementRecord::import_inputs(std::string_view bytes) {
     interruption_.emplace(static_cast<ErrorNumber>(message.interruption_number()),
                           message.interruption_message());
   }
-  transaction_inputs_ = {.is_repeated = true};
+  transaction_inputs_ = {.is_repeated = true,
+                         .is_outside_transaction = message.is_outside_transaction()};
   transaction_inputs_.skipped_key_hashes.insert(message.skipped_key_hashes().begin(),
                                                 message.skipped_key_hashes().end());
   transaction_inputs_.skipped_inserts.insert(message.skipped_inserts().begin(),

@@ -151,6 +151,23 @@ void TransactionControl::release_session_transaction() {
   }
 }
 
+// A repetition does as its original, which has begun a transaction if release 0.4.0 has run it.
+bool TransactionControl::try_run_outside_transaction() {
+  txn::StatementInputs& inputs = *statement_.inputs;
+  if (is_open_ || !is_multi_statement() || (inputs.is_repeated && !inputs.is_outside_transaction)) {
+    return false;
+  }
+  statement_.commits_at_end = statement_.is_outside_transaction = true;
+  inputs.is_outside_transaction = true;
+  return true;
+}
+
+void TransactionControl::run_inside_transaction() {
+  main_ = {};
+  statement_.commits_at_end = statement_.is_outside_transaction = false;
+  statement_.inputs->is_outside_transaction = false;
+}
+
 void TransactionControl::isolate_statement() {
   commit();
   statement_.commits_at_end = true;
@@ -253,6 +270,10 @@ void TransactionControl::begin(std::optional<bool> is_read_only) {
 // After a commit, a failure here must not make the statement run again; the savepoint is then left
 // behind, and the next transaction replaces it. A rollback can run again.
 Result<void> TransactionControl::close_transaction(bool keeps_temporary_writes) {
+  if (statement_.is_outside_transaction && !is_open_) [[unlikely]] {
+    main_ = {};
+    return {};
+  }
   if (!std::exchange(has_temporary_savepoint_, false)) [[likely]] {
     discard_transaction();
     return {};

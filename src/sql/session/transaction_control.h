@@ -87,6 +87,9 @@ class TransactionControl {
   bool has_external_effect() const { return statement_.has_external_effect; }
   // Keeps this statement from starting a transaction, even if autocommit is off.
   void avoid_implicit_begin() { statement_.commits_at_end = true; }
+  // See StatementHost. Unlike avoid_implicit_begin(), it leaves SET TRANSACTION pending.
+  bool try_run_outside_transaction();
+  void run_inside_transaction();
   // Commits the open transaction, and makes this statement commit at its end too.
   void isolate_statement();
   // While a function or a trigger runs, finish_statement() does nothing, and nothing can commit.
@@ -185,6 +188,7 @@ class TransactionControl {
     txn::StatementInputs* inputs = nullptr;
     std::int64_t initial_named_lock_count = 0;
     bool commits_at_end = false;
+    bool is_outside_transaction = false;
     bool has_committed_transaction = false;
     bool has_committed_statement = false;
     bool is_abandoned = false;
