@@ -167,7 +167,10 @@ class Session {
   virtual void set_commit_hook(CommitHook hook) = 0;
   // For the hook. Changes `progress`, which was exported before the request, and `outcome`, so that
   // an import resumes the temporary tables and named locks as the commit leaves them.
-  virtual void apply_committing_statement(std::string& progress, std::string& outcome) const = 0;
+  // Likewise returns a changed copy of `settings` if the statement changes the temporary tables.
+  virtual std::optional<std::string> apply_committing_statement(std::string_view settings,
+                                                                std::string& progress,
+                                                                std::string& outcome) const = 0;
   // Ends a CALL that cannot continue. Returns whether it may have committed anything.
   virtual bool abandon_call() = 0;
 

@@ -462,10 +462,12 @@ def test_call_that_changes_its_typing_survives_a_failover(make_cluster, setting)
     assert account.execute("SELECT n FROM shop.audit ORDER BY n") == [(0,), (1,), (2,)]
 
 
-def run_event_across_move(cluster, step, later_step=None):
+def run_event_across_move(cluster, step, later_step=None, setup=()):
     """Runs never overlap, so the second note shows whether the first run was finished."""
     shop = create_shop(cluster)
     with shop.connect("shop") as connection:
+        for statement in setup:
+            query_rows(connection, statement)
         query_rows(connection, "CREATE FUNCTION add_pending() RETURNS TEXT"
                    " BEGIN INSERT INTO pending VALUES (2); RETURN 'start'; END")
         query_rows(
@@ -506,9 +508,23 @@ def test_move_abandons_event_that_has_changed_its_session_since_its_last_commit(
         "DO add_pending(), GET_LOCK('later', 0)") == "start"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/move_abandons_event_that_drops_temporary_table.md")
 def test_moved_event_continues_after_a_commit_that_drops_a_temporary_table(cluster):
     assert run_event_across_move(
         cluster, "CREATE TEMPORARY TABLE extra (n INT); CREATE TABLE obsolete (n INT);"
         " INSERT INTO orders (note) VALUES ('start'); DROP TABLE extra, obsolete") == "1,0"
+
+
+@pytest.mark.parametrize("step, expected", [
+    ("CREATE TABLE obsolete (n INT); INSERT INTO orders (note) VALUES ('start');"
+     " DROP TABLE pending, obsolete", "7,0"),
+    ("DROP TABLE pending; INSERT INTO orders (note) VALUES (create_pending())", "5,0"),
+    ("INSERT INTO orders (note) VALUES (drop_pending())", "7,0"),
+], ids=["dropped", "created_by_function", "dropped_by_function"])
+def test_moved_event_has_the_temporary_tables_of_its_last_commit(cluster, step, expected):
+    """The temporary table `pending` hides a base table."""
+    assert run_event_across_move(cluster, step, setup=(
+        "CREATE TABLE pending SELECT 7 AS n",
+        "CREATE FUNCTION create_pending() RETURNS TEXT BEGIN"
+        " CREATE TEMPORARY TABLE pending SELECT 5 AS n; RETURN 'start'; END",
+        "CREATE FUNCTION drop_pending() RETURNS TEXT BEGIN"
+        " DROP TEMPORARY TABLE pending; RETURN 'start'; END")) == expected

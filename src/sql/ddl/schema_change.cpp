@@ -368,6 +368,8 @@ void SchemaChange::commit(const ExecutionResult& result) {
     context_.get_transactions().note_session_table_change();
   }
   const ScopedValue describe_result(context_.get_commit_description().result, &result);
+  const ScopedValue describe_tables(context_.get_commit_description().temporary_tables,
+                                    &std::as_const(temporary_tables_));
   context_.get_transactions().finish_statement();
   if (changes_session_) {
     if (context_.get_transactions().is_nested()) {

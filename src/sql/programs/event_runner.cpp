@@ -184,8 +184,9 @@ Result<void> EventRunner::prepare_session(Session& session) {
   }
   session.set_commit_hook([this, &session](txn::Transaction& transaction, std::string outcome) {
     std::string progress = checkpoint_->progress;
-    session.apply_committing_statement(progress, outcome);
-    store_checkpoint(transaction, progress, outcome);
+    const std::optional<std::string> changed_settings =
+        session.apply_committing_statement(checkpoint_->settings, progress, outcome);
+    store_checkpoint(transaction, changed_settings, progress, outcome);
   });
   return {};
 }
@@ -207,15 +208,17 @@ const Reply& EventRunner::run_request(Session& session) {
 }
 
 // A run whose database has been dropped goes on, but only on this owner.
-void EventRunner::store_checkpoint(txn::Transaction& transaction, std::string_view progress,
-                                   std::string_view outcome) {
+void EventRunner::store_checkpoint(txn::Transaction& transaction,
+                                   const std::optional<std::string>& changed_settings,
+                                   std::string_view progress, std::string_view outcome) {
   if (std::optional<EventRun> run = lock_run(transaction)) {
     ScheduleStore schedules = get_schedules(transaction);
     if (std::exchange(run->failed_owner_count, 0) != 0) {
       schedules.put_run(*run);
     }
-    schedules.put_checkpoint(pending_.name, checkpoint_->settings, settings_hash_, progress,
-                             outcome);
+    schedules.put_checkpoint(
+        pending_.name, changed_settings ? *changed_settings : checkpoint_->settings,
+        changed_settings ? compute_hash64(*changed_settings) : settings_hash_, progress, outcome);
   } else if (lock_database(transaction)) {
     throw_error(ErrorNumber::kQueryInterrupted, "A restore has ended the event's run");
   }

@@ -59,8 +59,9 @@ class EventRunner {
   }
   void start_run(txn::Transaction& transaction, std::uint64_t revocation_count);
   void end_schedule(txn::Transaction& transaction, ProgramDefinition event, std::int64_t now);
-  void store_checkpoint(txn::Transaction& transaction, std::string_view progress,
-                        std::string_view outcome);
+  void store_checkpoint(txn::Transaction& transaction,
+                        const std::optional<std::string>& changed_settings,
+                        std::string_view progress, std::string_view outcome);
 
   Runtime& runtime_;
   txn::TransactionManager& transactions_;

@@ -58,20 +58,32 @@ class LocalSession final : public Session {
     context_.get_transactions().set_commit_hook(std::move(hook));
   }
 
-  void apply_committing_statement(std::string& progress, std::string& outcome) const override {
+  std::optional<std::string> apply_committing_statement(std::string_view exported_settings,
+                                                        std::string& progress,
+                                                        std::string& outcome) const override {
     const TransactionControl& transactions = context_.get_transactions();
     const SessionSettings& settings = context_.get_settings();
     // Without an outcome, the statement runs again.
     if (!transactions.has_session_transaction() || !settings.table_locks.empty() ||
         !transactions.can_export_committed_session(/*is_repeated=*/outcome.empty())) {
-      return;
+      return std::nullopt;
     }
+    const std::vector<TablePtr>* pending_tables =
+        context_.get_commit_description().temporary_tables;
+    const std::vector<TablePtr>& temporary_tables =
+        pending_tables != nullptr ? *pending_tables : settings.temporary_tables;
     auto progress_message = parse_exported<exported::Progress>(progress);
-    transactions.export_committed_session(progress_message, !settings.temporary_tables.empty());
+    transactions.export_committed_session(progress_message, !temporary_tables.empty());
     progress = progress_message.SerializeAsString();
     auto outcome_message = parse_exported<exported::StatementOutcome>(outcome);
     outcome_message.clear_has_session_state();
     outcome = outcome_message.SerializeAsString();
+    if (!transactions.changes_session_tables()) {
+      return std::nullopt;
+    }
+    auto settings_message = parse_exported<exported::Settings>(exported_settings);
+    encode_temporary_tables(temporary_tables, settings_message);
+    return settings_message.SerializeAsString();
   }
   bool abandon_call() override { return calls_.abandon_call(); }
 

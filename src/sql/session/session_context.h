@@ -30,6 +30,8 @@ class SessionContext final {
     std::vector<std::string> dropped_login_names;  // To be released in the directory.
     bool is_repeatable = false;  // Running it again does no harm, so it needs no outcome.
     std::string step_results;    // Of a step of a CALL.
+    // Of a schema change: the session's temporary tables after the commit.
+    const std::vector<TablePtr>* temporary_tables = nullptr;
   };
 
   SessionContext(Session::Dependencies dependencies, SessionIdentity identity);
@@ -109,6 +111,7 @@ class SessionContext final {
   // Services for the running statement.
 
   CommitDescription& get_commit_description() { return commit_description_; }
+  const CommitDescription& get_commit_description() const { return commit_description_; }
   bool has_assigned_last_insert_id() const {
     return progress_.counts.last_insert_id != initial_counts_.last_insert_id;
   }

@@ -59,6 +59,15 @@ void encode_settings(const SessionSettings& settings, exported::Settings& output
   }
 }
 
+void encode_temporary_tables(std::span<const TablePtr> tables, exported::Settings& output) {
+  output.clear_temporary_tables();
+  for (const TablePtr& table : tables) {
+    exported::Settings::TemporaryTable& temporary = *output.add_temporary_tables();
+    temporary.set_database(table->database_name);
+    temporary.set_table(encode_table(*table));
+  }
+}
+
 void encode_settings_without_blobs(const SessionSettings& settings, exported::Settings& output) {
   output.set_database(settings.database);
   for (const auto& [definition, text] : settings.variables.assignments) {
@@ -79,11 +88,7 @@ void encode_settings_without_blobs(const SessionSettings& settings, exported::Se
     named.set_client_collation_id(statement.client_collation_id);
     named.set_connection_collation_id(statement.connection_collation_id);
   }
-  for (const TablePtr& table : settings.temporary_tables) {
-    exported::Settings::TemporaryTable& temporary = *output.add_temporary_tables();
-    temporary.set_database(table->database_name);
-    temporary.set_table(encode_table(*table));
-  }
+  encode_temporary_tables(settings.temporary_tables, output);
   for (const TableLock& lock : settings.table_locks) {
     exported::Settings::TableLock& table_lock = *output.add_table_locks();
     table_lock.set_database(lock.table.database);

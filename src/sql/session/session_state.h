@@ -99,6 +99,8 @@ struct SessionProgress {
 
 void encode_settings(const SessionSettings& settings, exported::Settings& output);
 void encode_settings_without_blobs(const SessionSettings& settings, exported::Settings& output);
+// Replaces those that `output` has.
+void encode_temporary_tables(std::span<const TablePtr> tables, exported::Settings& output);
 void encode_authentication(const Authentication& authentication, exported::Settings& output);
 void encode_progress(const SessionProgress& progress, exported::Progress& output);
 void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& output);

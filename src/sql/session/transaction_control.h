@@ -82,6 +82,7 @@ class TransactionControl {
   void note_session_change() { statement_.writes_session = true; }
   // Notes that it changes the list of temporary tables or of table locks.
   void note_session_table_change() { statement_.changes_session_tables = true; }
+  bool changes_session_tables() const { return statement_.changes_session_tables; }
   // Notes an effect that the loss of the main transaction does not undo, and so rules out a replay.
   void note_external_effect() { statement_.has_external_effect = true; }
   bool has_external_effect() const { return statement_.has_external_effect; }
@@ -164,9 +165,9 @@ class TransactionControl {
   void cancel_lock_reservations() { manager_->cancel_lock_reservations(session_id_); }
   void export_state(exported::Progress& output) const;
   // For the commit hook: the session transaction as the commit will leave it. That does not suffice
-  // if the statement changes the exported settings, or would repeat its changes.
+  // if the statement would repeat its changes.
   bool can_export_committed_session(bool is_repeated) const {
-    return !statement_.changes_session_tables && !(is_repeated && statement_.writes_session);
+    return !is_repeated || (!statement_.changes_session_tables && !statement_.writes_session);
   }
   void export_committed_session(exported::Progress& output, bool has_temporary_tables) const;
   // Resumes the transactions that a move has carried here. After any loss, a transaction that was
