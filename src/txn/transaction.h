@@ -62,6 +62,9 @@ struct ReadOptions {
   // For get(): the caller inserts the key if it is absent. It then waits for gap locks without
   // holding the key, and a rollback of the insert releases the key.
   bool precedes_insert = false;
+  // With `precedes_insert`: the caller rolls back the statement unless it inserts the absent key,
+  // so scans that lock gaps wait for the key as if it had been written.
+  bool is_insert_required = false;
   // For a locking cursor that must not miss a key which moves behind it, under kReadCommitted too.
   bool always_locks_gaps = false;
   // For a plain read: it sees the commits before the statement, and not the transaction's snapshot.

@@ -92,6 +92,19 @@ def test_row_that_ignore_skips_releases_its_primary_key(tenant: Tenant) -> None:
         assert errors == [None] + [LOCK_TIMEOUT] * 3
 
 
+def test_row_that_update_ignore_skips_releases_its_new_key(tenant: Tenant) -> None:
+    tenant.execute("INSERT INTO posts VALUES (2, 2, 2), (3, 3, 3)")
+    with open_session(
+        tenant, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN",
+        "UPDATE IGNORE posts SET code = IF(id = 2, 1, 9), id = id + 10 WHERE id IN (2, 3)",
+    ):
+        other = open_session(tenant, "SET innodb_lock_wait_timeout = 0")
+        errors = [get_error_number(other, statement) for statement in (
+            "INSERT INTO posts VALUES (12, 12, 12)", "INSERT INTO posts VALUES (13, 13, 13)",
+            "DELETE FROM posts WHERE id = 2", "DELETE FROM posts WHERE id = 1")]
+        assert errors == [None] + [LOCK_TIMEOUT] * 3
+
+
 @pytest.mark.parametrize("competing_row", ["(10, 8, 4, 4)", "(4, 10, 4, 4)"])
 def test_ignored_upsert_keeps_the_absent_keys_that_it_assigns(
     tenant: Tenant, competing_row: str
@@ -155,18 +168,46 @@ def test_upsert_releases_its_unused_primary_key(tenant: Tenant) -> None:
         assert get_error_number(other, "INSERT INTO posts VALUES (5, 50, 50)") is None
 
 
-@expect_tenantdb_failure("scan_passes_insert_that_waits_for_parent")
-def test_locking_scan_waits_for_an_insert_that_waits_for_its_parent(tenant: Tenant) -> None:
+@pytest.mark.parametrize("tenant, statement", [
+    pytest.param(server, statement, id=f"{server}-{statement.split()[0]}", marks=pytest.mark.xfail(
+        server == "tenantdb" and statement.startswith("REPLACE"), strict=True,
+        raises=AssertionError, reason="journal/bugs/scan_passes_insert_that_waits_for_parent.md"))
+    for server in ("tenantdb", "mariadb")
+    for statement in ("INSERT INTO notes VALUES (5, 1)", "REPLACE INTO notes VALUES (5, 1)")
+], indirect=["tenant"])
+def test_locking_scan_waits_for_an_insert_that_waits_for_its_parent(
+    tenant: Tenant, statement: str
+) -> None:
     tenant.execute("CREATE TABLE notes (id INT PRIMARY KEY, post INT,"
                    " FOREIGN KEY (post) REFERENCES posts (id))")
     with open_session(tenant, "BEGIN", LOCK_POST):
-        insertion = start_blocked_statement(
-            tenant, tenant.connect(), "INSERT INTO notes VALUES (5, 1)")
+        insertion = start_blocked_statement(tenant, tenant.connect(), statement)
         error_number = get_error_number(
             open_session(tenant, "SET innodb_lock_wait_timeout = 0"),
             "SELECT * FROM notes FORCE INDEX (PRIMARY) WHERE id > 1 FOR UPDATE")
     insertion.result()
     assert error_number == 1205
+
+
+def test_scan_continues_after_the_failure_of_a_waiting_insert(tenant: Tenant) -> None:
+    holder = open_session(tenant, "BEGIN", "INSERT INTO posts VALUES (2, 2, 2)")
+    with open_session(tenant, "BEGIN") as inserter:
+        insertion = start_blocked_statement(tenant, inserter, "INSERT INTO posts VALUES (5, 2, 5)")
+        scan = start_blocked_statement(
+            tenant, tenant.connect(), "SELECT * FROM posts WHERE id > 3 FOR UPDATE")
+        holder.commit()
+        assert insertion.exception().args[0] == 1062
+        assert scan.result() == []
+
+
+def test_read_committed_update_passes_a_waiting_insert(tenant: Tenant) -> None:
+    holder = open_session(tenant, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN",
+                          "INSERT INTO posts VALUES (2, 2, 2)")
+    insertion = start_blocked_statement(
+        tenant, tenant.connect(), "INSERT INTO posts VALUES (5, 2, 5)")
+    query_rows(holder, "UPDATE posts SET topic = 7")
+    holder.rollback()
+    insertion.result()
 
 
 def test_swap_keeps_its_locks_when_it_deadlocks_an_older_transaction(tenant: Tenant) -> None:

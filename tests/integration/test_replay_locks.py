@@ -244,6 +244,24 @@ def test_replay_does_not_lock_the_keys_of_skipped_rows(shop, late_gateway):
     assert query_rows(other, "SELECT * FROM items") == [(1, 1), (2, 2), (3, 3), (4, 4)]
 
 
+@pytest.mark.parametrize("late_gateway", [0, 1])
+def test_replay_does_not_lock_the_new_keys_of_skipped_updates(shop, late_gateway):
+    shop.execute("CREATE TABLE items (id INT PRIMARY KEY, code INT UNIQUE)",
+                 "INSERT items VALUES (1, 1), (2, 2), (3, 3)", database="shop")
+    setup = ["SET innodb_lock_wait_timeout = 1", "BEGIN"]
+    update = "UPDATE IGNORE items SET code = IF(id = 2, 1, 9), id = id + 10 WHERE id IN (2, 3)"
+    connections = [open_session(shop, *setup, update),
+                   open_session(shop, *setup, "INSERT items VALUES (12, 12)", member="g1")]
+    shop.cluster.gateways[late_gateway].pause()
+    kill_owner(shop)
+    query_rows(connections[1 - late_gateway], "DO 0")
+    shop.cluster.gateways[late_gateway].resume()
+    for connection in connections:
+        connection.commit()
+    assert shop.execute("SELECT * FROM shop.items ORDER BY id") == [
+        (1, 1), (2, 2), (12, 12), (13, 9)]
+
+
 def test_replay_does_not_lock_a_skipped_row_that_is_its_own_parent(shop):
     shop.execute(
         "CREATE TABLE nodes (id INT PRIMARY KEY, code INT UNIQUE, parent INT NOT NULL,"

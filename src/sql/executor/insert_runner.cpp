@@ -39,6 +39,10 @@ class InsertRunner {
     }
     editor_.accept_cascades();
     if (skips_duplicates()) editor_.writer().share_duplicate_locks();
+    // In a function or a trigger, a handler can catch the error without a rollback.
+    if (!execution.plan().is_ignore && !plan.is_replace && plan.on_duplicate_key.empty() &&
+        execution.statement().invoker == nullptr)
+      editor_.writer().require_inserts();
     if (!plan.on_duplicate_key.empty()) editor_.writer().check_long_keys_first();
     if (plan.row_count == 1 && !execution.plan().is_ignore) editor_.reject_nulls();
     if (plan.row_count == 1) editor_.reject_failed_checks();

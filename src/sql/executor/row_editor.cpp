@@ -463,15 +463,32 @@ bool RowEditor::replace_row(const StoredRow& old_row) {
   return complete_updated_row(old_row.values) && overwrite_row(old_row);
 }
 
+// A duplicate makes UPDATE IGNORE skip the row, whether or not its other new keys are absent. If
+// the row can be its own parent, a replay would lock such a key in the parent's check.
+bool RowEditor::releases_unused_keys() const {
+  const TableDefinition& definition = *table_.definition;
+  return execution_.plan().is_ignore &&
+         std::holds_alternative<ModifyPlan>(execution_.plan().body) && !is_cascade_ &&
+         !table_.is_temporary() &&
+         std::ranges::count(definition.foreign_keys, definition.name,
+                            &ForeignKeyDefinition::parent_table) == 0;
+}
+
 bool RowEditor::overwrite_row(const StoredRow& old_row) {
+  bool has_conflict = false;
   const auto write = [&] {
     const auto conflict = writer_.update_row(old_row, row_, [&](std::uint32_t index) {
       if (foreign_keys_) foreign_keys_->lock_parents(index, old_row.values, row_);
     });
     if (conflict) report(writer_.make_duplicate_error(*conflict, row_));
-    return !conflict;
+    has_conflict = conflict.has_value();
+    return !has_conflict;
   };
-  if (!write_with_foreign_keys(write, old_row.values, row_)) return false;
+  const bool is_optional = releases_unused_keys();
+  if (is_optional) writer_.transaction().begin_optional_insert();
+  const bool is_written = write_with_foreign_keys(write, old_row.values, row_);
+  if (is_optional) get_or_throw(writer_.transaction().end_optional_insert(!has_conflict));
+  if (!is_written) return false;
   if (moved_rows_ != nullptr) moved_rows_->record_move(table_, old_row.key, writer_.get_row_key());
   return true;
 }

@@ -125,6 +125,7 @@ class RowEditor {
   void raise_auto_increment();
 
  private:
+  bool releases_unused_keys() const;
   TriggerRows run_triggers(TriggerTiming timing, TriggerEvent event,
                            std::span<const Value> old_row);
   void run_after_triggers(TriggerEvent event, std::span<const Value> old_row) {

@@ -201,8 +201,12 @@ txn::Transaction::OptionalValue TableWriter::lock_unique_key(txn::Space space,
         read_into_buffer(transaction_, space, key, read_buffer_, {.lock = txn::LockMode::kShared});
     if (value) return value;
   }
-  return read_into_buffer(transaction_, space, key, read_buffer_,
-                          {.lock = txn::LockMode::kExclusive, .precedes_insert = true});
+  // InnoDB writes the primary key before it waits for a parent row or another unique key.
+  return read_into_buffer(
+      transaction_, space, key, read_buffer_,
+      {.lock = txn::LockMode::kExclusive,
+       .precedes_insert = true,
+       .is_insert_required = are_inserts_required_ && space == table_.get_row_space()});
 }
 
 std::optional<TableWriter::Conflict> TableWriter::find_index_conflict(

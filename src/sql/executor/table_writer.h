@@ -30,6 +30,8 @@ class TableWriter {
 
   // Declares that the caller will not change a row with which a write conflicts.
   void share_duplicate_locks() { shares_duplicate_locks_ = !table_.is_temporary(); }
+  // Declares that the statement is rolled back unless each insert_row() writes its row.
+  void require_inserts() { are_inserts_required_ = true; }
   // Of several rows that conflict, makes insert_row() report the one that MariaDB's upsert updates.
   void check_long_keys_first() { checks_long_keys_first_ = true; }
 
@@ -82,6 +84,7 @@ class TableWriter {
   std::string& read_buffer_;
   bool shares_duplicate_locks_ = false;
   bool checks_long_keys_first_ = false;
+  bool are_inserts_required_ = false;
 };
 
 }  // namespace tenantdb::sql

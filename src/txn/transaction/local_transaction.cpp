@@ -465,7 +465,8 @@ Result<Transaction::OptionalValue> LocalTransaction::get_before_insert(Space spa
       return value;
     }
     TDB_ASSIGN(const LockOutcome outcome,
-               shared_.locks.prepare_insert(locks_, {options.wait, statement_}));
+               shared_.locks.prepare_insert(locks_, options.is_insert_required,
+                                            {options.wait, statement_}));
     if (outcome == LockOutcome::kLocked) {
       return value;
     }

@@ -29,6 +29,8 @@ constexpr ModeSet to_mode_set(SpaceLockMode mode) {
 
 // Accompanies kExclusive on a key that its holder has inserted.
 inline constexpr ModeSet kInsertedFlag = 1U << 7;
+// Likewise, from ReadOptions::is_insert_required on. A move does not carry it.
+inline constexpr ModeSet kPendingInsertFlag = 1U << 6;
 // Accompanies a mode on a space that stands for its holder's key locks.
 inline constexpr ModeSet kEscalatedFlag = 1U << 6;
 

@@ -130,19 +130,21 @@ std::size_t export_key(const LockOwner& owner, const LockOwner::HeldKey& held,
                        transfer::Locks& output) {
   transfer::Locks::KeyLock& lock = *output.add_keys();
   lock.set_space(pack_space(held.locks->space));
-  lock.set_modes(held.entry->second.get_modes(owner));
+  lock.set_modes(held.entry->second.get_modes(owner) & ~unsigned{kPendingInsertFlag});
   lock.set_key(held.entry->first);
   lock.set_is_for_insert(held.is_for_insert);
   return get_weight(held.entry->first.size());
 }
 
-// A key in `range` that another group has inserted and not yet committed.
+// A key in `range` that another group has inserted and not yet committed. With `includes_pending`,
+// it may have yet to be written.
 std::optional<std::string> find_inserted_key(const SpaceLocks& locks, KeyRange range,
-                                             TransactionId group) {
+                                             TransactionId group, bool includes_pending) {
+  const ModeSet flags = includes_pending ? kInsertedFlag | kPendingInsertFlag : kInsertedFlag;
   for (auto entry = locks.keys.lower_bound(range.lower);
        entry != locks.keys.end() && range.is_below_upper(entry->first); ++entry) {
     for (const LockQueue::Holder& holder : entry->second.get_holders()) {
-      if ((holder.modes & kInsertedFlag) != 0 && holder.group != group) {
+      if ((holder.modes & flags) != 0 && holder.group != group) {
         return entry->first;
       }
     }
@@ -340,12 +342,16 @@ Result<void> LockTable::lock_insert(LockOwner& owner, Space space, std::string_v
   return {};
 }
 
-Result<LockOutcome> LockTable::prepare_insert(LockOwner& owner, const LockWaitOptions& options) {
+Result<LockOutcome> LockTable::prepare_insert(LockOwner& owner, bool blocks_scans,
+                                              const LockWaitOptions& options) {
   Guard guard(lock_);
   LockOwner::HeldKey& held = owner.keys.back();
   held.is_for_insert = true;
   SpaceLocks& locks = *held.locks;
   if (locks.find_gap_holders(held.entry->first, owner.group).empty()) [[likely]] {
+    if (blocks_scans) {
+      held.entry->second.grant(owner, kPendingInsertFlag);
+    }
     return LockOutcome::kLocked;
   }
   const std::string key = held.entry->first;
@@ -380,7 +386,9 @@ Result<LockOutcome> LockTable::lock_scan_step(LockOwner& owner, Space space, con
   if (held == nullptr) {
     return LockOutcome::kLocked;
   }
-  if (const auto key = find_inserted_key(*held->locks, step.passed, owner.group);
+  // A gap lock would block a pending insert, which a replayed scan has originally preceded.
+  const bool includes_pending = step.locks_gap && !options.statement.is_repeated();
+  if (const auto key = find_inserted_key(*held->locks, step.passed, owner.group, includes_pending);
       key && !skips_locked && step.waits_for_inserts) {
     return acquire_key(guard, owner, *held, *key, step.mode, options);
   }
@@ -394,7 +402,8 @@ Result<LockOutcome> LockTable::lock_scan_step(LockOwner& owner, Space space, con
     std::string lower;
     KeyRange gap = step.passed;
     while (const auto key =
-               skips_locked ? find_inserted_key(*held->locks, gap, owner.group) : std::nullopt) {
+               skips_locked ? find_inserted_key(*held->locks, gap, owner.group, includes_pending)
+                            : std::nullopt) {
       lower = *key + '\0';
       gap.lower = lower;
       if (step.skipped_insert != nullptr) {

@@ -160,7 +160,9 @@ class LockTable {
                            const LockWaitOptions& options);
   // Call it after a new lock on an absent key that is to be inserted. If gap locks cover the key,
   // it releases the key, which their holders may insert, waits for them, and returns kWaited.
-  Result<LockOutcome> prepare_insert(LockOwner& owner, const LockWaitOptions& options);
+  // Otherwise, with `blocks_scans`, scans that lock gaps wait for the key from now on.
+  Result<LockOutcome> prepare_insert(LockOwner& owner, bool blocks_scans,
+                                     const LockWaitOptions& options);
   Result<LockOutcome> lock_scan_step(LockOwner& owner, Space space, const ScanStep& step,
                                      const LockWaitOptions& options);
 
