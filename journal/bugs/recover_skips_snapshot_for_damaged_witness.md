@@ -1,11 +1,11 @@
-# `account recover` ignores the archive's snapshot if the witness's log is damaged
+# `account recover` ignored the archive's snapshot if the witness's log was damaged
 
-- Status: open
+- Status: fixed
 - Kind: loss
 - Reproducer: the test
 - Found by: an independent check of [the fix for needless snapshots](recover_restores_snapshot_despite_complete_logs.md)
 - Symptom: After `log discard --archive` without a standby, the owner is lost and the witness's log is damaged. A recovery ignores the archive's snapshot. The command reports a possible loss.
 - Cause: `prepare_recovery()` returns for an incomplete owner, and nothing falls back to the snapshot after a failed transfer.
-- Fix: None has been attempted for a takeover that has begun. Without one, the loss came from the fix for needless snapshots, which was undone.
-- Test: `tests/faults/test_open_recovery_bugs.py::test_recovery_uses_the_snapshot_for_a_damaged_log[takeover]`, expected to fail. It passed with the trigger left out.
-- Cost: None.
+- Fix: The recovery [decides after its transfers](../recovery.md#the-decision), for an incomplete or outdated owner too. An outdated owner had never got the snapshot.
+- Test: `test_recovery_uses_the_snapshot_for_a_damaged_log` in `tests/faults/test_recovery_from_archive.py`, and `tests/faults/test_recovery_sources.py`
+- Cost: A recovery that needs the snapshot asks the witnesses twice, so a silent one costs 10 s instead of 5 s.

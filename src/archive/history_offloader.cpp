@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "archive/account_history.h"
 #include "archive/archive.pb.h"
@@ -11,7 +12,6 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/probe.h"
-#include "cluster/epoch.h"
 
 namespace tenantdb::archive {
 namespace {
@@ -66,20 +66,6 @@ Result<Sequence> find_readable_start(Repository& repository, AccountId id,
     TDB_ASSIGN(chain, find_chain(repository, whole_listing, head, timeline));
   }
   return listing.is_purged ? head.sequence : std::max(after, chain.get_readable_start());
-}
-
-// Fails with kNotFound if `chain` is empty, or a recovery before `epoch` may have abandoned its
-// end.
-Result<void> check_not_abandoned(const Chain& chain, Epoch epoch) {
-  const Origin* origin = !chain.links.empty()       ? &chain.links.back().extent.origin
-                         : !chain.snapshots.empty() ? &chain.snapshots.back().origin
-                                                    : nullptr;
-  if (origin == nullptr || cluster::is_recovered_between(origin->epoch, epoch)) {
-    return make_error(ErrorCode::kNotFound,
-                      "the archive has no commit since the last recovery: epoch={}",
-                      to_number(epoch));
-  }
-  return {};
 }
 
 // A lower bound for the size of the commits after `start`, which are compressed in the archive.
@@ -158,20 +144,26 @@ Result<Chain> HistoryOffloader::find_latest_chain(AccountId account,
                            [this] { return stopped_.is_set(); });
 }
 
-Result<Head> HistoryOffloader::find_last_commit(AccountId account,
-                                                const std::vector<std::string>& servers,
-                                                Epoch epoch) {
-  TDB_ASSIGN(const Chain chain, find_latest_chain(account, servers, /*min_sequence=*/{}));
-  TDB_TRY(check_not_abandoned(chain, epoch));
-  return chain.end;
-}
-
-Result<Sequence> HistoryOffloader::find_log_start(AccountId account,
-                                                  const std::vector<std::string>& servers,
-                                                  Epoch epoch) {
-  TDB_ASSIGN(const Chain chain, find_latest_chain(account, servers, /*min_sequence=*/{}));
-  TDB_TRY(check_not_abandoned(chain, epoch));
-  return chain.get_contiguous_start();
+Result<cluster::ArchivedState> HistoryOffloader::find_state(AccountId account,
+                                                            const std::vector<std::string>& servers,
+                                                            cluster::ArchiveEnd end) {
+  const Sequence min_sequence{
+      end == cluster::ArchiveEnd::kLog ? 0 : std::numeric_limits<std::uint64_t>::max()};
+  TDB_ASSIGN(const Chain chain, find_latest_chain(account, servers, min_sequence));
+  cluster::ArchivedState state{.end = chain.end, .log_start = chain.get_contiguous_start()};
+  if (!chain.snapshots.empty()) {
+    const Snapshot& snapshot = chain.snapshots.back();
+    state.snapshot = snapshot.head.sequence;
+    state.epoch = snapshot.origin.epoch;
+    state.time = snapshot.time;
+  } else if (chain.links.empty()) {
+    return Error{ErrorCode::kNotFound, "the archive has no commit"};
+  }
+  if (!chain.links.empty() && chain.links.back().through == chain.end.sequence) {
+    state.epoch = chain.links.back().extent.origin.epoch;
+    state.time = chain.links.back().extent.last_time;
+  }
+  return state;
 }
 
 Result<Sequence> HistoryOffloader::find_restorable_sequence(txn::Account& copy,

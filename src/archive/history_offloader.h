@@ -33,10 +33,9 @@ class HistoryOffloader final : public cluster::HistoryArchive {
   Result<Sequence> find_restorable_sequence(txn::Account& copy,
                                             const std::vector<std::string>& servers,
                                             Sequence min_sequence) override;
-  Result<Head> find_last_commit(AccountId account, const std::vector<std::string>& servers,
-                                Epoch epoch) override;
-  Result<Sequence> find_log_start(AccountId account, const std::vector<std::string>& servers,
-                                  Epoch epoch) override;
+  Result<cluster::ArchivedState> find_state(AccountId account,
+                                            const std::vector<std::string>& servers,
+                                            cluster::ArchiveEnd end) override;
   Result<void> extend_copy(txn::Account& copy, const std::vector<std::string>& servers,
                            const Head& target, bool keeps_tail) override;
   Result<Head> find_head(txn::Account& copy, Sequence sequence) override;

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/directory/copy_label.h"
 #include "cluster/directory/membership.h"
 #include "cluster/directory/name_claims.h"
 #include "cluster/directory/placement.h"
@@ -925,16 +926,18 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
   if (const Result<AccountRecord> record =
           node.registry.get_account(name, node.writer.make_deadline());
       record.ok() && record->is_undecided) {
-    for (const auto& copy : node.replication.store.list_copies()) {
+    for (const auto& copy : list_full_copies(node.replication.store)) {
       if (copy->get_key().account != record->id || copy->is_owner() ||
-          copy->is_awaiting_snapshot()) {
+          copy->is_awaiting_snapshot() || copy->get_quarantine_reason()) {
         continue;
       }
-      if (const Result<bool> result =
-              fetch_witness_log(node.replication, *record, *copy, WitnessFetch::kRecover);
-          !result.ok()) {
+      const RecoveredLog log = recover_log(node.replication, *record, *copy);
+      if (!requires_snapshot(log.completion)) {
+        TDB_TRY(log.completion);
+      }
+      if (!log.has_all_commits.ok()) {
         log_warning("recovering without the witness's log: account={}: {}", name,
-                    result.error().message);
+                    log.has_all_commits.error().message);
       }
     }
   }
@@ -945,13 +948,19 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
   }
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotFound));
   if (!adoption.ok()) {
-    const TimePoint restore_time = node.runtime.now();
-    TDB_TRY(node.archive_takeover.prepare_recovery(*controller));
-    if (deadline != kNoDeadline) {
-      deadline += node.runtime.now() - restore_time;
+    Command command{Command::Kind::kRecover};
+    const auto run_command = [&] { return controller->run_command(command); };
+    const TimePoint start_time = node.runtime.now();
+    Result<void> result = node.retry_until(deadline, run_command);
+    if (requires_snapshot(result)) {
+      TDB_ASSIGN(command.copy_id, node.archive_takeover.restore_for_recovery(*controller));
+      command.has_tried_snapshot = true;
+      if (deadline != kNoDeadline) {
+        deadline += node.runtime.now() - start_time;
+      }
+      result = node.retry_until(deadline, run_command);
     }
-    TDB_TRY(node.retry_until(deadline,
-                             [&] { return controller->run_command({Command::Kind::kRecover}); }));
+    TDB_TRY(result);
   }
   const AccountRecord record =
       controller->wait_for_state([](const State& state) { return state.status.serving; }, deadline)

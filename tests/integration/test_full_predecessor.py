@@ -76,3 +76,15 @@ def test_recovery_keeps_the_archived_commits_or_fails(small_disk_cluster):
     (small_disk_cluster.servers[1].data_directory / "filler").unlink(missing_ok=True)
     wait_until(lambda: read_row_count(account) is not None, "the account is served")
     assert read_row_count(account) == ROW_COUNT
+
+
+def test_recovery_fails_until_the_archived_commits_fit(small_disk_cluster):
+    account = lose_owner_after_log_release(small_disk_cluster)
+    _, predecessor, witness = small_disk_cluster.servers
+    witness.restart()  # It then cannot take over.
+    arguments = ["account", "recover", account.name, "--server", "s1", "--accept-data-loss"]
+    result = small_disk_cluster.run(*arguments, check=False)
+    assert result.returncode == 1 and "too little free space" in result.stderr
+    (predecessor.data_directory / "filler").unlink()
+    wait_until(lambda: small_disk_cluster.run(*arguments, check=False).returncode == 0)
+    assert wait_until(lambda: read_row_count(account)) == ROW_COUNT

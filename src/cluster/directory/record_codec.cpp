@@ -232,6 +232,12 @@ std::string encode_record(const AccountRecord& record) {
   message.set_needs_recovery(record.needs_recovery);
   message.set_is_undecided(record.is_undecided);
   message.set_was_renamed(record.was_renamed);
+  for (const Recovery& recovery : record.recoveries) {
+    wire::Recovery& entry = *message.add_recoveries();
+    entry.set_number(recovery.number);
+    entry.set_kept_epoch(to_number(recovery.kept_end.epoch));
+    entry.set_kept_sequence(to_number(recovery.kept_end.sequence));
+  }
   if (record.drop) {
     wire::DropState& drop = *message.mutable_drop();
     drop.set_revision(to_number(record.drop->revision));
@@ -261,6 +267,10 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
                    std::chrono::milliseconds(drop.remaining_ms())};
   }
   decode_members(message, record);
+  for (const wire::Recovery& recovery : message.recoveries()) {
+    record.recoveries.push_back(
+        {recovery.number(), {Epoch{recovery.kept_epoch()}, Sequence{recovery.kept_sequence()}}});
+  }
   record.copy_count = static_cast<int>(message.copy_count());
   for (const wire::CopyLocation& candidate : message.candidates()) {
     record.candidates.push_back(decode_location(candidate));

@@ -93,6 +93,22 @@ struct Predecessor {
   bool operator==(const Predecessor&) const = default;
 };
 
+// The last commit of a log.
+struct LogEnd {
+  Epoch epoch{};
+  Sequence sequence{};
+
+  bool operator==(const LogEnd&) const = default;
+};
+
+// An operator's recovery; see lineage.h.
+struct Recovery {
+  std::uint64_t number = 0;  // The EpochFields::recovery_count that it has produced.
+  LogEnd kept_end;           // It has kept each acknowledged commit through this one.
+
+  bool operator==(const Recovery&) const = default;
+};
+
 // The placement of one account. Its full copies are on distinct servers.
 struct AccountRecord {
   std::string name;
@@ -127,6 +143,8 @@ struct AccountRecord {
   std::optional<DropState> drop;
   // Never reset. The directory then maps `id` to `name`, for servers that know an earlier name.
   bool was_renamed = false;
+  // The latest ones, the oldest first. Any may be missing, such as those of release 0.4.0.
+  std::vector<Recovery> recoveries;
   std::string unknown_fields;
   // Of the directory entry; not part of its value.
   Revision revision = kAbsent;

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <cstdint>
 #include <functional>
 #include <string>
 #include <vector>
@@ -9,6 +10,19 @@
 #include "txn/account.h"
 
 namespace tenantdb::cluster {
+
+// The end of an account's archived history.
+struct ArchivedState {
+  changelog::Head end;
+  Epoch epoch{};  // In which the ownership that archived `end` began.
+  WallTime time;  // Of `end`.
+  // The archive has all commits after this one. Only a snapshot has the effects of earlier ones.
+  Sequence log_start{};
+  Sequence snapshot{};  // The last commit of the latest snapshot, or 0.
+};
+
+// A snapshot can be ahead of all uploaded commits. kLog then ignores it if it can.
+enum class ArchiveEnd : std::uint8_t { kLog, kLogOrSnapshot };
 
 // Lets a new copy do without the history that the archive holds; see journal/archive.md.
 // Thread-safe.
@@ -29,15 +43,10 @@ class HistoryArchive {
   virtual Result<Sequence> find_restorable_sequence(txn::Account& copy,
                                                     const std::vector<std::string>& servers,
                                                     Sequence min_sequence) = 0;
-  // The last archived commit. Fails with kNotFound if a recovery before `epoch` may have abandoned
-  // it.
-  virtual Result<changelog::Head> find_last_commit(AccountId account,
-                                                   const std::vector<std::string>& servers,
-                                                   Epoch epoch) = 0;
-  // The commit after which the archive has all commits. Only a snapshot has the effects of the
-  // earlier ones. Fails like find_last_commit().
-  virtual Result<Sequence> find_log_start(AccountId account,
-                                          const std::vector<std::string>& servers, Epoch epoch) = 0;
+  // Fails with kNotFound if the archive has no restorable state.
+  virtual Result<ArchivedState> find_state(AccountId account,
+                                           const std::vector<std::string>& servers,
+                                           ArchiveEnd end) = 0;
   // Makes the log of `copy` end in `target`, with the archived commits after its committed ones.
   // Changes nothing unless those lead to `target`. With `keeps_tail`, they must follow its whole
   // log. Fails with kNoSpace if they do not fit on the disk. The result is durable.

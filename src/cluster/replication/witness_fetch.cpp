@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/epoch.h"
+#include "cluster/lineage.h"
 #include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/history_archive.h"
@@ -118,48 +119,12 @@ Result<OpenLog> open_log(ReplicationContext& context, const AccountRecord& recor
 
 // Whether a recovery must keep the copy's in-doubt records, because an earlier recovery may have
 // omitted them although they were acknowledged. No later log proves otherwise.
-bool must_keep_tail(const AccountRecord& record, txn::Account& copy, WitnessFetch purpose) {
+bool may_have_omitted_tail(const AccountRecord& record, txn::Account& copy, WitnessFetch purpose) {
   if (purpose != WitnessFetch::kRecover || !is_recovered_between(Epoch{}, record.epoch)) {
     return false;
   }
-  const Result<Epoch> epoch = read_epoch(copy, copy.get_progress().sequenced.sequence);
-  return !epoch.ok() || is_recovered_between(*epoch, record.epoch);
-}
-
-// After a failure the gap remains, and a recovery goes on as without a log that does not answer.
-void add_archived_commits(HistoryArchive& archive, const AccountRecord& record, txn::Account& copy,
-                          WitnessFetch purpose, const Result<changelog::Head>& target) {
-  // An owner's last records may be acknowledged commits that diverge from those of its clone.
-  const bool keeps_tail =
-      (record.owner.copy_id == copy.get_key().copy && !record.is_owner_incomplete &&
-       copy.get_progress().sequenced.sequence >= record.min_owner_sequence) ||
-      must_keep_tail(record, copy, purpose);
-  const Result<void> result =
-      target.ok() ? archive.extend_copy(copy, get_copy_servers(record), *target, keeps_tail)
-                  : target.error();
-  if (!result.ok()) {
-    log_warning("cannot continue the log from the archive: account={}: {}", record.name,
-                result.error().message);
-    return;
-  }
-  TDB_PROBE("cluster.log_continued_from_archive");
-  log_info("continued the log from the archive: account={} sequence={}", record.name,
-           to_number(target->sequence));
-}
-
-// The record does not show whether the owner has archived commits that no log holds any more.
-void add_later_commits(ReplicationContext& context, const AccountRecord& record,
-                       txn::Account& copy) {
-  HistoryArchive* archive = context.options.history_archive;
-  const Sequence head = copy.get_progress().sequenced.sequence;
-  if (archive == nullptr) {
-    return;
-  }
-  if (const auto target =
-          archive->find_last_commit(record.id, get_copy_servers(record), record.epoch);
-      target.ok() ? target->sequence > head : !target.has_error(ErrorCode::kNotFound)) {
-    add_archived_commits(*archive, record, copy, WitnessFetch::kRecover, target);
-  }
+  const std::optional<LogEnd> end = find_log_end(copy);
+  return !end || !is_in_newest_lineage(classify_lineage(record, *end));
 }
 
 // As open_log(). A takeover or a recovery first takes the commits between the copy and the log from
@@ -174,7 +139,8 @@ Result<OpenLog> open_next_log(ReplicationContext& context, const AccountRecord& 
     return log;
   }
   log.stream.reset();
-  add_archived_commits(*archive, record, copy, purpose, from_wire(log.reply.start()));
+  // After a failure the gap remains, which the comparison with the log then finds.
+  std::ignore = add_archived_commits(*archive, record, copy, purpose, from_wire(log.reply.start()));
   return open_log(context, record, copy, purpose, location);
 }
 
@@ -203,13 +169,15 @@ Result<void> adopt_log(ReplicationContext& context, const AccountRecord& record,
                        WitnessFetch purpose, const OpenLog& log) {
   const std::optional<Sequence> splice_point = find_splice_point(log.comparison);
   if (!splice_point ||
-      (*splice_point < log.comparison.copy_head && must_keep_tail(record, copy, purpose))) {
+      (*splice_point < log.comparison.copy_head && may_have_omitted_tail(record, copy, purpose))) {
     return make_gap_error(log);
   }
   const changelog::Head head = from_wire(log.reply.head());
   if (const Result<void> result = copy_records(context, *log.stream, copy, *splice_point, head);
       !result.ok()) {
-    return Error{ErrorCode::kAborted, result.error().message};
+    return Error{result.has_error(ErrorCode::kNoSpace) ? ErrorCode::kNoSpace : ErrorCode::kAborted,
+                 fmt::format("cannot add the witness's log: server={}: {}", log.server,
+                             result.error().message)};
   }
   TDB_PROBE("cluster.witness_log_fetched");
   log_info("continued the log from the witness: account={} server={} commit_count={}", record.name,
@@ -252,6 +220,9 @@ Result<void> add_former_logs(ReplicationContext& context, const AccountRecord& r
     if (log.ok() && may_extend_copy(log->comparison)) {
       TDB_PROBE("cluster.former_witness_log_fetched");
       const Result<void> result = adopt_log(context, record, copy, purpose, *log);
+      if (result.has_error(ErrorCode::kNoSpace)) {
+        return result.error();
+      }
       transfer_result = result.has_error(ErrorCode::kAborted) ? result : transfer_result;
     }
   }
@@ -346,6 +317,29 @@ Result<bool> add_witness_log(ReplicationContext& context, const AccountRecord& r
 
 }  // namespace
 
+bool must_keep_tail(const AccountRecord& record, txn::Account& copy, WitnessFetch purpose) {
+  // An owner's last records may be acknowledged commits that diverge from those of its clone.
+  return (record.owner.copy_id == copy.get_key().copy && !record.is_owner_incomplete &&
+          copy.get_progress().sequenced.sequence >= record.min_owner_sequence) ||
+         may_have_omitted_tail(record, copy, purpose);
+}
+
+Result<void> add_archived_commits(HistoryArchive& archive, const AccountRecord& record,
+                                  txn::Account& copy, WitnessFetch purpose,
+                                  const changelog::Head& target) {
+  if (const Result<void> result = archive.extend_copy(copy, get_copy_servers(record), target,
+                                                      must_keep_tail(record, copy, purpose));
+      !result.ok()) {
+    log_warning("cannot continue the log from the archive: account={}: {}", record.name,
+                result.error().message);
+    return result.error();
+  }
+  TDB_PROBE("cluster.log_continued_from_archive");
+  log_info("continued the log from the archive: account={} sequence={}", record.name,
+           to_number(target.sequence));
+  return {};
+}
+
 Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& context,
                                                          const AccountRecord& record,
                                                          txn::Account& copy) {
@@ -374,15 +368,12 @@ Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord&
     const Result<void> former_result = purpose == WitnessFetch::kCheck
                                            ? Result<void>()
                                            : add_former_logs(context, record, copy, purpose);
+    if (former_result.has_error(ErrorCode::kNoSpace)) {
+      return former_result.error();
+    }
     Result<bool> result = record.witness ? add_witness_log(context, record, copy, purpose) : false;
     const bool is_interrupted = !former_result.ok() || result.has_error(ErrorCode::kAborted);
-    if (purpose != WitnessFetch::kRecover) {
-      return result;
-    }
-    if (!is_interrupted || attempt == kMaxRecoveryAttempts) {
-      if (!result.ok() || !*result) {
-        add_later_commits(context, record, copy);
-      }
+    if (purpose != WitnessFetch::kRecover || !is_interrupted || attempt == kMaxRecoveryAttempts) {
       return result;
     }
   }

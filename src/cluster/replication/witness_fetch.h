@@ -20,8 +20,7 @@ enum class WitnessFetch : std::uint8_t {
   // witness's replaced member, unless the witness shows that the copy has those commits.
   kExtend,
   // For an operator's recovery of any other copy. As kComplete if the witness has received every
-  // commit, also before a restart, and otherwise as kExtend. The archive fills gaps between logs,
-  // and adds the commits after them.
+  // commit, also before a restart, and otherwise as kExtend. The archive fills gaps between logs.
   kRecover,
 };
 
@@ -31,11 +30,20 @@ Result<std::optional<CopyLocation>> find_full_former_log(ReplicationContext& con
                                                          const AccountRecord& record,
                                                          txn::Account& copy);
 
+// Whether the copy's records in doubt may be acknowledged commits that the archive's history lacks.
+bool must_keep_tail(const AccountRecord& record, txn::Account& copy, WitnessFetch purpose);
+
+// As HistoryArchive::extend_copy(), and logs the result.
+Result<void> add_archived_commits(HistoryArchive& archive, const AccountRecord& record,
+                                  txn::Account& copy, WitnessFetch purpose,
+                                  const changelog::Head& target);
+
 // All but kExtend use the former witnesses' logs and the archive to reach the witness's log.
 // Returns whether the copy is then known to hold every acknowledged commit, unless a disk is an old
 // image. Fails with kFailedPrecondition if the witness's log is incomplete or does not continue the
-// copy's, with kNotFound if the witness answers that it has no log, and with kUnavailable if it
-// does not answer. The result is durable. Requires: nothing else writes to `copy`.
+// copy's, with kNotFound if the witness answers that it has no log, with kUnavailable if it
+// does not answer, and with kNoSpace if the copy's disk is full. The result is durable. Requires:
+// nothing else writes to `copy`.
 Result<bool> fetch_witness_log(ReplicationContext& context, const AccountRecord& record,
                                txn::Account& copy, WitnessFetch purpose);
 

@@ -254,7 +254,7 @@ Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn:
 }
 
 Result<void> AccountController::submit_command(Command command) {
-  if (command.kind == Command::Kind::kRecover) {
+  if (command.kind == Command::Kind::kRecover && command.copy_id == CopyId{}) {
     const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());
     if (!copy_id) {
       return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}",

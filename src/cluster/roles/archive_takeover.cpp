@@ -42,58 +42,56 @@ void ArchiveTakeover::review_witness(const std::shared_ptr<StoredWitness>& witne
   });
 }
 
-Result<void> ArchiveTakeover::prepare_recovery(AccountController& controller) {
-  const CopyStatus status = controller.get_state().status;
-  const AccountRecord& record = status.record;
-  if (context_.get_options().history_archive == nullptr || status.role == CopyRole::kOwner ||
-      status.role == CopyRole::kStandby) {
-    return {};
-  }
+Result<CopyId> ArchiveTakeover::restore_for_recovery(AccountController& controller) {
+  const AccountRecord record = controller.get_state().status.record;
   if (const std::lock_guard guard(mutex_); !recovering_ids_.insert(record.id).second) {
     return make_error(ErrorCode::kUnavailable,
                       "an earlier recovery is still restoring from the archive: account={}",
                       record.name);
   }
-  // The recovery goes on without the snapshot, as without a log that does not answer.
-  if (const Result<void> result = restore_recovery_copy(controller, record);
-      !result.ok() && !result.has_error(ErrorCode::kNotFound)) {
-    log_warning("recovering without the archive's snapshot: account={}: {}", record.name,
-                result.error().message);
-  }
+  Result<CopyId> result = restore_recovery_copy(controller, record);
   const std::lock_guard guard(mutex_);
   recovering_ids_.erase(record.id);
-  return {};
+  return result;
 }
 
-Result<void> ArchiveTakeover::restore_recovery_copy(AccountController& controller,
-                                                    const AccountRecord& record) {
-  HistoryArchive& archive = *context_.get_options().history_archive;
+Result<CopyId> ArchiveTakeover::restore_recovery_copy(AccountController& controller,
+                                                      const AccountRecord& record) {
+  txn::Store& store = context_.replication.store;
   TDB_ASSIGN(const auto local_copy, controller.find_recovery_copy());
-  // The operator has chosen this copy's history instead of the archived one.
-  if (get_label(*local_copy).has_diverged) {
-    return {};
-  }
-  TDB_ASSIGN(const Sequence log_start,
-             archive.find_log_start(record.id, get_copy_servers(record), record.epoch));
-  if (log_start <= local_copy->get_progress().sequenced.sequence) {
-    return {};
-  }
   const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
-  const auto copy =
-      archive.restore_copy(key, encode_label({record.name, record}), get_copy_servers(record),
-                           log_start, [this]() -> Result<void> {
-                             if (context_.stopped.is_set()) {
-                               return Error{ErrorCode::kCancelled, "the server is stopping"};
-                             }
-                             return {};
-                           });
-  if (!copy.ok()) {
+  const auto restore_copy = [&]() -> Result<void> {
+    HistoryArchive& archive = *context_.get_options().history_archive;
+    const std::vector<std::string> servers = get_copy_servers(record);
+    TDB_ASSIGN(const ArchivedState state,
+               archive.find_state(record.id, servers, ArchiveEnd::kLogOrSnapshot));
+    TDB_TRY(archive.restore_copy(key, encode_label({record.name, record}), servers,
+                                 state.end.sequence, [this]() -> Result<void> {
+                                   if (context_.stopped.is_set()) {
+                                     return Error{ErrorCode::kCancelled, "the server is stopping"};
+                                   }
+                                   return {};
+                                 }));
+    return {};
+  };
+  const Result<void> result = restore_copy();
+  const std::shared_ptr<txn::Account> copy = store.find_copy(key);
+  // The commits before a damaged object are intact.
+  const bool is_partial =
+      result.has_error(ErrorCode::kCorruption) && copy && !copy->is_awaiting_snapshot() &&
+      !copy->get_quarantine_reason() &&
+      copy->get_progress().sequenced.sequence > local_copy->get_progress().sequenced.sequence;
+  if (!result.ok() && !is_partial) {
     // After a failure, the next process treats it as a retired copy.
-    std::ignore = context_.replication.store.delete_copy(key);
-    return copy.error();
+    std::ignore = store.delete_copy(key);
+    TDB_TRY(check_archive_result(record, result));
+    log_warning("recovering without the archive's snapshot: account={}: {}", record.name,
+                result.error().message);
+    return CopyId{};
   }
   TDB_PROBE("cluster.restored_for_recovery");
-  return controller.add_restored_copy(*copy);
+  TDB_TRY(controller.add_restored_copy(copy));
+  return key.copy;
 }
 
 Result<AccountRecord> ArchiveTakeover::check_abandoned(StoredWitness& witness) {

@@ -18,12 +18,12 @@ class ArchiveTakeover {
 
   // Starts a takeover if the witness is abandoned, and no attempt is running or has just failed.
   void review_witness(const std::shared_ptr<StoredWitness>& witness);
-  // Precedes an operator's recovery of a removed member. Restores a copy if the archive has later
-  // commits, but only in a snapshot. Fails only while another restore of the account is running.
-  Result<void> prepare_recovery(AccountController& controller);
+  // For a recovery whose result requires_snapshot(). Returns the new copy, or 0 if the
+  // archive has no intact state after the local copy's.
+  Result<CopyId> restore_for_recovery(AccountController& controller);
 
  private:
-  Result<void> restore_recovery_copy(AccountController& controller, const AccountRecord& record);
+  Result<CopyId> restore_recovery_copy(AccountController& controller, const AccountRecord& record);
   Result<void> take_over(StoredWitness& witness);
   Result<AccountRecord> check_abandoned(StoredWitness& witness);
 

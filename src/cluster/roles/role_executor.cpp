@@ -429,19 +429,24 @@ void RoleExecutor::perform(const action::ChooseWitness& action) {
 }
 
 void RoleExecutor::perform(const action::FetchWitnessLog& action) {
-  start_request(
-      [&context = context_.replication, record = machine_.get_record(), action]() -> Event {
-        const auto copy = context.store.find_copy({record.id, action.copy_id});
-        const Result<bool> result =
-            copy && !copy->is_awaiting_snapshot() && !copy->get_quarantine_reason()
-                ? fetch_witness_log(context, record, *copy, action.purpose)
-                : Error{ErrorCode::kCorruption, "this server's copy is missing or damaged"};
-        if (!result.ok()) {
-          log_debug("cannot continue from the witness: account={}: {}", record.name,
-                    result.error().message);
-        }
-        return [result](RoleMachine& machine) { machine.handle_witness_fetch(result); };
-      });
+  start_request([&context = context_.replication, record = machine_.get_record(),
+                 action]() -> Event {
+    const auto copy = context.store.find_copy({record.id, action.copy_id});
+    const bool is_usable = copy && !copy->is_awaiting_snapshot() && !copy->get_quarantine_reason();
+    if (is_usable && action.purpose == WitnessFetch::kRecover) {
+      return [log = recover_log(context, record, *copy)](RoleMachine& machine) {
+        machine.handle_recovery_fetch(log);
+      };
+    }
+    const Result<bool> result =
+        is_usable ? fetch_witness_log(context, record, *copy, action.purpose)
+                  : Error{ErrorCode::kCorruption, "this server's copy is missing or damaged"};
+    if (!result.ok()) {
+      log_debug("cannot continue from the witness: account={}: {}", record.name,
+                result.error().message);
+    }
+    return [result](RoleMachine& machine) { machine.handle_witness_fetch(result); };
+  });
 }
 
 void RoleExecutor::perform(const action::ReviewStandby& action) {

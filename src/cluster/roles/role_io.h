@@ -8,6 +8,7 @@
 
 #include "cluster/actor_scheduler.h"
 #include "cluster/ownership.h"
+#include "cluster/replication/recovery_fetch.h"
 #include "cluster/replication/replica_view.h"
 #include "cluster/replication/witness_fetch.h"
 
@@ -79,13 +80,14 @@ struct Command {
 
   Kind kind = Kind::kStartMove;
   std::string destination;  // For kStartMove and kMoveStandby.
-  CopyId copy_id{};         // For kRecover and kPromoteRestoredCopy.
+  CopyId copy_id{};         // For kPromoteRestoredCopy, and optional for kRecover.
   // kPurge and kRename fail unless the record has this state, so no expiry follows an undrop.
   std::optional<DropState> expected_drop;
-  std::string name;               // For kRename.
-  std::optional<DropState> drop;  // For kRename.
-  int copy_count = 0;             // For kSetCopyCount; as in AccountRecord.
-  CopyLocation witness;           // For kPromoteRestoredCopy.
+  std::string name;                 // For kRename.
+  std::optional<DropState> drop;    // For kRename.
+  int copy_count = 0;               // For kSetCopyCount; as in AccountRecord.
+  CopyLocation witness;             // For kPromoteRestoredCopy.
+  bool has_tried_snapshot = false;  // For kRecover; see requires_snapshot().
 };
 
 enum class RecordChange : std::uint8_t {
@@ -134,7 +136,7 @@ struct ChooseWitness {         // handle_witness_choice()
   // The start of a healthy witness, which only one that inherits earlier commits may replace.
   std::optional<Sequence> deferred_start;
 };
-struct FetchWitnessLog {  // handle_witness_fetch()
+struct FetchWitnessLog {  // handle_witness_fetch(), or handle_recovery_fetch() for kRecover
   WitnessFetch purpose = WitnessFetch::kCheck;
   CopyId copy_id{};  // The record need not name it.
 };

@@ -711,10 +711,13 @@ std::optional<Result<void>> RoleMachine::advance_recovery() {
   if (!extend_log()) {
     return std::nullopt;
   }
-  const AccountRecord next = force_owner(record_, {server_, command_->copy_id});
-  write_record(next, RecordChange::kCommand,
-               fmt::format("recovered by an operator: account={} epoch={}", next.name,
-                           to_number(next.epoch)));
+  const Result<AccountRecord> next = make_recovered_record();
+  if (!next.ok()) {
+    return next.error();
+  }
+  write_record(*next, RecordChange::kCommand,
+               fmt::format("recovered by an operator: account={} epoch={}", next->name,
+                           to_number(next->epoch)));
   return std::nullopt;
 }
 

@@ -110,6 +110,7 @@ class RoleMachine {
   void handle_server_choice(const Result<std::string>& server);
   void handle_witness_choice(const Result<WitnessChoice>& choice);
   void handle_witness_fetch(const Result<bool>& result);
+  void handle_recovery_fetch(const RecoveredLog& log);
   void handle_former_log_measurement(const Result<std::optional<CopyLocation>>& full_log);
   void handle_archive_check(const Result<Sequence>& archived);
   void handle_standby_review(StandbyPlacement placement);
@@ -140,6 +141,8 @@ class RoleMachine {
     CopyId copy_id{};
     Revision revision = kAbsent;
     Result<bool> result = Error{ErrorCode::kNotFound, "there has been no fetch"};
+    Result<void> completion;  // See RecoveredLog.
+    std::optional<LogEnd> end;
     TimePoint fetch_time = TimePoint::min();  // The next one does not begin before it.
     Duration fetch_interval{};
   };
@@ -290,6 +293,10 @@ class RoleMachine {
   bool check_witness_log();
   bool complete_log();
   bool extend_log();
+  WitnessFetch get_recovery_purpose() const;
+  bool has_recovery_fetch() const;
+  // The record with which the recovery ends, or the reason for its refusal.
+  Result<AccountRecord> make_recovered_record() const;
   bool check_restarted_log();
   void fetch_witness_log(WitnessFetch purpose, CopyId copy_id);
   bool has_recent_fetch(WitnessFetch purpose) const;

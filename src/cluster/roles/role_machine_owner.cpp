@@ -122,6 +122,10 @@ void RoleMachine::advance_owner() {
   } else if (is_failover_due && can_write() && verify_directory()) {
     AccountRecord next = promote_standby(record_, successor->location.server);
     set_predecessor(next, record_.owner);
+    // Until the successor has named a witness, nothing else would reveal an old image of its disk.
+    if (next.standbys.empty()) {
+      next.min_owner_sequence = std::max(input_.committed, successor->feed.durable);
+    }
     return write_record(
         next, RecordChange::kOther,
         fmt::format("left a slow disk or an unreadable copy: account={} owner={} epoch={}",

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/lineage.h"
 #include "cluster/roles/role_machine.h"
 
 namespace tenantdb::cluster {
@@ -495,9 +496,17 @@ void RoleMachine::handle_witness_fetch(const Result<bool>& result) {
   results.copy_id = request.witness_fetch->copy_id;
   results.revision = request.revision;
   results.result = result;
+  results.completion = result.has_error(ErrorCode::kNoSpace) ? result.error() : Result<void>();
+  results.end.reset();
   // Commits wait for the witness, so nothing can have been committed since it was fenced.
   is_current_ |= result.ok() && results.purpose == WitnessFetch::kComplete &&
                  state_ == RoleState::kBlocked && record_.revision == request.revision;
+}
+
+void RoleMachine::handle_recovery_fetch(const RecoveredLog& log) {
+  handle_witness_fetch(log.has_all_commits);
+  witness_results_.completion = log.completion;
+  witness_results_.end = log.end;
 }
 
 bool RoleMachine::has_recent_fetch(WitnessFetch purpose) const {
@@ -532,18 +541,41 @@ std::optional<Result<void>> RoleMachine::advance_restored_takeover() {
   return std::nullopt;
 }
 
+WitnessFetch RoleMachine::get_recovery_purpose() const {
+  return is_complete_copy(record_, {server_, command_->copy_id}) ? WitnessFetch::kExtend
+                                                                 : WitnessFetch::kRecover;
+}
+
+bool RoleMachine::has_recovery_fetch() const {
+  return has_recent_fetch(get_recovery_purpose()) && witness_results_.copy_id == command_->copy_id;
+}
+
 bool RoleMachine::extend_log() {
-  const WitnessFetch purpose = is_complete_copy(record_, {server_, command_->copy_id})
-                                   ? WitnessFetch::kExtend
-                                   : WitnessFetch::kRecover;
+  const WitnessFetch purpose = get_recovery_purpose();
   const bool uses_archive =
       purpose == WitnessFetch::kRecover && options_.history_archive != nullptr;
   if ((!record_.witness && record_.former_witnesses.empty() && !uses_archive) ||
-      (has_recent_fetch(purpose) && witness_results_.copy_id == command_->copy_id)) {
+      has_recovery_fetch()) {
     return true;
   }
   fetch_witness_log(purpose, command_->copy_id);
   return false;
+}
+
+Result<AccountRecord> RoleMachine::make_recovered_record() const {
+  const WitnessResults& results = witness_results_;
+  const bool has_fetch = has_recovery_fetch();
+  if (has_fetch && !(command_->has_tried_snapshot && requires_snapshot(results.completion))) {
+    TDB_TRY(results.completion);
+  }
+  AccountRecord next = force_owner(record_, {server_, command_->copy_id});
+  if (get_recovery_purpose() == WitnessFetch::kExtend || (has_fetch && has_witness_log())) {
+    add_recovery(next, make_lossless_end(record_));
+  } else if (has_fetch && results.end && !record_.needs_recovery) {
+    // An outdated owner may have diverged from a log with an earlier epoch and a lower sequence.
+    add_recovery(next, *results.end);
+  }
+  return next;
 }
 
 // A restarted owner may have come from an old image of its disk.

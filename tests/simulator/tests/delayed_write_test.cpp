@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "simulator/tests/witness_scripts.h"
 
 namespace tenantdb::simulator {
@@ -118,6 +120,41 @@ TEST_P(DelayedWriteTest, RecoveryWithoutTheWriterLosesNoCommit) {
 INSTANTIATE_TEST_SUITE_P(Members, DelayedWriteTest,
                          testing::Values(ReplacedMember::kStandby, ReplacedMember::kOwner,
                                          ReplacedMember::kWitness));
+
+// The owner promotes its standby itself, which starts from an image before its first write.
+TEST(ReplacedMemberTest, ImageOfTheSuccessorOfASlowDiskLosesNoCommit) {
+  Scenario scenario = make_scenario(3);
+  scenario.disk.min_sync_time = scenario.disk.max_sync_time = 1ms;
+  scenario.cluster.slow_standby_delay = 1h;
+  ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Machine& owner = cluster.get_machine("s0");
+    Writer writer(cluster, "shop", 200ms);
+    Event promoted;
+    cluster.directory.on_account_write = [&](const auto&, const auto&, const auto&) {
+      promoted.set();
+    };
+    owner.get_disk().set_sync_time_factor(400);
+    std::deque<std::unique_ptr<Disk>> images;
+    while (!promoted.wait_until(cluster.root.now() + 500ms)) {
+      images.push_back(standby.get_disk().take_image());
+      if (images.size() > 4) {
+        images.pop_front();
+      }
+    }
+    cluster.directory.on_account_write = nullptr;
+    standby.cut_power(100ms);
+    standby.replace_disk(std::move(images.front()));
+    ASSERT_EQ(cluster.get_record("shop").owner.server, standby.get_name());
+    owner.get_disk().set_sync_time_factor(1);
+    if (!wait_until_writable(cluster, 5s)) {
+      recover_shop(cluster, owner);
+    }
+    ASSERT_TRUE(wait_until_writable(cluster));
+    writer.stop();
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
 
 // Without an image, the owner needs the lost standby only until the witness has stored its log.
 TEST(ReplacedMemberTest, RebootOfTheOwnerAndTheWitnessNeedsNoOtherServer) {
