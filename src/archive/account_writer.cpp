@@ -53,7 +53,8 @@ Result<AccountWriter::Outcome> AccountWriter::upload_and_expire() const {
   }
   const bool is_renamed = !archived_name.ok() || *archived_name != account_name;
   TDB_TRY(check_cancelled());  // The listing may have the name of a later owner.
-  TDB_TRY(update_name_record(repository, origin, listing, end.sequence, account_name, is_renamed));
+  TDB_TRY(update_name_record(repository, origin, listing, end.sequence,
+                             {account_name, name_time.value_or(WallTime::max())}, is_renamed));
   if (!chain.gaps.empty()) {
     // These commits may precede a change of the name, which only the snapshot records.
     AccountWriter writer = *this;

@@ -40,6 +40,7 @@ struct AccountWriter {
   const ArchiveOptions& options;
   txn::Account& account;
   std::string account_name;
+  std::optional<WallTime> name_time;   // When the account got that name.
   std::string placement;               // From encode_placement().
   std::set<std::string> pack_servers;  // For add_packed_extents().
   bool is_known_to_be_archived = false;

@@ -54,8 +54,10 @@ class Archiver final : private GarbageCollector::Host {
   // Starts an upload at once, and waits until it has reached `sequence`, but only briefly while
   // uploads fail. Returns get_archived_sequence().
   Sequence wait_until_archived(AccountId account, Sequence sequence, TimePoint deadline);
-  // An owned account's name has changed.
+  // An owned account's record has changed.
   void request_refresh() { is_refresh_due_ = true; }
+  // Likewise, for a name that `account` has just got.
+  void report_new_name(AccountId account);
   // Replaces an owned account's archived history by a snapshot, and starts to erase it from the
   // packs.
   Result<void> erase_history(AccountId account, const CancellationCheck& check_cancelled);
@@ -72,7 +74,8 @@ class Archiver final : private GarbageCollector::Host {
     // Whether the name or the placement has changed during this ownership. A position from before
     // may have the same ones, but not the archive's last ones.
     bool is_metadata_changed = false;
-    std::string placement;  // From encode_placement().
+    std::string placement;              // From encode_placement().
+    std::optional<WallTime> name_time;  // When the account got `name`, if this server knows that.
     // `mutex_` guards the rest.
     bool has_read_states = false;  // No update starts before that.
     bool is_known_to_be_archived = false;
@@ -173,6 +176,7 @@ class Archiver final : private GarbageCollector::Host {
       std::make_shared<Ownerships>();
   Ownerships active_ownerships_ TDB_GUARDED_BY(mutex_);
   TimePoint idle_time_ TDB_GUARDED_BY(mutex_);  // No idle account had committed by then.
+  std::map<AccountId, WallTime> reported_name_times_ TDB_GUARDED_BY(mutex_);  // Not yet tracked.
   std::set<AccountId> updating_accounts_ TDB_GUARDED_BY(mutex_);
   std::size_t update_task_count_ TDB_GUARDED_BY(mutex_) = 0;
   std::size_t check_count_ TDB_GUARDED_BY(mutex_) = 0;  // Queued or running.

@@ -29,6 +29,12 @@ bool is_uncompared_after_reboot(cluster::Node& node, const std::string& account_
 
 }  // namespace
 
+void Archiver::report_new_name(AccountId account) {
+  const std::lock_guard guard(mutex_);
+  reported_name_times_[account] = runtime_.get_wall_time();
+  request_refresh();
+}
+
 void Archiver::track_ownerships() {
   const TimePoint now = runtime_.now();
   const absl::Cleanup record_time = [this, now] { tracking_time_ = now; };
@@ -38,6 +44,10 @@ void Archiver::track_ownerships() {
     return;
   }
   refresh_time_ = now + kRefreshIntervals * options_.upload_interval;
+  const auto name_times = [this] {
+    const std::lock_guard guard(mutex_);
+    return std::exchange(reported_name_times_, {});
+  }();
   const auto previous = get_ownerships();
   const auto current = std::make_shared<Ownerships>();
   auto previous_owners = std::exchange(owners_, {});
@@ -70,9 +80,19 @@ void Archiver::track_ownerships() {
       if (const std::lock_guard guard(mutex_); ownership && !ownership->is_idle) {
         archived_time = std::min(archived_time, ownership->archived_time);
       }
+      std::optional<WallTime> name_time;
+      if (ownership && ownership->name == copy.record.name) {
+        name_time = ownership->name_time;
+      } else if (const auto reported = name_times.find(key.account); reported != name_times.end()) {
+        name_time = reported->second;
+      } else if (ownership) {
+        name_time = runtime_.get_wall_time();
+      } else if (copy.record.drop) {
+        name_time = copy.record.drop->time;
+      }
       ownership = std::make_shared<Ownership>(
           Ownership{key, epoch, copy.record.name, previous_owner.empty() ? server_ : previous_owner,
-                    is_metadata_changed, std::move(placement)});
+                    is_metadata_changed, std::move(placement), name_time});
       ownership->update_time = ownership->listing_time = now;
       ownership->check_number = runtime_.generate_random();
       ownership->check_time =

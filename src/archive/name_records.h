@@ -10,10 +10,11 @@ struct RecordedName {
   WallTime time;
 };
 
-// Records `name` unless the last record has it. The first record requires `is_renamed`.
+// Records `current`, with the present as its latest time, unless the last record has its name. The
+// first record requires `is_renamed`.
 Result<void> update_name_record(Repository& repository, const Origin& origin,
                                 const AccountListing& listing, Sequence sequence,
-                                const std::string& name, bool is_renamed);
+                                const RecordedName& current, bool is_renamed);
 // The last record by `time`. nullopt if there is none, or that one is lost.
 Result<std::optional<RecordedName>> read_recorded_name(Repository& repository,
                                                        const AccountListing& listing,

@@ -361,6 +361,13 @@ void inspect_successors(ObjectsByAccount& objects, PackCatalog& catalog,
   }
 }
 
+bool is_omitted_despite_earlier_commits(const AccountListing& listing, const Chain& chain,
+                                        WallTime time) {
+  return std::min(listing.creation_time, listing.purged_predecessor_time) > time &&
+         (chain.floor > Sequence{0} ||
+          (!chain.links.empty() && chain.links.front().extent.first_time <= time));
+}
+
 }  // namespace
 
 std::string format_time_option(WallTime time) {
@@ -422,6 +429,9 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
   for (const auto& [id, packed] : catalog.accounts) {
     const AccountListing listing = parse_listing(id, account_objects[id]);
     has_restored_account |= listing.creation_time != WallTime::min();
+    if (!listing.is_purged && listing.creation_time <= time) {
+      plan.covered_accounts.insert(id);
+    }
     const Result<void> result =
         add_account(repository, id, listing, packed, evidence[id], time, plan);
     if (!result.ok()) {
@@ -445,6 +455,10 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
           add_account(repository, id, listing, packed, evidence[id], WallTime::max(), latest);
       TDB_TRY(is_object_lost(result) ? Result<void>() : result);
       for (auto& [name, state] : latest.accounts) {
+        if (is_omitted_despite_earlier_commits(listing, state.chain, time) &&
+            !plan.name_holders.contains(remove_drop_suffix(name))) {
+          plan.later_accounts.push_back({id, name, listing.creation_time, state.chain});
+        }
         TDB_TRY(names.add_account(id, listing, packed,
                                   {name, state.name_time, std::move(state.chain)}));
       }

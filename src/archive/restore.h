@@ -49,11 +49,23 @@ struct SupersededAccount {
   bool has_used_successor = false;  // One has committed after its restore, or has been purged.
 };
 
+// An account that a restore created after the target time, from commits that may precede it. No
+// account had its name at that time.
+struct LaterAccount {
+  AccountId id{};
+  std::string name;
+  WallTime creation_time;
+  Chain chain;
+};
+
 struct RestorePlan {
   std::map<std::string, ArchivedAccount> accounts;  // By name.
   // All accounts that had each name at the target time, or until they were superseded.
   std::map<std::string, std::vector<AccountId>> name_holders;
   std::vector<SupersededAccount> superseded_accounts;
+  std::vector<LaterAccount> later_accounts;
+  // Those that are neither purged, nor created by a restore after the target time.
+  std::set<AccountId> covered_accounts;
   std::vector<Error> errors;  // Those that no account name is known for.
 };
 

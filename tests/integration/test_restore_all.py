@@ -1,13 +1,14 @@
 """The options of `restore --all`, and its effect on a cluster that already has accounts."""
 
+import re
 from datetime import datetime, timedelta, timezone
 
 import pymysql
 import pytest
 
 from harness import Account, CommandError, query_rows, wait_until
-from harness.archive import (create_packed_shop, create_shop, insert_row, read_ids, restore_all,
-                             wait_until_archived)
+from harness.archive import (create_packed_shop, create_shop, hide_archive, insert_row, read_ids,
+                             read_problems, restore_all, wait_until_archived)
 from harness.commands import get_build_directory
 from test_archived_accounts import SETTINGS, format_current_time, get_url, restore_lost_account
 from test_restored_events import wait_for_due_events
@@ -101,6 +102,52 @@ def test_time_before_a_purged_lost_account_is_refused(make_cluster):
     with pytest.raises(CommandError, match="account=acme.*from before its loss has been purged"):
         restore_all(target, get_url(cluster), "--to-time", target_time)
     assert restore_all(target, get_url(cluster)) == {"acme": "restored"}
+
+
+@pytest.mark.parametrize("origin", ["swap", "cluster_restore", "copy", "later_original"])
+def test_time_before_a_restore_without_its_original(make_cluster, origin):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    earlier_time = format_current_time()
+    create_packed_shop(cluster)
+    target_time = earlier_time if origin == "later_original" else format_current_time()
+    if origin == "cluster_restore":
+        url, cluster = get_url(cluster), make_cluster(server_count=1, settings=SETTINGS)
+        restore_all(cluster, url)
+    else:
+        cluster.run("restore", "copy", "--from-account", "acme")
+        cluster.run("account", "drop", "acme", "--purge")
+        if origin != "copy":
+            cluster.run("restore", "acme", "--from-account", "copy")
+    wait_until_archived(cluster)
+    target = make_cluster(server_count=1)
+    if origin in ("copy", "later_original"):
+        assert restore_all(target, get_url(cluster), "--to-time", target_time) == {}
+        return
+    with pytest.raises(CommandError, match="account=acme: .*lacks its original") as error:
+        restore_all(target, get_url(cluster), "--to-time", target_time)
+    assert "account=copy" not in str(error.value)
+    earliest_time = re.search(r"with --to-time (\S+?Z)", str(error.value))[1]
+    assert restore_all(target, get_url(cluster), "--to-time", earliest_time)["acme"] == "restored"
+
+
+@pytest.mark.parametrize("command, expected", [("drop", "restored_as_dropped"),
+                                               ("undrop", "restored")])
+def test_change_of_name_during_an_outage_keeps_its_time(make_cluster, command, expected):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    if command == "undrop":
+        cluster.run("account", "drop", "acme")
+        wait_until_archived(cluster)
+    earlier_time = format_current_time()
+    with hide_archive(cluster):
+        cluster.run("account", command, "acme")
+        target_time = format_current_time()
+        wait_until(lambda: read_problems(cluster), "the server has noticed the outage")
+    wait_until_archived(cluster)
+    cluster.stop(force=True)
+    states = [restore_all(make_cluster(server_count=1), get_url(cluster), "--to-time", time)
+              for time in (earlier_time, target_time)]
+    assert [list(state.values()) == [expected] for state in states] == [False, True], states
 
 
 def test_time_that_a_wrong_clock_makes_ambiguous_is_refused(make_cluster, monkeypatch):

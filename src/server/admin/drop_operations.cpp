@@ -11,9 +11,9 @@
 namespace tenantdb::server {
 namespace {
 
-void report_new_name(const ServerParts& server) {
+void report_new_name(const ServerParts& server, AccountId id) {
   if (server.archiver != nullptr) {
-    server.archiver->request_refresh();
+    server.archiver->report_new_name(id);
   }
 }
 
@@ -22,7 +22,7 @@ void report_new_name(const ServerParts& server) {
 OperationResult drop_account(const ServerParts& server, Request& request) {
   const AccountId id{get_number(request.get_parameters(), "account_id")};
   TDB_TRY(server.node.drop_account(id, server.runtime.now() + kOperationTimeout));
-  report_new_name(server);
+  report_new_name(server, id);
   server.sessions->kill_all_connections(id);
   return json::object();
 }
@@ -32,7 +32,7 @@ OperationResult undrop_account(const ServerParts& server, Request& request) {
   const std::string name = get_text(request.get_parameters(), "new_name");
   TDB_TRY(check_new_account_name(name, get_text(request.get_parameters(), "account")));
   TDB_TRY(server.node.undrop_account(id, name, server.runtime.now() + kOperationTimeout));
-  report_new_name(server);
+  report_new_name(server, id);
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, name));
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
   TDB_ASSIGN(const bool has_replaced_login, sql::rename_main_login(*transactions, name));

@@ -268,6 +268,19 @@ OperationResult restore_from_archive(const ServerParts& server, Request& request
   for (const Error& error : plan.errors) {
     problems.emplace_back(error.message);
   }
+  std::vector<Result<void>> checks(plan.later_accounts.size());
+  run_in_parallel(server.runtime, checks.size(), kRestoreConcurrency, [&](std::size_t index) {
+    if (const archive::LaterAccount& account = plan.later_accounts[index];
+        compute_hash64(account.name) % shard_count == shard_index) {
+      checks[index] = check_original_is_archived(*repository, plan, account);
+    }
+  });
+  for (std::size_t index = 0; index < checks.size(); ++index) {
+    if (!checks[index].ok()) {
+      problems.emplace_back(fmt::format("account={}: {}", plan.later_accounts[index].name,
+                                        checks[index].error().message));
+    }
+  }
   std::vector<std::size_t> pending_indexes(names.size());
   std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
   for (int plan_count = 1; !pending_indexes.empty(); ++plan_count) {

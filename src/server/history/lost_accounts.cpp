@@ -94,6 +94,31 @@ Result<std::vector<Error>> list_discarded_restores(const ServerParts& server,
   return errors;
 }
 
+Result<void> check_original_is_archived(archive::Repository& repository,
+                                        const archive::RestorePlan& plan,
+                                        const archive::LaterAccount& account) {
+  std::optional<sql::stored::RestoreOrigin> origin;
+  TDB_TRY(archive::visit_later_records(
+      repository, account.chain, Sequence{0},
+      [&](const changelog::Record& record) { return sql::update_restore_origin(record, origin); }));
+  if (origin) {
+    // `restore --all` has no request identifier, and keeps the name.
+    const bool is_replacement =
+        origin->request_id() == 0 ||
+        origin->original_name() == archive::remove_drop_suffix(account.name);
+    const auto is_covered = [&plan](const auto& ancestor) {
+      return plan.covered_accounts.contains(AccountId{ancestor.account_id()});
+    };
+    if (!is_replacement || std::ranges::any_of(origin->ancestors(), is_covered)) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "a restore created it after the target time, and this archive lacks its "
+                    "original; use the original's archive, or restore its earliest state with {}",
+                    archive::format_time_option(account.creation_time));
+}
+
 Result<void> erase_lost_accounts(const ServerParts& server, txn::Account& successor,
                                  const archive::CancellationCheck& check_cancelled) {
   archive::Repository& repository = *server.archive;

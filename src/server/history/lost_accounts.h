@@ -19,6 +19,11 @@ Result<void> supersede_lost_accounts(const ServerParts& server, archive::Reposit
 Result<std::vector<Error>> list_discarded_restores(const ServerParts& server,
                                                    archive::Repository& repository,
                                                    const archive::RestorePlan& plan);
+// Fails if `account` stands for one that may have existed at the target time, and that `plan`
+// lacks.
+Result<void> check_original_is_archived(archive::Repository& repository,
+                                        const archive::RestorePlan& plan,
+                                        const archive::LaterAccount& account);
 // Purges the lost accounts that `successor` has replaced from the archive.
 Result<void> erase_lost_accounts(const ServerParts& server, txn::Account& successor,
                                  const archive::CancellationCheck& check_cancelled);
