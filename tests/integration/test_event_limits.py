@@ -88,3 +88,24 @@ def test_event_logs_its_cursor_once(cluster, body):
         database="shop")
     wait_until(lambda: shop.execute("SELECT COUNT(*) FROM shop.orders") == [(40,)], "the run ends")
     assert sum(database["log_bytes"] for database in shop.get_status()["databases"]) < 1_000_000
+
+
+def test_revoked_event_privilege_stops_the_runs(cluster):
+    shop = create_shop(cluster)
+    definer = f"{shop.name}_old"
+
+    def wait_for_ticks():
+        shop.execute("DELETE FROM shop.runs")
+        wait_until(lambda: len(shop.execute("SELECT * FROM shop.runs WHERE name = 'tick'")) >= 3)
+        return shop.execute("SELECT DISTINCT name FROM shop.runs ORDER BY name")
+
+    shop.execute(
+        "CREATE TABLE shop.runs (name TEXT)",
+        f"GRANT ALL ON shop.* TO {definer} IDENTIFIED BY 'password'",
+        f"REVOKE EVENT ON shop.* FROM {definer}",
+        f"CREATE DEFINER = {definer} EVENT shop.e ON SCHEDULE EVERY 1 SECOND "
+        "DO INSERT runs VALUES ('e')",
+        "CREATE EVENT shop.tick ON SCHEDULE EVERY 1 SECOND DO INSERT runs VALUES ('tick')")
+    assert wait_for_ticks() == [("tick",)]
+    shop.execute(f"GRANT EVENT ON shop.* TO {definer}")
+    wait_until(lambda: shop.execute("SELECT * FROM shop.runs WHERE name = 'e'"))

@@ -47,6 +47,12 @@ class LocalSession final : public Session {
   const Reply& start_event(ProgramDefinitionPtr event, std::string_view database,
                            ResultSink& sink) override {
     return run_statement(sink, event->name, [&]() -> const ExecutionResult* {
+      const Login& definer = context_.get_session_login().get_login(event->definer);
+      if ((definer.get_privileges(database) & kEventPrivilege) == 0) {
+        throw_error(ErrorNumber::kDatabaseAccessDenied,
+                    "Access denied for user '{}'@'{}' to database '{}'", definer.name, definer.host,
+                    database);
+      }
       assign_variable(context_.change_settings().variables, get_variable_definition("time_zone"),
                       event->schedule.time_zone);
       dispatcher_.request_program({{event, std::string(database)}});
