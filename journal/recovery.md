@@ -50,10 +50,11 @@ The record does not describe a recovery by release 0.4.0, a lossy one of an outd
 ## Limits
 
 - A copy that the record calls complete is not compared with the archive. It lacks commits only if it is an undetected old image, which the command's report says.
-- An undecided account gets the archive's log, but not its snapshot.
+- A copy of an account that the directory does not know is served as it is.
 - After a lossy recovery, a former owner's unacknowledged last commit looks like an omitted one, so its copy is served as it is.
 
 ## Test
 
 `tests/faults/test_recovery_sources.py` compares the rows in 54 combinations: a removed standby, an image of the owner and a former owner, with and without an earlier recovery;
 an intact, damaged or absent witness; and an archive with a log, with only a snapshot, or none. Nine lost rows at `0b3298d3`.
+Its other tests cover an undecided account, a damaged object after the snapshot, and an image of the owner that has served.

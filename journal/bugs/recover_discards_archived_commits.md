@@ -13,4 +13,4 @@
 - Test: `test_recovery_takes_the_archived_commits_of_lost_disks` and `test_recovery_starts_from_the_snapshot_of_an_erasure` in `tests/faults/test_recovery_from_archive.py`.
   `test_archive_proves_that_a_recent_image_lacks_commits` covers an only copy. The tests that need a recovery to lose commits hide the archive during the command.
 - Cost: Up to two listings of the archive for each recovered account, and 30 s once if the archive hangs. After a restore, the old copy cannot be compared, and is set aside.
-  An outdated copy that the record names as the owner gets archived commits, but no snapshot, since it may be one of two diverged histories. Neither does a copy that the directory does not know.
+  A copy that the directory does not know gets nothing from the archive. [The present rules](../recovery.md) replace this invariant.

@@ -922,6 +922,15 @@ Result<void> Node::hand_over_accounts(TimePoint deadline) {
 
 Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint deadline) {
   Implementation& node = *implementation_;
+  // The timeout does not apply to a restore from the archive.
+  const auto restore_copy = [&](const AccountRecord& record, const txn::Account& local_copy) {
+    const TimePoint start_time = node.runtime.now();
+    auto copy = node.archive_takeover.restore_for_recovery(record, local_copy);
+    if (deadline != kNoDeadline) {
+      deadline += node.runtime.now() - start_time;
+    }
+    return copy;
+  };
   // The adoption of an undecided account's copy involves no RoleMachine, and ends the witness.
   if (const Result<AccountRecord> record =
           node.registry.get_account(name, node.writer.make_deadline());
@@ -931,7 +940,14 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
           copy->is_awaiting_snapshot() || copy->get_quarantine_reason()) {
         continue;
       }
-      const RecoveredLog log = recover_log(node.replication, *record, *copy);
+      RecoveredLog log = recover_log(node.replication, *record, *copy);
+      if (requires_snapshot(log.completion)) {
+        // The adoption takes the longest copy.
+        TDB_ASSIGN(const auto restored_copy, restore_copy(*record, *copy));
+        if (restored_copy) {
+          log = recover_log(node.replication, *record, *restored_copy);
+        }
+      }
       if (!requires_snapshot(log.completion)) {
         TDB_TRY(log.completion);
       }
@@ -950,14 +966,15 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
   if (!adoption.ok()) {
     Command command{Command::Kind::kRecover};
     const auto run_command = [&] { return controller->run_command(command); };
-    const TimePoint start_time = node.runtime.now();
     Result<void> result = node.retry_until(deadline, run_command);
     if (requires_snapshot(result)) {
-      TDB_ASSIGN(command.copy_id, node.archive_takeover.restore_for_recovery(*controller));
-      command.has_tried_snapshot = true;
-      if (deadline != kNoDeadline) {
-        deadline += node.runtime.now() - start_time;
+      TDB_ASSIGN(const auto local_copy, controller->find_recovery_copy());
+      TDB_ASSIGN(const auto copy, restore_copy(controller->get_state().status.record, *local_copy));
+      if (copy) {
+        TDB_TRY(controller->add_restored_copy(copy));
+        command.copy_id = copy->get_key().copy;
       }
+      command.has_tried_snapshot = true;
       result = node.retry_until(deadline, run_command);
     }
     TDB_TRY(result);

@@ -2,6 +2,7 @@
 
 import http.client
 import itertools
+import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,9 +10,13 @@ from contextlib import closing
 
 import pytest
 
-from faults.test_recovery_from_archive import erase_server, insert_archived_rows, read_placement
+from faults.test_recovery_from_archive import (erase_server, insert_archived_rows, read_ids,
+                                               read_placement)
 from harness import query_rows, wait_until
 from harness.admin_port import make_tls_context
+from harness.archive import hide_archive
+from harness.directory_loss import back_up_etcd, lose_etcd_data
+from harness.disk_image import restore_image, take_image
 
 SETTINGS = {"archive.upload_interval": "500ms", "storage.checkpoint_interval": "500ms",
             "replication.rebuild_delay": "10min", "replication.restore_delay": "10min"}
@@ -177,8 +182,75 @@ def test_recovery_has_the_commits_of_each_intact_source(
     start_server()
     scenario.recover_account(server)
 
-    ids = [row[0] for row in scenario.account.execute("SELECT id FROM d.t ORDER BY id")]
+    ids = read_ids(scenario.account)
     if has_archive or (witness_state == "intact" and prepare_copy is not prepare_former_owner):
         assert ids == ALL_IDS
     else:
         assert ids in (LOCAL_IDS, LOCAL_IDS + [UNACKNOWLEDGED_ID], ALL_IDS)
+
+
+def erase_history_without_standby(make_cluster, tmp_path):
+    """Returns the scenario and the removed standby. Only s0 and the snapshot have ALL_IDS."""
+    cluster = make_cluster(
+        server_count=2, settings=SETTINGS | {"archive.url": f"file://{tmp_path}"})
+    scenario = Scenario(cluster, has_archive=True)
+    scenario.insert_rows(LOCAL_IDS)
+    standby = scenario.wait_for_member("standby")
+    time.sleep(2)  # Labels are saved once a second.
+    standby.kill()
+    scenario.insert_rows(ALL_IDS[len(LOCAL_IDS):])
+    call_server(cluster.servers[0], "archive/erase")
+    return scenario, standby
+
+
+def test_undecided_account_is_recovered_from_the_snapshot(make_cluster, tmp_path):
+    scenario, standby = erase_history_without_standby(make_cluster, tmp_path)
+    cluster = scenario.cluster
+    erase_server(cluster.servers[0])
+    lose_etcd_data(cluster)
+    standby.start()
+    cluster.run("directory", "rebuild", "--servers", 1, check=False)
+    assert [entry["problem"] for entry in cluster.run_json("status")["degraded_accounts"]] == [
+        "undecided"]
+    scenario.recover_account(standby)
+    with scenario.account.connect("d", standby.name) as connection:
+        assert query_rows(connection, "SELECT COUNT(*) FROM t") == [(len(ALL_IDS),)]
+
+
+def test_recovery_keeps_the_snapshot_before_a_damaged_object(make_cluster, tmp_path):
+    scenario, standby = erase_history_without_standby(make_cluster, tmp_path)
+    scenario.account.execute(*(f"INSERT INTO d.u VALUES ('{os.urandom(30_000).hex()}')"
+                               for _ in range(40)))
+    scenario.insert_rows([50])
+    erase_server(scenario.cluster.servers[0])
+    paths = [path for path in tmp_path.rglob("*") if path.stat().st_size > 200_000]
+    for path in paths:
+        with open(path, "r+b") as file:
+            file.seek(path.stat().st_size // 2)
+            file.write(b"damage")
+    standby.start()
+    scenario.recover_account(standby)
+    assert paths and read_ids(scenario.account) == ALL_IDS
+
+
+def test_recovery_keeps_the_commits_of_an_image_that_has_served(make_cluster, tmp_path):
+    """The snapshot has a higher sequence, but it lacks the image's later commit."""
+    cluster = make_cluster(server_count=1, copies=1, settings={
+        "archive.url": f"file://{tmp_path}", "archive.upload_interval": "500ms",
+        "storage.wal_segment_size": "1MiB"})
+    scenario, server = Scenario(cluster, has_archive=True), cluster.servers[0]
+    scenario.insert_rows(LOCAL_IDS)
+    back_up_etcd(cluster)
+    image = take_image(server)
+    scenario.insert_rows(ALL_IDS[len(LOCAL_IDS):])
+    call_server(server, "archive/erase")
+    server.kill()
+    restore_image(server, image)
+    lose_etcd_data(cluster)
+    with hide_archive(cluster):
+        server.start()
+        scenario.account.execute("INSERT INTO d.t VALUES (50)")
+    wait_until(lambda: [entry["problem"] for entry in cluster.run_json("status")[
+        "degraded_accounts"]] == ["needs_recovery"], timeout=20)
+    scenario.recover_account(server)
+    assert read_ids(scenario.account) == LOCAL_IDS + [50]

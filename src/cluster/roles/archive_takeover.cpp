@@ -42,23 +42,22 @@ void ArchiveTakeover::review_witness(const std::shared_ptr<StoredWitness>& witne
   });
 }
 
-Result<CopyId> ArchiveTakeover::restore_for_recovery(AccountController& controller) {
-  const AccountRecord record = controller.get_state().status.record;
+Result<std::shared_ptr<txn::Account>> ArchiveTakeover::restore_for_recovery(
+    const AccountRecord& record, const txn::Account& local_copy) {
   if (const std::lock_guard guard(mutex_); !recovering_ids_.insert(record.id).second) {
     return make_error(ErrorCode::kUnavailable,
                       "an earlier recovery is still restoring from the archive: account={}",
                       record.name);
   }
-  Result<CopyId> result = restore_recovery_copy(controller, record);
+  auto result = restore_recovery_copy(record, local_copy);
   const std::lock_guard guard(mutex_);
   recovering_ids_.erase(record.id);
   return result;
 }
 
-Result<CopyId> ArchiveTakeover::restore_recovery_copy(AccountController& controller,
-                                                      const AccountRecord& record) {
+Result<std::shared_ptr<txn::Account>> ArchiveTakeover::restore_recovery_copy(
+    const AccountRecord& record, const txn::Account& local_copy) {
   txn::Store& store = context_.replication.store;
-  TDB_ASSIGN(const auto local_copy, controller.find_recovery_copy());
   const txn::CopyKey key{record.id, context_.generate_id<CopyId>()};
   const auto restore_copy = [&]() -> Result<void> {
     HistoryArchive& archive = *context_.get_options().history_archive;
@@ -75,23 +74,22 @@ Result<CopyId> ArchiveTakeover::restore_recovery_copy(AccountController& control
     return {};
   };
   const Result<void> result = restore_copy();
-  const std::shared_ptr<txn::Account> copy = store.find_copy(key);
+  std::shared_ptr<txn::Account> copy = store.find_copy(key);
   // The commits before a damaged object are intact.
   const bool is_partial =
       result.has_error(ErrorCode::kCorruption) && copy && !copy->is_awaiting_snapshot() &&
       !copy->get_quarantine_reason() &&
-      copy->get_progress().sequenced.sequence > local_copy->get_progress().sequenced.sequence;
+      copy->get_progress().sequenced.sequence > local_copy.get_progress().sequenced.sequence;
   if (!result.ok() && !is_partial) {
     // After a failure, the next process treats it as a retired copy.
     std::ignore = store.delete_copy(key);
     TDB_TRY(check_archive_result(record, result));
     log_warning("recovering without the archive's snapshot: account={}: {}", record.name,
                 result.error().message);
-    return CopyId{};
+    return std::shared_ptr<txn::Account>();
   }
   TDB_PROBE("cluster.restored_for_recovery");
-  TDB_TRY(controller.add_restored_copy(copy));
-  return key.copy;
+  return copy;
 }
 
 Result<AccountRecord> ArchiveTakeover::check_abandoned(StoredWitness& witness) {

@@ -18,12 +18,14 @@ class ArchiveTakeover {
 
   // Starts a takeover if the witness is abandoned, and no attempt is running or has just failed.
   void review_witness(const std::shared_ptr<StoredWitness>& witness);
-  // For a recovery whose result requires_snapshot(). Returns the new copy, or 0 if the
-  // archive has no intact state after the local copy's.
-  Result<CopyId> restore_for_recovery(AccountController& controller);
+  // For a recovery of `local_copy` whose result requires_snapshot(). Returns the new copy, or
+  // nullptr if the archive has no intact state after that of `local_copy`.
+  Result<std::shared_ptr<txn::Account>> restore_for_recovery(const AccountRecord& record,
+                                                             const txn::Account& local_copy);
 
  private:
-  Result<CopyId> restore_recovery_copy(AccountController& controller, const AccountRecord& record);
+  Result<std::shared_ptr<txn::Account>> restore_recovery_copy(const AccountRecord& record,
+                                                              const txn::Account& local_copy);
   Result<void> take_over(StoredWitness& witness);
   Result<AccountRecord> check_abandoned(StoredWitness& witness);
 
