@@ -86,3 +86,34 @@ def test_snapshot_of_abandoned_history_is_not_continued(make_cluster, tmp_path):
         with pytest.raises(CommandError, match="has abandoned"):
             cluster.run("restore", *target, "--snapshot", tmp_path / "backup",
                         "--to-time", time.isoformat() + "Z")
+
+
+@pytest.mark.parametrize("last_command, arguments, expected_rows", [
+    (None, [], [(1,), (2,)]), (None, ["--no-replay"], [(1,)]),
+    (("create", "acme", "--password", "other"), [], [(1,), (2,)]),
+    (("drop", "renamed"), [], [(1,)])], ids=["live", "no_replay", "reused_name", "dropped"])
+def test_snapshot_is_continued_by_its_renamed_account(make_cluster, tmp_path, last_command,
+                                                      arguments, expected_rows):
+    cluster = make_cluster(server_count=1)
+    account = cluster.create_account("acme")
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.t AS SELECT 1 AS id")
+    cluster.run("snapshot", "create", "acme", "--output", tmp_path / "snapshot")
+    account.execute("INSERT shop.t VALUES (2)")
+    for command in filter(None, [("password", "acme", "--password", "replacement"),
+                                 ("drop", "acme"), ("undrop", "acme", "--as", "renamed"),
+                                 last_command]):
+        cluster.run("account", *command)
+    cluster.run("restore", "copy", "--snapshot", tmp_path / "snapshot", *arguments)
+    assert Account(cluster, "copy", "replacement").execute("SELECT * FROM shop.t") == expected_rows
+
+
+@pytest.mark.xfail(strict=True, raises=pymysql.OperationalError,
+                   reason="journal/bugs/swap_revives_password_of_original.md")
+def test_swap_keeps_the_last_password_of_the_original(make_cluster):
+    cluster = make_cluster(server_count=1)
+    cluster.create_account("acme")
+    cluster.run("restore", "copy", "--from-account", "acme")
+    cluster.run("account", "password", "acme", "--password", "replacement")
+    cluster.run("account", "drop", "acme")
+    cluster.run("restore", "acme", "--from-account", "copy")
+    Account(cluster, "acme", "replacement").connect().close()

@@ -125,9 +125,17 @@ Result<RestoreSource> find_source(const ClusterClient& cluster, const RestoreOpt
                         is_source.error().message);
     }
   }
+  TDB_ASSIGN(const auto renamed, cluster.get_registry().find_renamed_account(
+                                     manifest.account_id, cluster.make_deadline()));
+  if (renamed && !renamed->drop && renamed->name != manifest.account_name &&
+      (!options.no_replay || cluster.call_owner(renamed->name, {"account/show"}))) {
+    return RestoreSource{*renamed};
+  }
   // An account in its grace period has the later passwords.
-  const auto dropped =
-      cluster.get_account(cluster::make_dropped_name(manifest.account_name, manifest.account_id));
+  const auto dropped = cluster.get_account(
+      renamed && renamed->drop
+          ? renamed->name
+          : cluster::make_dropped_name(manifest.account_name, manifest.account_id));
   if (dropped && cluster.call_owner(dropped->name, {"account/show"})) {
     print_diagnostic(
         fmt::format("Account {} is dropped, so no change log is replayed.", manifest.account_name));
