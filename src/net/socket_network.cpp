@@ -149,7 +149,11 @@ class SocketStream final : public Stream {
   bool is_closed() const override {
     return tolerates_peer_close_ ? socket_.is_shut_down() : socket_.is_closed();
   }
-  void set_tolerates_peer_close(bool value) override { tolerates_peer_close_ = value; }
+  void set_tolerates_peer_close(bool value) override {
+    if (tolerates_peer_close_.exchange(value) != value) {
+      discard_deadline_ = kNoDeadline;
+    }
+  }
   int get_retransmission_count() const override {
     tcp_info state{};
     socklen_t length = sizeof state;

@@ -77,3 +77,15 @@ def test_call_without_a_result_ends_with_its_client(shop, member):
             connection._execute_command(COMMAND.COM_QUERY, "CALL work()")
             wait_until(lambda: shop.execute("SELECT n FROM shop.steps"))
         wait_until(lambda: not is_listed(shop, connection_id))
+
+
+@pytest.mark.parametrize("member", ["s0", "g0"])
+def test_long_script_finishes_after_its_client_has_closed(shop, member):
+    """The replies fill several buffers, and the sleep exceeds the limit on discarded writes."""
+    statements = "DO 0;" * 15000
+    with shop.connect("shop", server=member, client_flag=CLIENT.MULTI_STATEMENTS) as connection:
+        connection_id = query_value(connection, "SELECT CONNECTION_ID()")
+        connection.query(f"BEGIN; {statements} DO SLEEP(2.5); {statements}"
+                         " INSERT orders VALUES (); COMMIT")
+    wait_until(lambda: not is_listed(shop, connection_id))
+    assert shop.execute("SELECT COUNT(*) FROM shop.orders") == [(1,)]

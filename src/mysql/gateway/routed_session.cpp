@@ -63,9 +63,9 @@ Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
 // Each statement is a request of its own, so that a lost owner leaves at most one in doubt.
 Response RoutedSession::execute(Request request, ReplyChannel& channel) {
   const std::size_t text_bytes = request.text.size();
-  bool has_called = false;
+  bool may_tolerate_close = false;
   const absl::Cleanup end_tolerance = [&] {
-    if (has_called) {
+    if (may_tolerate_close) {
       client_.set_tolerates_peer_close(false);
     }
   };
@@ -75,7 +75,7 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
                             request.statement_number);
     Response response = execute_statement(request, channel);
     if (response.completion == Completion::kSuspended) [[unlikely]] {
-      has_called = true;
+      may_tolerate_close = true;
       response = finish_call(request, response, channel);
     }
     activity_.set_statement({}, context_.runtime.now());
@@ -87,8 +87,15 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
     request.previous_statement_number = request.statement_number;
     request.data = {};
     request.has_file = false;
-    if (channel.get_writer().get_bytes().size() >= kFlushThresholdBytes && !channel.flush()) {
-      return kClosedResponse;
+    if (channel.get_writer().get_bytes().size() >= kFlushThresholdBytes) {
+      // Drivers return with the first reply, and the application may then disconnect. The script
+      // is finite, so the time limit on discarded writes restarts.
+      may_tolerate_close = true;
+      client_.set_tolerates_peer_close(false);
+      client_.set_tolerates_peer_close(true);
+      if (!channel.flush()) {
+        return kClosedResponse;
+      }
     }
     yield_if_due();
   }
