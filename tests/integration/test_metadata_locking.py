@@ -285,3 +285,22 @@ def test_read_begins_a_transaction_if_its_table_becomes_innodb(tenant: Tenant) -
     query_rows(holder, "UPDATE counters SET n = 2")
     assert query_rows(reader, "SELECT n FROM counters") == [(1,)]
     reader.commit()
+
+
+@pytest.mark.parametrize("statement, expected_error", [
+    ("UPDATE counters SET n = n + 1", None), ("UPDATE counter_view SET n = n + 1", None),
+    ("SELECT n FROM counters", None), ("INSERT INTO counters VALUES (2, 2, 2)", None),
+    ("SET @n = (SELECT n FROM counters)", None), ("SELECT missing FROM counters", 1054)])
+def test_statement_waits_for_the_definition_after_lock_tables(
+    tenant: Tenant, statement: str, expected_error: int | None
+) -> None:
+    migration = open_session(
+        tenant, "CREATE TABLE counters (id INT PRIMARY KEY, n INT)",
+        "CREATE VIEW counter_view AS SELECT id, n FROM counters", "LOCK TABLES counters WRITE",
+        "ALTER TABLE counters CHANGE n old_n INT")
+    assert get_error_number(migration, "SELECT n FROM counters") == 1054
+    result = start_blocked_statement(tenant, tenant.connect(), statement)
+    query_rows(migration, "ALTER TABLE counters ADD n BIGINT")
+    query_rows(migration, "UNLOCK TABLES")
+    error = result.exception()
+    assert (error and error.args[0]) == expected_error

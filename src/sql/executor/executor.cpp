@@ -84,7 +84,18 @@ struct Executor::Preparation {
   // Returns null if the tables have changed since `bind` has seen them.
   PlanPtr bind_plan(absl::FunctionRef<void(Plan&)> bind) {
     auto plan = std::make_shared<Plan>();
-    bind(*plan);
+    std::optional<SqlError> failure;
+    try {
+      bind(*plan);
+    } catch (const StorageError&) {
+      throw;
+    } catch (const SqlError& error) {
+      failure = error;  // A fiber must not wait within a handler.
+    }
+    if (failure) [[unlikely]] {
+      if (wait_for_new_definitions(*failure, *plan, context, resolver)) return nullptr;
+      throw SqlError(*failure);
+    }
     return resolve_tables(*plan, context, resolver, tables) ? plan : nullptr;
   }
 

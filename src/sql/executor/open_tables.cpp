@@ -140,6 +140,22 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
   });
 }
 
+bool wait_for_new_definitions(const SqlError& error, const Plan& plan,
+                              const StatementContext& context, TableResolver& resolver) {
+  using enum ErrorNumber;
+  constexpr std::array kDefinitionErrors{kUnknownColumn, kViewInvalid, kColumnCountMismatch,
+                                         kAmbiguousColumn, kNoSuchKey};
+  if (std::ranges::count(kDefinitionErrors, error.number()) == 0) return false;
+  if (plan.lock_timeout_seconds) context.host.set_lock_timeout(*plan.lock_timeout_seconds);
+  for (const TableReference& reference : plan.tables) {
+    const Table* table = resolver.find_table(resolver.resolve_database(reference.database),
+                                             reference.name, reference.scope);
+    if (table != nullptr && (is_shared_base_table(*table) || is_view_entry(table)))
+      context.host.wait_for_metadata_lock(get_lock_space(*table), reference.wait);
+  }
+  return !resolver.is_current();
+}
+
 // As in MariaDB, a transaction that has done nothing yet gives way to DDL instead of failing.
 bool TableLocker::lock_space(txn::Space space, txn::SpaceLockMode mode, txn::LockWait wait) {
   if (transaction_ == nullptr) {

@@ -20,6 +20,11 @@ using TableList = absl::InlinedVector<const Table*, 8>;
 bool resolve_tables(const Plan& plan, const StatementContext& context, TableResolver& resolver,
                     TableList& tables);
 
+// Call it if binding `plan` has failed with `error`, which may rest on a definition that another
+// session has locked. Waits for such locks, and returns whether the catalog has changed.
+bool wait_for_new_definitions(const SqlError& error, const Plan& plan,
+                              const StatementContext& context, TableResolver& resolver);
+
 // Locks one statement's tables against DDL.
 class TableLocker {
  public:

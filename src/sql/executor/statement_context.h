@@ -52,6 +52,8 @@ class StatementHost {
   virtual txn::Transaction& get_temporary_transaction() = 0;
   // For the rest of the statement. Call it before get_transaction().
   virtual void set_lock_timeout(std::uint64_t seconds) = 0;
+  // Waits until a metadata lock on `space` is available, and does not keep it.
+  virtual void wait_for_metadata_lock(txn::Space space, txn::LockWait wait) = 0;
   // Keeps a query from beginning the transaction that `autocommit = 0` implies. Returns false if it
   // has no effect. Call it before get_transaction().
   virtual bool try_run_outside_transaction() = 0;

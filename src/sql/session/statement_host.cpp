@@ -53,6 +53,10 @@ void SessionStatementHost::set_lock_timeout(std::uint64_t seconds) {
   context_.get_timer().set_lock_timeout(seconds);
 }
 
+void SessionStatementHost::wait_for_metadata_lock(txn::Space space, txn::LockWait wait) {
+  context_.get_transactions().wait_for_metadata_lock(space, wait);
+}
+
 bool SessionStatementHost::try_run_outside_transaction() {
   return context_.get_transactions().try_run_outside_transaction();
 }

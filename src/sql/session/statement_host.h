@@ -20,6 +20,7 @@ class SessionStatementHost final : public StatementHost {
   txn::Transaction& get_transaction() override;
   txn::Transaction& get_temporary_transaction() override;
   void set_lock_timeout(std::uint64_t seconds) override;
+  void wait_for_metadata_lock(txn::Space space, txn::LockWait wait) override;
   bool try_run_outside_transaction() override;
   void run_inside_transaction() override;
   double record_estimate(double estimate) override;

@@ -89,6 +89,15 @@ void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> fu
        commit_limits_.max_commits_per_second == 0 ? 0 : kUnlimited}));
 }
 
+void TransactionControl::wait_for_metadata_lock(txn::Space space, txn::LockWait wait) {
+  if (statement_.inputs != nullptr && statement_.inputs->is_repeated) {
+    return;
+  }
+  Slot slot{manager_->begin(
+      {.is_single_statement = true, .lock_group = get_lock_group(), .session_id = session_id_})};
+  get_or_throw(enter_statement(slot).lock_space(space, txn::SpaceLockMode::kMetadata, wait));
+}
+
 // An error must not make the committed statement run again. It means that the account has moved,
 // and on the new owner no statement waits for a dropped table.
 void TransactionControl::unlock_dropped_tables(std::span<const txn::Space> spaces) {

@@ -118,6 +118,8 @@ class TransactionControl {
   // `replaced_bytes`, which the statement will drop, do not count towards the storage limit.
   void run_batch(absl::FunctionRef<void(txn::Transaction&)> function,
                  std::uint64_t replaced_bytes = 0);
+  // See StatementHost. A repeated statement does not wait, since its original has.
+  void wait_for_metadata_lock(txn::Space space, txn::LockWait wait);
   // Releases locks of LOCK TABLES, after the statement has committed.
   void unlock_dropped_tables(std::span<const txn::Space> spaces);
   txn::Transaction& get_session_transaction();
