@@ -63,7 +63,7 @@ Then it reads the grants, each event's last run and the rest of the binlog. Ever
 
 ## The switch under changes and faults
 
-`test_switch_matrix.py` imports an account with two writers and a recurring event, and disturbs it just before one of the switch's 38 requests.
+`test_switch_matrix.py` imports an account with two writers and a recurring event, and disturbs it just before one of the switch's requests, of which there were 38 in these runs.
 The 25 disturbances are writes, DDL and login changes by the customer or an administrator, a reset or rotated binlog, an expired table lock,
 a killed or interrupted command, reset connections, restarts of either side, a failover and a move. A test checks that the list has every request.
 
