@@ -19,8 +19,7 @@ LARGE_UPDATE = "UPDATE t SET payload = REPEAT('{}', 900000)"
 @pytest.mark.parametrize("statements, lost_statement", [
     pytest.param([], "UPDATE t SET payload = 'a'", id="small_update"),
     pytest.param(["SAVEPOINT s"], "RELEASE SAVEPOINT s", id="release_savepoint"),
-    pytest.param([LARGE_UPDATE.format("a")], LARGE_UPDATE.format("b"), id="large_update",
-                 marks=OPEN_BUG),
+    pytest.param([LARGE_UPDATE.format("a")], LARGE_UPDATE.format("b"), id="large_update"),
     pytest.param(["CREATE TEMPORARY TABLE u (n INT)", "INSERT INTO u VALUES (1)"], "COMMIT",
                  id="temporary_table_commit", marks=OPEN_BUG),
 ])

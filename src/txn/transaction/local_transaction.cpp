@@ -111,6 +111,14 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
   is_statement_confirmed_ = false;
   TDB_TRY(shared_.pipeline.wait_until_connected());
   TDB_TRY(shared_.gate.pass());
+  if (std::exchange(is_compaction_deferred_, false) &&
+      writes_.get_mark() == completed_writes_.end) {
+    TDB_ASSIGN(const bool is_compacted, compact_writes());
+    if (is_compacted) {
+      TDB_ASSIGN(const Gate::Entry entry, begin_change());
+      complete_writes(std::nullopt, is_compacted);
+    }
+  }
   shared_.locks.note_progress(options_.session_id);
   return shared_.replacement_record.ensure_loaded();
 }
@@ -167,7 +175,11 @@ void LocalTransaction::leave_statement(bool has_succeeded) {
 Result<void> LocalTransaction::end_statement() {
   const std::uint64_t written_bytes = writes_.get_mark() - completed_writes_.end;
   TDB_TRY(finish_statement(/*keeps_writes=*/written_bytes > 0));
-  TDB_ASSIGN(const bool is_compacted, compact_writes());
+  // A compaction would remove the undo point, which a lost reply needs. Temporary tables have no
+  // use for that, and an idle session must not keep those that it has dropped.
+  is_compaction_deferred_ = written_bytes > 0 && is_multi_statement() && !has_temporary_writes_;
+  TDB_ASSIGN(const bool is_compacted,
+             is_compaction_deferred_ ? Result<bool>(false) : compact_writes());
   if (written_bytes > 0 || is_compacted || named_locks_.has_statement_calls()) {
     if (writes_.get_mark() >= kMinThrottledBytes) {
       shared_.export_throttle.record_writes(written_bytes);
@@ -586,8 +598,9 @@ Result<void> LocalTransaction::write(Space space, std::string_view key, Optional
     } else {
       TDB_TRY(shared_.locks.lock_insert(locks_, space, key, options));
     }
-  } else if (before) {
-    writes_.note_obsolete_bytes(2 * (kSpacePrefixBytes + key.size() + before->size()));
+  } else {
+    has_temporary_writes_ = true;
+    writes_.note_obsolete_bytes(before ? 2 * (kSpacePrefixBytes + key.size() + before->size()) : 0);
   }
   if (space.is_catalog()) [[unlikely]] {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
@@ -647,6 +660,7 @@ Result<Space> LocalTransaction::create_space(DatabaseId database) {
 Result<void> LocalTransaction::drop_space(Space space) {
   TDB_TRY(lock_space(space, SpaceLockMode::kExclusive, LockWait::kWait));
   if (is_temporary(space)) {
+    has_temporary_writes_ = true;
     engine::OwnedKeyRange range;
     assign_engine_range(range, space, {});
     TDB_TRY(writes_.note_obsolete_range(range.view()));

@@ -302,6 +302,8 @@ class LocalTransaction final : public Transaction {
   // The exported members.
   std::uint64_t version_ = to_number(id_);
   std::optional<UndoPoint> undo_point_;
+  bool is_compaction_deferred_ = false;  // Until the next statement begins.
+  bool has_temporary_writes_ = false;
   std::atomic<bool> has_hidden_keys_ = false;  // It has inserted keys that differ in a replay.
   std::optional<ReadView> read_view_;          // If it is kept, it is created under `view_lock_`.
   // Those before the current statement. Changes under `view_lock_`.
