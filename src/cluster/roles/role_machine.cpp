@@ -368,9 +368,7 @@ void RoleMachine::write_record(std::optional<AccountRecord> next, RecordChange c
     next->owner.incarnation = input_.incarnation;
     next->commits_alone &=
         cluster::get_copy_count(*next, options_.copy_count) > 1 || input_.has_unconfirmed_disk;
-    // The end of a move must not leave an unconfirmed disk as the only copy.
-    if (input_.has_unconfirmed_disk && record_.move && next->epoch == record_.epoch &&
-        get_copy_servers(*next).size() == 1 && get_copy_count() == 1) {
+    if (must_keep_destination(*next)) {
       next->candidates = record_.candidates;
     }
     next->is_owner_incomplete &= !(ownership_ && is_current_);

@@ -242,6 +242,8 @@ class RoleMachine {
   const ReplicaView* find_standby(absl::FunctionRef<bool(const ReplicaView&)> predicate) const;
   int get_copy_count() const { return cluster::get_copy_count(record_, options_.copy_count); }
   int get_required_copy_count() const;
+  // Whether `next` cancels the move, although the account needs the destination's copy.
+  bool must_keep_destination(const AccountRecord& next) const;
   // Whether only the ServerLease keeps an earlier process of the owner from serving.
   bool requires_lease() const {
     return record_.copy_count == 1 && record_.standbys.empty() && !record_.witness;

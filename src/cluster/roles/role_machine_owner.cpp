@@ -180,6 +180,19 @@ int RoleMachine::get_required_copy_count() const {
   return std::max(get_copy_count(), input_.has_unconfirmed_disk && is_replicated ? 2 : 1);
 }
 
+bool RoleMachine::must_keep_destination(const AccountRecord& next) const {
+  if (!record_.move || next.move || next.epoch != record_.epoch || !next.standbys.empty()) {
+    return false;
+  }
+  if (get_copy_count() == 1) {
+    return input_.has_unconfirmed_disk && next.candidates.empty();
+  }
+  // It may be the only other copy of some commits.
+  const ReplicaView* replica = find_replica(record_.move->destination);
+  return !ownership_ || replica == nullptr || replica->has_followed ||
+         std::ranges::count(ownership_->inherited_replicas, replica->location) != 0;
+}
+
 OwnerView RoleMachine::make_owner_view() {
   OwnerView view{.copy_count = get_required_copy_count(),
                  .is_current = is_current_,

@@ -233,6 +233,19 @@ TEST(RoleMachineTest, NoFenceStartsWhileAWriteIsUnanswered) {
   EXPECT_EQ(source.get_last<action::ReportMoveEnd>().status.phase, MovePhase::kCancelled);
 }
 
+TEST(RoleMachineTest, CancelledMoveKeepsAnEarlierCopyOnlyWithoutAStandby) {
+  for (const auto& [servers, expected_count] : {std::pair("a-cc", 1U), std::pair("abcc", 0U)}) {
+    ScriptedServer source("a", servers);
+    EXPECT_EQ(source.advance(), "own set_quorum");
+    source.add_ready_replica('c');
+    source.machine.handle_command({Command::Kind::kCancelMove});
+    source.advance();
+    const AccountRecord next = source.get_last<action::WriteRecord>().after.value();
+    EXPECT_FALSE(next.move);
+    EXPECT_EQ(next.candidates.size(), expected_count) << servers;
+  }
+}
+
 TEST(RoleMachineTest, UnansweredSourceSendsTheRecordAndThenTakesTheAccountBack) {
   ScriptedServer source("a", "ab-b");
   source.send_handover();
