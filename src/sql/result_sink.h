@@ -34,6 +34,7 @@ struct ResultFormat {
   std::string_view default_database;
   std::uint16_t warning_count = 0;    // The statement's count so far. The session sets it.
   bool holds_out_parameters = false;  // Of a prepared CALL.
+  bool has_more_statements = false;   // In the request's text. The session sets it.
 };
 
 struct SessionStatus;

@@ -9,6 +9,7 @@ from harness.raw_client import IGNORE_SPACE, NATIVE_PASSWORD, RawClient, get_err
 from harness.tenant import Tenant
 
 DATE, TIME, DATETIME = 10, 11, 12
+MULTI_STATEMENTS, MORE_RESULTS = 1 << 16, 1 << 3
 
 
 def test_ignore_space_sets_the_sql_mode(tenant: Tenant) -> None:
@@ -118,6 +119,31 @@ def test_end_of_columns_counts_the_warnings_so_far(table_client: RawClient) -> N
     table_client.run_command(b"\x17" + statement + b"\0\1\0\0\0")
     _, end_of_columns, end_of_rows = (table_client.read_packet() for _ in range(3))
     assert end_of_columns == end_of_rows == b"\xfe\1\0\2\0"
+
+
+@pytest.mark.parametrize("is_prepared, text, expected_flags", [
+    (True, "CALL p()", [True, True]),
+    (False, "CALL p()", [True, True]),
+    (True, "BEGIN NOT ATOMIC SELECT 1; END", [True]),
+    (False, "SELECT 1; SHOW TABLES; SELECT 2", [True, True, False]),
+    (False, "SELECT 1; ", [False]),
+    (True, "SELECT 1", [False]),
+])
+def test_end_of_columns_announces_more_results(
+    tenant: Tenant, is_prepared: bool, text: str, expected_flags: list[bool]
+) -> None:
+    tenant.execute("CREATE PROCEDURE p() BEGIN SELECT 1; SELECT 2; END")
+    with RawClient(tenant.port, MULTI_STATEMENTS) as client:
+        client.log_in(tenant.user, tenant.password, tenant.database)
+        client.send_command(
+            b"\x17" + client.prepare(text) + b"\0\1\0\0\0" if is_prepared
+            else b"\3" + text.encode())
+        for expected_flag in expected_flags:
+            assert client.read_packet() == b"\1"  # The column count.
+            client.read_packet()
+            end_of_columns = client.read_packet()
+            assert end_of_columns and bool(end_of_columns[3] & MORE_RESULTS) == expected_flag
+            client.read_until_eof()
 
 
 @pytest.mark.parametrize("plugin, expected_marker", [(NATIVE_PASSWORD.upper(), 0), (b"", 0xFE)])

@@ -179,9 +179,11 @@ Response RequestRunner::execute_statement(const Request& request, ReplyChannel& 
 }
 
 Response RequestRunner::continue_call(const Request& request, ReplyChannel& channel) {
+  // Connector/C takes kStatusMoreResults of an unbuffered prepared statement from the packet that
+  // ends the column definitions.
   StreamingSink sink(channel, encoder_,
                      request.has_binary_rows ? RowFormat::kBinary : RowFormat::kText, capabilities_,
-                     initial_status_flags_);
+                     initial_status_flags_ | kStatusMoreResults);
   return finish_statement(session_.continue_call(sink), sink, channel,
                           request.allows_multiple_statements);
 }

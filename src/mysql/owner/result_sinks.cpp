@@ -47,6 +47,9 @@ void StreamingSink::send_columns(std::span<const sql::ResultColumn> columns,
     writer.end_packet();
   }
   result_flags_ = format.holds_out_parameters ? kStatusOutParameters | kStatusMoreResults : 0;
+  if (format.has_more_statements) {
+    result_flags_ |= kStatusMoreResults;
+  }
   write_end_of_columns(writer, capabilities_, status_flags_ | result_flags_, format.warning_count);
 }
 

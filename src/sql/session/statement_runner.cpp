@@ -35,7 +35,7 @@ std::uint16_t get_warning_count(SessionContext& context) {
 // Reports the progress of a large result.
 class StatementRunner::TrackingSink final : public ResultSink {
  public:
-  explicit TrackingSink(SessionContext& context) : context_(context) {}
+  TrackingSink(SessionContext& context, const Reply& reply) : context_(context), reply_(reply) {}
 
   void start_statement(ResultSink* target) {
     target_ = target;
@@ -45,6 +45,7 @@ class StatementRunner::TrackingSink final : public ResultSink {
   void send_columns(std::span<const ResultColumn> columns, const ResultFormat& format) override {
     ResultFormat current_format = format;
     current_format.warning_count = get_warning_count(context_);
+    current_format.has_more_statements = !reply_.remaining_text.empty();
     target_->send_columns(columns, current_format);
   }
   void send_row(std::span<const Value> row) override {
@@ -81,12 +82,13 @@ class StatementRunner::TrackingSink final : public ResultSink {
   }
 
   SessionContext& context_;
+  const Reply& reply_;
   std::size_t unreported_bytes_ = 0;
   ResultSink* target_ = nullptr;
 };
 
 StatementRunner::StatementRunner(SessionContext& context)
-    : context_(context), sink_(std::make_unique<TrackingSink>(context)) {
+    : context_(context), sink_(std::make_unique<TrackingSink>(context, reply_)) {
   context_.get_transactions().set_outcome_encoder(
       [this] { return encode_outcome(context_, *sink_, reply_.remaining_text.size()); });
 }
