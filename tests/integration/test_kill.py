@@ -52,6 +52,28 @@ def test_kill_of_a_read_on_an_earlier_owner_survives_a_move(make_cluster, kill):
         assert error_number.result() in VICTIM_ERRORS.get(kill, CONNECTION_ERRORS)
 
 
+@pytest.mark.parametrize("first_statement", ["DO 0", "BEGIN"])
+def test_call_that_is_cancelled_during_a_move_keeps_its_session(make_cluster, first_statement):
+    cluster = make_cluster(server_count=2, gateway_count=1)
+    account = create_shop(cluster)
+    account.execute("""CREATE PROCEDURE shop.work() BEGIN
+        SET sql_mode = 'ANSI'; INSERT INTO orders VALUES ();
+        DO GET_LOCK('started', 0), GET_LOCK('gate', 60); SELECT SLEEP(15); END""")
+    killer = open_session(account, "DO GET_LOCK('gate', 0)", member="s0")
+    victim = open_session(account, "SET @state = 1, sql_mode = ''", first_statement)
+    with ThreadPoolExecutor() as pool:
+        error_number = pool.submit(get_error_number, victim, "CALL work()")
+        wait_until(lambda: query_value(killer, "SELECT IS_USED_LOCK('started')"))
+        cluster.gateways[0].pause()  # The call is then suspended before its last step.
+        query_rows(killer, "DO RELEASE_LOCK('gate')")
+        wait_until(lambda: query_value(killer, "SELECT IS_USED_LOCK('gate')"))
+        query_rows(killer, f"KILL QUERY {victim.thread_id()}")
+        account.move_to("s1")
+        cluster.gateways[0].resume()
+        assert error_number.result() == INTERRUPTED
+    assert query_rows(victim, "SELECT @state, @@sql_mode, COUNT(*) FROM orders") == [(1, "", 1)]
+
+
 def test_kill_waits_for_a_victim_on_an_earlier_owner(cluster):
     account = create_shop(cluster)
     victim, killer = (open_session(account, member="s2") for _ in range(2))

@@ -180,7 +180,9 @@ void CallRunner::finish_call() {
 // can be retried. Once it has committed, only the loss of the connection is a true answer.
 void CallRunner::fail_call(const SqlError& error, bool is_in_diagnostics) {
   context_.get_memory_limits().lift_limits();
-  const bool must_close = call_ == nullptr || request_.must_close ||
+  // An interruption during restore_call() ends the call as it does between any two steps.
+  const bool cannot_restore = call_ == nullptr && error.number() != ErrorNumber::kQueryInterrupted;
+  const bool must_close = cannot_restore || request_.must_close ||
                           context_.get_progress().recovery.has_commit() ||
                           (request_.forbids_handlers && call_->has_committed);
   const Condition& condition = statements_.reply_with_error(error);
