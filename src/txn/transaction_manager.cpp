@@ -85,6 +85,11 @@ class LocalTransactionManager final : public TransactionManager,
     shared_.locks.cancel_reservations(session_id);
   }
 
+  Result<void> wait_for_interrupted_replacements(SessionId session_id,
+                                                 const StatementOptions& statement) override {
+    return shared_.locks.wait_for_interrupted_replacements(session_id, statement);
+  }
+
   void clear_replacement_expiry(SessionId session_id) override {
     if (shared_.locks.clear_replacement_expiry(session_id)) {
       shared_.replacement_record.schedule_update();

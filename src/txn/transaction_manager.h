@@ -128,6 +128,10 @@ class TransactionManager {
   // A new owner keeps the positions of interrupted statements in the queues of table locks. Call
   // this once the session has no such statement left to run.
   virtual void cancel_lock_reservations(SessionId session_id) = 0;
+  // Waits until the table replacements that have such a position have queued again, unless the
+  // session has one too. Their locks on names are not reserved, so call it before locking a name.
+  virtual Result<void> wait_for_interrupted_replacements(SessionId session_id,
+                                                         const StatementOptions& statement) = 0;
   // A table replacement that is cancelled while others wait behind it fails when it runs again.
   // Call this if its client gets the error instead.
   virtual void clear_replacement_expiry(SessionId session_id) = 0;

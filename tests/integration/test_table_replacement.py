@@ -53,6 +53,26 @@ def test_writes_stay_behind_a_replacement_through_a_failover(shop, setup, statem
     assert count_orders(shop) == INSERT_COUNT
 
 
+def test_swap_survives_moves_beside_a_schema_change_of_its_parent(shop):
+    shop.execute("CREATE TABLE shop.child (id INT, FOREIGN KEY (id) REFERENCES shop.stock (id))")
+    for index, destination in enumerate(["s1", "s0"] * 2):
+        writer = open_session(shop, "BEGIN", "SELECT * FROM stock")
+        reader = open_session(shop, "BEGIN", "SELECT * FROM child")
+        swap = start_blocked_statement(
+            shop, open_session(shop), "RENAME TABLE child TO retired, retired TO child")
+        insert = start_blocked_statement(shop, writer, "INSERT INTO child VALUES (NULL)")
+        # A connection to the next owner usually resumes before those of a gateway.
+        alteration = start_blocked_statement(
+            shop, open_session(shop, member=destination), f"ALTER TABLE stock ADD c{index} INT")
+        shop.move_to(destination)
+        assert not wait([swap, insert, alteration], timeout=0.3).done
+        reader.rollback()
+        insert.result()
+        writer.commit()
+        swap.result()
+        alteration.result()
+
+
 @pytest.mark.parametrize("event", ["move", "failover", "none", "later_move", "later_failover"])
 def test_swap_fails_if_its_gateway_is_silent_until_writes_have_overtaken_it(shop, event):
     renamer = open_session(shop)

@@ -105,6 +105,9 @@ txn::Transaction& SchemaChange::get_transaction() {
     if (is_replacement_) {
       get_or_throw(transaction_->begin_replacement());
     }
+    if (table_locks_.empty()) {  // A replacement may be waiting for this session's LOCK TABLES.
+      get_or_throw(context_.get_transactions().wait_for_interrupted_replacements());
+    }
   }
   return *transaction_;
 }

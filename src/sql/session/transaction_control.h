@@ -165,6 +165,11 @@ class TransactionControl {
     return manager_->validate_replay(replay, main_.transaction.get());
   }
   void cancel_lock_reservations() { manager_->cancel_lock_reservations(session_id_); }
+  Result<void> wait_for_interrupted_replacements() {
+    txn::StatementOptions options = options_;
+    options.inputs = statement_.inputs;
+    return manager_->wait_for_interrupted_replacements(session_id_, options);
+  }
   void export_state(exported::Progress& output) const;
   // For the commit hook: the session transaction as the commit will leave it. That does not suffice
   // if the statement would repeat its changes.

@@ -69,13 +69,18 @@ Result<void> LockReservations::wait_for_predecessors(std::unique_lock<SpinLock>&
     if (predecessor == own_entry || (is_holder && own_entry == entries_.end())) {
       return {};
     }
-    if (statement.is_cancelled()) {
-      return Error{ErrorCode::kCancelled, "lock wait was cancelled"};
-    }
-    const TimePoint deadline =
-        std::min(predecessor->deadline, runtime_.now() + kCancellationPollInterval);
-    changed_.wait_until(guard, deadline);
+    TDB_TRY(wait_for_change(guard, predecessor->deadline, statement));
   }
+}
+
+Result<void> LockReservations::wait_for_change(std::unique_lock<SpinLock>& guard,
+                                               TimePoint deadline,
+                                               const StatementOptions& statement) {
+  if (statement.is_cancelled()) {
+    return Error{ErrorCode::kCancelled, "lock wait was cancelled"};
+  }
+  changed_.wait_until(guard, std::min(deadline, runtime_.now() + kCancellationPollInterval));
+  return {};
 }
 
 void LockReservations::remove_request(SessionId session_id, Space space, SpaceLockMode mode) {
@@ -99,6 +104,25 @@ void LockReservations::expire_replacement(SessionId session_id) {
       expired_sessions_.erase(expired_sessions_.begin());
     }
     expired_sessions_.push_back(session_id);
+  }
+}
+
+Result<void> LockReservations::wait_for_replacements(std::unique_lock<SpinLock>& guard,
+                                                     SessionId session_id,
+                                                     const StatementOptions& statement) {
+  // A replacement may be waiting for a reservation of this session.
+  if (std::ranges::count(entries_, session_id, &LockReservation::session_id) != 0) {
+    return {};
+  }
+  while (true) {
+    remove_expired_entries();
+    const auto replacement = std::ranges::find_if(entries_, [this](const LockReservation& entry) {
+      return has_replacement(entry.session_id);
+    });
+    if (replacement == entries_.end()) {
+      return {};
+    }
+    TDB_TRY(wait_for_change(guard, replacement->deadline, statement));
   }
 }
 

@@ -61,6 +61,9 @@ class LockReservations {
   void remove_replacement(SessionId session_id) { replacements_.erase(session_id); }
   // Records that the session's replacement, if it has one, has lost its position.
   void expire_replacement(SessionId session_id);
+  // See TransactionManager::wait_for_interrupted_replacements().
+  Result<void> wait_for_replacements(std::unique_lock<SpinLock>& guard, SessionId session_id,
+                                     const StatementOptions& statement);
   // Returns whether a reservation of the session's replacement has expired, and forgets that.
   bool take_expiry(SessionId session_id);
   // `positions` are those of all statements.
@@ -73,6 +76,8 @@ class LockReservations {
   };
 
   void remove_expired_entries();
+  Result<void> wait_for_change(std::unique_lock<SpinLock>& guard, TimePoint deadline,
+                               const StatementOptions& statement);
   template <typename Predicate>
   void remove_entries(Predicate should_remove);
 

@@ -992,6 +992,15 @@ void LockTable::begin_replacement(SessionId session_id) {
   reservations_.add_replacement(session_id);
 }
 
+Result<void> LockTable::wait_for_interrupted_replacements(SessionId session_id,
+                                                          const StatementOptions& statement) {
+  if (reservations_.is_empty() || statement.is_repeated()) [[likely]] {
+    return {};
+  }
+  Guard guard(lock_);
+  return reservations_.wait_for_replacements(guard, session_id, statement);
+}
+
 void LockTable::note_progress(SessionId session_id) {
   if (!reservations_.is_empty()) [[unlikely]] {
     const Guard guard(lock_);

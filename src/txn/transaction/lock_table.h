@@ -202,6 +202,8 @@ class LockTable {
 
   // Table replacements; see Transaction::begin_replacement().
   void begin_replacement(SessionId session_id);
+  Result<void> wait_for_interrupted_replacements(SessionId session_id,
+                                                 const StatementOptions& statement);
   // Call it before each statement or batch. It extends a replacement's remaining reservations.
   void note_progress(SessionId session_id);
   // Fails with kLockTimeout if other statements may have overtaken it.
