@@ -8,11 +8,13 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from datetime import datetime, timezone
 
 import pymysql
 import pytest
 
 from harness import MariaDb, query_rows, wait_until
+from harness.archive import restore_all, wait_until_archived
 from harness.commands import run_tenantdb
 from harness.hosted_account import BINLOG_OPTIONS, HostedAccount, read_import_result
 from harness.import_faults import STEPS, VICTIMS
@@ -227,6 +229,22 @@ def test_cancellation_keeps_the_fence_of_another_import(customer, cluster):
     assert abandoned.run_import(cluster, "--cancel")["state"] == "cancelled"
     with pytest.raises(pymysql.Error, match="1290"):
         customer.execute_as_administrator("INSERT t VALUES (1)")
+
+
+def test_cancellation_after_a_restore_to_before_the_switch(customer, make_cluster):
+    cluster = make_cluster(server_count=1)
+    customer.execute("CREATE TABLE t (n INT)")
+    customer.run_import(cluster, "--no-switch")
+    target_time = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    customer.run_import(cluster)
+    wait_until_archived(cluster)
+    cluster.stop(force=True)
+    successor = make_cluster(server_count=1)
+    restore_all(successor, f"file://{cluster.directory}/archive", "--to-time", target_time)
+    assert "--accept-data-loss" in str(customer.run_import(successor, "--cancel")["warnings"])
+    result = customer.run_import(successor, "--cancel", "--accept-data-loss")
+    assert "logins may stay locked" in str(result["warnings"])
+    assert customer.execute_as_administrator("INSERT t VALUES (1)", "SHOW TRIGGERS") == []
 
 
 def test_destination_moves_and_fails_over(customer, proxies, source):

@@ -179,7 +179,10 @@ Result<void> print_check(const Context& context, const importer::ServerCheck& ch
 std::string summarize_import(const json::object& result, const importer::ImportRecord& record) {
   const std::string name = get_text(result, "name");
   if (record.phase == Phase::kCancelled) {
-    return fmt::format("The source takes writes again. Remove the copy with `account drop {}`.",
+    return fmt::format("{}. Remove the copy with `account drop {}`.",
+                       result.at("warnings").as_array().empty()
+                           ? "The source takes writes again"
+                           : "The source may still refuse the application; see the warnings",
                        name);
   }
   const std::string work =
