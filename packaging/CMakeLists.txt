@@ -34,7 +34,8 @@ string(JOIN "" CPACK_PACKAGE_DESCRIPTION ${CPACK_PACKAGE_DESCRIPTION})
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, tzdata")
+# The units' ExecReload runs `kill` of procps.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, procps, tzdata")
 # Not a recommendation, because installing Debian's etcd starts it without TLS.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-client, etcd-server, mariadb-client")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
