@@ -103,7 +103,7 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | KB88 | `restore --no-replay` failed once during moves | Not reproduced | [38 more runs](archive-leads.md) beside 88 moves |
 | KB89 | Error 1833 of self-references; `FLOAT(7,3)` in `IN` | Fixed | [The first is fixed](verdicts.md), and the second not reproduced |
 | KB90 | Event loop iterations of 10 to 44 ms in the differential test | Open | [A lead](open-leads.md); **not examined** |
-| KB91 | Drains on separate machines hung or took 44 s | Missed target | [Ten servers drained](../docs/fleet-performance.md#moves-a-drain-and-a-lost-machine) in 106 s, in one run. The original two were not traced. |
+| KB91 | Drains on separate machines hung or took 44 s | Missed target | [Ten servers drained](../docs/fleet-performance.md#moves-a-drain-and-a-lost-machine) in 17 s, in 65 s beside a lost machine, and in 106 s with more steal. The original two were not traced. |
 | KB92 | A `DELETE` got 1021 once after many kills | Not reproduced | [10 more runs](storage-leads.md#leads-of-the-check-of-c7f2cd31); kills now have their own allowance |
 | KB93 | Areas that no independent check had tried | Open | A gap in coverage. Untried: [torn writes on a device](storage-leads.md#leads-of-the-check-of-c7f2cd31), [a real kill for lack of memory](limit-leads.md), [the archive in the fleet](replication-leads.md), a real clone. |
 | KB94 | Tests are skipped without root or an old program; two inject no fault | Open | A gap in coverage, [still listed](open-leads.md); **not examined** |
@@ -124,7 +124,7 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | KB107 | Three tests failed intermittently | Fixed | KB106, [`verify`'s race](bugs/verify_overtakes_applied_mark.md) and [the count of inodes](bugs/flush_miscounts_inodes.md) |
 | KB108 | The first login to a closed, damaged account fails | Fixed | [Record](bugs/first_login_to_damaged_closed_account_fails.md). Two tests of removed history that changed with it were **not examined**. |
 | KB109 | `verify` fails after the remedy for wrong checksums | Fixed | [Record](bugs/archive_keeps_wrong_checksums_after_remedy.md) |
-| KB110 | False takeovers and errors with 400 servers | Missed target | [Still thousands](../docs/fleet-performance.md#moves-a-drain-and-a-lost-machine), mostly from machines without CPU time. Later fixes have not run on a fleet. |
+| KB110 | False takeovers and errors with 400 servers | Missed target | [Still thousands](../docs/fleet-performance.md#moves-a-drain-and-a-lost-machine), mostly from machines without CPU time. The latest run had no client error without a double fault. |
 
 ## Promises that became weaker
 
