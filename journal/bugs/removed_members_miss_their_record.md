@@ -11,5 +11,5 @@
 - Invariant: A copy that waits for another member reads its record every 10 s. A copy whose feeds follow makes no request. `RoleMachine` already accepts a read's result in any state, so no rule of the protocol changes.
 - Fix: `RoleMachine::poll_record_while_awaiting_member`, for a current standby without a feed, and for an owner that is blocked, attaching, or waiting for a standby or witness.
   Letting the owner answer a stale record would need no etcd request, but fails once that server has lost the account too.
-- Test: `StaleRoleTest.RemovedStandbysAreDeletedDespiteTheirOwnBacklog` and `RestartedOwnerLearnsOfATakeoverWithoutItsStandby`. The fleet was not run again.
+- Test: `StaleRoleTest.RemovedStandbysAreDeletedDespiteTheirOwnBacklog` and `RestartedOwnerLearnsOfATakeoverWithoutItsStandby`. It did not recur in [the next run](../fleet-archive.md) of the fleet.
 - Cost: One batched read in 10 s for each such copy, the first after 10 s.
