@@ -31,7 +31,7 @@ class Stream {
   // Whether the stream is known to be closed or broken. Never blocks; callable from any task.
   virtual bool is_closed() const = 0;
   // While this is set, only shut_down() makes is_closed() true, and writes to a peer that has
-  // closed the stream are discarded, for 2 s from the first.
+  // closed the stream are discarded, for 2 s from the first. Each call restarts that limit.
   virtual void set_tolerates_peer_close(bool /*value*/) {}
   // How often the oldest unacknowledged data has timed out. Later data waits for its next
   // retransmission too, for up to as long as the outage has lasted.

@@ -150,9 +150,8 @@ class SocketStream final : public Stream {
     return tolerates_peer_close_ ? socket_.is_shut_down() : socket_.is_closed();
   }
   void set_tolerates_peer_close(bool value) override {
-    if (tolerates_peer_close_.exchange(value) != value) {
-      discard_deadline_ = kNoDeadline;
-    }
+    tolerates_peer_close_ = value;
+    discard_deadline_ = kNoDeadline;
   }
   int get_retransmission_count() const override {
     tcp_info state{};

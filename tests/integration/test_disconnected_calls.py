@@ -89,3 +89,14 @@ def test_long_script_finishes_after_its_client_has_closed(shop, member):
                          " INSERT orders VALUES (); COMMIT")
     wait_until(lambda: not is_listed(shop, connection_id))
     assert shop.execute("SELECT COUNT(*) FROM shop.orders") == [(1,)]
+
+
+@pytest.mark.parametrize("member", ["s0", "g0"])
+def test_script_with_calls_finishes_after_its_client_has_closed(shop, member):
+    """Each call flushes its result, and the sleeps exceed the limit on discarded writes."""
+    shop.execute("CREATE PROCEDURE shop.report() SELECT 'ok'")
+    with shop.connect("shop", server=member, client_flag=CLIENT.MULTI_STATEMENTS) as connection:
+        connection_id = query_value(connection, "SELECT CONNECTION_ID()")
+        connection.query("CALL report(); DO SLEEP(0.5); INSERT orders VALUES ();" * 8)
+    wait_until(lambda: not is_listed(shop, connection_id))
+    assert shop.execute("SELECT COUNT(*) FROM shop.orders") == [(8,)]

@@ -91,7 +91,6 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
       // Drivers return with the first reply, and the application may then disconnect. The script
       // is finite, so the time limit on discarded writes restarts.
       may_tolerate_close = true;
-      client_.set_tolerates_peer_close(false);
       client_.set_tolerates_peer_close(true);
       if (!channel.flush()) {
         return kClosedResponse;
@@ -110,10 +109,12 @@ Response RoutedSession::finish_call(const Request& request, const Response& susp
                              .has_binary_rows = request.kind == RequestKind::kExecute,
                              .statement_number = request.statement_number};
   Response response = suspension;
+  bool tolerates_close = false;
   while (response.completion == Completion::kSuspended) {
     const bool has_output = !channel.get_writer().get_bytes().empty();
-    // Drivers return with the first result set, and the application may then disconnect.
-    if (has_output || response.has_sent_rows) {
+    // Drivers return with the first result set, and the application may then disconnect. A call
+    // may be endless, so it restarts the time limit on discarded writes only once.
+    if ((has_output || response.has_sent_rows) && !std::exchange(tolerates_close, true)) {
       client_.set_tolerates_peer_close(true);
     }
     if (client_.is_closed() || (has_output && !channel.flush())) {
