@@ -304,3 +304,22 @@ def test_statement_waits_for_the_definition_after_lock_tables(
     query_rows(migration, "UNLOCK TABLES")
     error = result.exception()
     assert (error and error.args[0]) == expected_error
+
+
+@pytest.mark.parametrize("first_change, statement, second_change", [
+    ("a MODIFY name VARCHAR(20) COLLATE utf8mb4_unicode_ci", "SELECT * FROM a JOIN b USING (name)",
+     "b MODIFY name VARCHAR(20) COLLATE utf8mb4_unicode_ci"),
+    ("a ADD n INT", "SELECT * FROM a UNION SELECT * FROM b", "b ADD n INT"),
+    ("a DROP INDEX words", "SELECT * FROM a WHERE MATCH (name) AGAINST ('x')",
+     "a ADD FULLTEXT words (name)")], ids=["1267", "1222", "1191"])
+def test_other_binding_errors_wait_for_the_definition_after_lock_tables(
+    tenant: Tenant, first_change: str, statement: str, second_change: str
+) -> None:
+    columns = "id INT PRIMARY KEY, name VARCHAR(20) COLLATE utf8mb4_general_ci"
+    migration = open_session(
+        tenant, f"CREATE TABLE a ({columns}, FULLTEXT words (name))", f"CREATE TABLE b ({columns})",
+        "LOCK TABLES a WRITE, b WRITE", f"ALTER TABLE {first_change}")
+    result = start_blocked_statement(tenant, tenant.connect(), statement)
+    query_rows(migration, f"ALTER TABLE {second_change}")
+    query_rows(migration, "UNLOCK TABLES")
+    assert result.result() == []

@@ -143,9 +143,12 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
 bool wait_for_new_definitions(const SqlError& error, const Plan& plan,
                               const StatementContext& context, TableResolver& resolver) {
   using enum ErrorNumber;
-  constexpr std::array kDefinitionErrors{kUnknownColumn, kViewInvalid, kColumnCountMismatch,
-                                         kAmbiguousColumn, kNoSuchKey};
-  if (std::ranges::count(kDefinitionErrors, error.number()) == 0) return false;
+  // Any other error may depend on a definition.
+  constexpr std::array kImmediateErrors{
+      kSyntaxError,      kDatabaseAccessDenied, kTableAccessDenied, kRoutineAccessDenied,
+      kTableNotLocked,   kOutOfMemory,          kNestingTooDeep,    kQueryInterrupted,
+      kConnectionKilled, kStatementTimeout,     kLockWaitTimeout,   kDeadlock};
+  if (std::ranges::count(kImmediateErrors, error.number()) != 0) return false;
   if (plan.lock_timeout_seconds) context.host.set_lock_timeout(*plan.lock_timeout_seconds);
   for (const TableReference& reference : plan.tables) {
     const Table* table = resolver.find_table(resolver.resolve_database(reference.database),
