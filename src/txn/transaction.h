@@ -65,6 +65,8 @@ struct ReadOptions {
   // With `precedes_insert`: the caller rolls back the statement unless it inserts the absent key,
   // so scans that lock gaps wait for the key as if it had been written.
   bool is_insert_required = false;
+  // For a locking cursor: it does not wait for such a key, and its gap lock delays the insert.
+  bool passes_pending_inserts = false;
   // For a locking cursor that must not miss a key which moves behind it, under kReadCommitted too.
   bool always_locks_gaps = false;
   // For a plain read: it sees the commits before the statement, and not the transaction's snapshot.

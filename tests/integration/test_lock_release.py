@@ -189,6 +189,25 @@ def test_locking_scan_waits_for_an_insert_that_waits_for_its_parent(
     assert error_number == 1205
 
 
+@pytest.mark.parametrize("statement", [
+    "SELECT COUNT(*) FROM notes FOR UPDATE",
+    "UPDATE posts SET topic = (SELECT COUNT(*) FROM notes) WHERE id = 1",
+    "INSERT INTO totals SELECT post, COUNT(*) FROM notes GROUP BY post"])
+def test_covering_scan_passes_an_insert_that_waits_for_its_parent(
+    tenant: Tenant, statement: str
+) -> None:
+    tenant.execute(
+        "CREATE TABLE totals (post INT, total INT)",
+        "CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, post INT, body TEXT,"
+        " FOREIGN KEY (post) REFERENCES posts (id))",
+        "INSERT INTO notes (post, body) VALUES " + ", ".join(["(1, 'a')"] * 100))
+    with open_session(tenant, "BEGIN", LOCK_POST) as holder:
+        insertion = start_blocked_statement(
+            tenant, tenant.connect(), "INSERT INTO notes (post, body) VALUES (1, 'b')")
+        query_rows(holder, statement)
+    insertion.result()
+
+
 def test_scan_continues_after_the_failure_of_a_waiting_insert(tenant: Tenant) -> None:
     holder = open_session(tenant, "BEGIN", "INSERT INTO posts VALUES (2, 2, 2)")
     with open_session(tenant, "BEGIN") as inserter:

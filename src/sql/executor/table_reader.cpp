@@ -28,6 +28,15 @@ bool sorts_all_rows(Execution& update) {
                                      !update.get_order(block.join).has_desired_order);
 }
 
+txn::ReadOptions choose_read_options(const JoinStep& step, Execution& execution) {
+  txn::ReadOptions options = execution.get_read_options(step.source->table);
+  // MariaDB scans a covering index instead, which lacks a row whose insert is still waiting.
+  options.passes_pending_inserts =
+      options.lock != txn::LockMode::kNone && step.path.method == AccessPath::Method::kScan &&
+      std::ranges::any_of(step.source->indexes, &IndexOption::is_covering);
+  return options;
+}
+
 }  // namespace
 
 txn::Transaction::OptionalValue read_into_buffer(txn::Transaction& transaction, txn::Space space,
@@ -45,7 +54,7 @@ TableReader::TableReader(const JoinStep& step, Execution& execution)
       execution_(execution),
       table_(execution.get_table(source_.table)),
       transaction_(execution.get_transaction(table_)),
-      options_(execution.get_read_options(source_.table)),
+      options_(choose_read_options(step, execution)),
       space_(get_index_space(table_, *path_.index)),
       is_index_only_(path_.index->is_covering && options_.lock == txn::LockMode::kNone),
       row_(&execution.slots[source_.first_slot]),

@@ -535,6 +535,7 @@ Result<LockOutcome> LocalTransaction::lock_scan_step(Space space, KeyRange passe
                       .locks_gap = locks_gap,
                       .locks_uncontended_key = options.scan_locking == ScanLocking::kAllKeys,
                       .waits_for_inserts = !ignores_other_keys,
+                      .passes_pending_inserts = options.passes_pending_inserts,
                       .skipped_insert = &skipped_insert};
   TDB_ASSIGN(const LockOutcome outcome,
              lock_unless_skipped(statement_.inputs, space, key, options.wait, [&] {

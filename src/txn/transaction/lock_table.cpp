@@ -387,7 +387,8 @@ Result<LockOutcome> LockTable::lock_scan_step(LockOwner& owner, Space space, con
     return LockOutcome::kLocked;
   }
   // A gap lock would block a pending insert, which a replayed scan has originally preceded.
-  const bool includes_pending = step.locks_gap && !options.statement.is_repeated();
+  const bool includes_pending =
+      step.locks_gap && !step.passes_pending_inserts && !options.statement.is_repeated();
   if (const auto key = find_inserted_key(*held->locks, step.passed, owner.group, includes_pending);
       key && !skips_locked && step.waits_for_inserts) {
     return acquire_key(guard, owner, *held, *key, step.mode, options);

@@ -126,6 +126,7 @@ struct ScanStep {
   bool locks_gap = false;
   bool locks_uncontended_key = true;
   bool waits_for_inserts = true;  // Those of other transactions in `passed`.
+  bool passes_pending_inserts = false;
   // Receives the inserted key up to which LockWait::kSkipLocked has left the gap unlocked.
   std::optional<std::string>* skipped_insert = nullptr;
 };
