@@ -335,3 +335,27 @@ def test_skipped_subquery_starts_no_snapshot(oracle: Endpoint, subject: Endpoint
                 values.append((body, query_rows(reader, "SELECT v FROM t WHERE id = 2")))
                 reader.query("COMMIT")
     assert results[1] == results[0]
+
+
+@pytest.mark.parametrize("expressions", [
+    pytest.param([f"operand {symbol} {{}}" for symbol in "+ - * / DIV % | & ^ << >>".split()],
+                 id="operators"),
+    pytest.param(["POW(operand, {})"], id="function", marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/subquery_after_null_starts_no_snapshot.md"))])
+def test_subquery_after_null_starts_the_snapshot_as_in_mariadb(
+    oracle: Endpoint, subject: Endpoint, expressions: list[str]
+) -> None:
+    results: list[list[object]] = [[], []]
+    for endpoint, values in zip((oracle, subject), results):
+        with open_sessions(endpoint, *SCHEMA) as (reader, writer):
+            for type_name in ("INT", "DECIMAL(9, 2)", "DOUBLE", "TEXT"):
+                for expression in expressions:
+                    reader.query(f"CREATE OR REPLACE FUNCTION f(operand {type_name}) RETURNS DOUBLE"
+                                 f" RETURN {expression.format(f'({ROW_QUERY})')}")
+                    reader.query("BEGIN")
+                    null_rows = query_rows(reader, "SELECT f(NULL)")
+                    writer.query("UPDATE t SET v = v + 1 WHERE id = 2")
+                    values.append((type_name, expression, null_rows,
+                                   query_rows(reader, "SELECT v, f(6) FROM t WHERE id = 2")))
+                    reader.query("COMMIT")
+    assert results[1] == results[0]

@@ -37,6 +37,27 @@ class IntegerExpression final : public Expression {
   char symbol_;
 };
 
+bool has_subquery(const ExpressionPtr& operand) {
+  check_stack();
+  return operand->kind() == ExpressionKind::kSubquery ||
+         std::ranges::any_of(operand->arguments(), has_subquery);
+}
+
+// For the operators whose second operand MariaDB evaluates although the first is NULL. A subquery
+// there can start the transaction's snapshot.
+ExpressionPtr build_eager_operation(const Call& call, ExpressionType type,
+                                    Implementation implementation) {
+  if (!has_subquery(call.arguments[1]))
+    return call.build(std::move(type), std::move(implementation));
+  type.is_nullable |= call.get_type(0).is_nullable || call.get_type(1).is_nullable;
+  return call.build(
+      std::move(type),
+      [implementation = std::move(implementation)](const Arguments& arguments) {
+        return arguments.is_null(0) || arguments.is_null(1) ? Value() : implementation(arguments);
+      },
+      {.accepts_null = true});
+}
+
 NumericClass get_common_class(const Call& call) {
   return std::max(get_numeric_class(call.get_type(0)), get_numeric_class(call.get_type(1)));
 }
@@ -147,8 +168,8 @@ ExpressionPtr build_addition(const Call& call) {
     case NumericClass::kDouble:
       break;
   }
-  return call.build(
-      get_double_result(get_common_scale(call)), [subtracts](const Arguments& arguments) {
+  return build_eager_operation(
+      call, get_double_result(get_common_scale(call)), [subtracts](const Arguments& arguments) {
         const double left = arguments.get_double(0);
         const double right = arguments.get_double(1);
         return subtracts ? check_double(left - right, "-") : check_double(left + right, "+");
@@ -181,10 +202,11 @@ ExpressionPtr build_multiplication(const Call& call) {
     case NumericClass::kDouble:
       break;
   }
-  return call.build(get_double_result(get_common_scale(call)), [](const Arguments& arguments) {
-    const double left_number = arguments.get_double(0);
-    return check_double(left_number * arguments.get_double(1), "*");
-  });
+  return build_eager_operation(call, get_double_result(get_common_scale(call)),
+                               [](const Arguments& arguments) {
+                                 const double left_number = arguments.get_double(0);
+                                 return check_double(left_number * arguments.get_double(1), "*");
+                               });
 }
 
 // Returns `result`, or the negative decimal nearest to zero for a zero that `is_negative`.
@@ -196,13 +218,14 @@ Value keep_sign_of_zero(Value result, bool is_negative, Arena& arena) {
 ExpressionPtr build_division(const Call& call) {
   const int increment = call.factory.options().division_scale_increment;
   if (get_common_class(call) == NumericClass::kDouble) {
-    return call.build(make_nullable(get_double_result(get_common_scale(call) + increment)),
-                      [](const Arguments& arguments) {
-                        const double dividend = arguments.get_double(0);
-                        const double divisor = arguments.get_double(1);
-                        return divisor == 0 ? report_division_by_zero(arguments.context)
-                                            : check_double(dividend / divisor, "/");
-                      });
+    return build_eager_operation(
+        call, make_nullable(get_double_result(get_common_scale(call) + increment)),
+        [](const Arguments& arguments) {
+          const double dividend = arguments.get_double(0);
+          const double divisor = arguments.get_double(1);
+          return divisor == 0 ? report_division_by_zero(arguments.context)
+                              : check_double(dividend / divisor, "/");
+        });
   }
   const ExpressionType& left = call.get_type(0);
   const ExpressionType type = get_decimal_result(
@@ -238,8 +261,10 @@ Value divide_to_integer(const Arguments& arguments) {
 }
 
 ExpressionPtr build_integer_division(const Call& call) {
-  return call.build(make_nullable(get_integer_result(21, has_unsigned_operand(call))),
-                    divide_to_integer);
+  const ExpressionType type = make_nullable(get_integer_result(21, has_unsigned_operand(call)));
+  return get_common_class(call) == NumericClass::kInteger
+             ? build_eager_operation(call, type, divide_to_integer)
+             : call.build(type, divide_to_integer);
 }
 
 Value get_integer_remainder(const Arguments& arguments) {
@@ -271,7 +296,8 @@ ExpressionPtr build_remainder(const Call& call) {
       std::max(count_integer_digits(call.get_type(0)), count_integer_digits(call.get_type(1)));
   switch (get_common_class(call)) {
     case NumericClass::kInteger:
-      return call.build(
+      return build_eager_operation(
+          call,
           make_nullable(get_integer_result(digit_count + 1, is_unsigned_number(call.get_type(0)))),
           get_integer_remainder);
     case NumericClass::kDecimal:
@@ -281,7 +307,8 @@ ExpressionPtr build_remainder(const Call& call) {
     case NumericClass::kDouble:
       break;
   }
-  return call.build(make_nullable(get_double_result(get_common_scale(call))), get_double_remainder);
+  return build_eager_operation(call, make_nullable(get_double_result(get_common_scale(call))),
+                               get_double_remainder);
 }
 
 // Unlike other integer contexts, a bit operation rounds a string's fraction.
@@ -307,11 +334,14 @@ std::uint64_t apply_bit_operator(char symbol, std::uint64_t left, std::uint64_t 
 }
 
 ExpressionPtr build_bit_operation(const Call& call) {
-  return call.build(get_integer_result(21, true), [symbol =
-                                                       call.name[0]](const Arguments& arguments) {
+  const char symbol = call.name[0];
+  const auto implementation = [symbol](const Arguments& arguments) {
     const std::uint64_t left = get_operand_bits(arguments, 0);
     return Value::from_unsigned(apply_bit_operator(symbol, left, get_operand_bits(arguments, 1)));
-  });
+  };
+  const ExpressionType type = get_integer_result(21, true);
+  return symbol == '|' || symbol == '&' ? call.build(type, implementation)
+                                        : build_eager_operation(call, type, implementation);
 }
 
 ExpressionPtr build_bit_inversion(const Call& call) {
