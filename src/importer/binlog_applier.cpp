@@ -33,6 +33,23 @@ bool may_warn(const Table& table) {
   });
 }
 
+bool may_cascade_update(const Table& table, const RowImage& before, const RowImage& after) {
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (table.columns[index].has_update_action && before[index] != after[index]) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::uint64_t count_bytes(const RowImage& row) {
+  std::uint64_t byte_count = 0;
+  for (const std::optional<std::string>& value : row) {
+    byte_count += value ? value->size() : 0;
+  }
+  return byte_count;
+}
+
 // The destination computes such a value again, and the result can depend on the writer's session,
 // or on how malformed JSON is read.
 bool has_stored_expression(const Table& table) {
@@ -240,6 +257,7 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
   RowImage before;
   RowImage after;
   std::size_t row_count = 0;
+  bool has_cascade = false;
   for (ByteReader reader(rows.images); !reader.empty(); ++row_count) {
     Result<void> decoded;
     if (has_before) {
@@ -252,6 +270,10 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
     if (!decoded) {
       return reject_tables({&table}, decoded.error().message);
     }
+    has_cascade |= table.has_uncertain_cascades && has_before &&
+                   (has_after ? may_cascade_update(table, before, after) : table.has_delete_action);
+    const std::uint64_t old_bytes = count_bytes(before);
+    copy->max_bytes += std::max(count_bytes(after), old_bytes) - old_bytes;
     // An update can move a row between two ranges, of which only one was read before it.
     const bool removes_row = has_before && needs_event(table, before);
     const bool adds_row = has_after && needs_event(table, after);
@@ -270,7 +292,7 @@ Result<void> BinlogApplier::apply_rows(const RowsEvent& rows) {
     written_tables_.insert(&table);
     TDB_TRY(send_batch_if_full());
   }
-  if (has_before && row_count > 1 && table.has_uncertain_cascades) {
+  if (has_cascade && row_count > 1) {
     require_group_comparison(table);
   }
   return send_batch_if_full();

@@ -19,6 +19,7 @@ Result<void> RangeDigest::add_row(std::span<const Field> row) {
   value.stored_sum += stored_hash;
   value.sum += has_json_item_ ? hash_fields(row.last(1)) : stored_hash;
   ++value.row_count;
+  value.byte_count += buffer_.size();
   return {};
 }
 

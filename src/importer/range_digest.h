@@ -15,6 +15,7 @@ class RangeDigest {
     unsigned __int128 sum = 0;
     unsigned __int128 stored_sum = 0;  // Without the values of virtual columns.
     std::uint64_t row_count = 0;
+    std::uint64_t byte_count = 0;
 
     bool operator==(const Value&) const = default;
   } value;

@@ -23,7 +23,7 @@ std::string quote_text(std::string_view text) {
   return literal;
 }
 
-std::string format_select(const Table& table, std::string_view leading_items) {
+std::vector<std::string> list_select_items(const Table& table) {
   std::vector<std::string> items;
   for (const Column& column : table.columns) {
     if (column.is_virtual) {
@@ -50,7 +50,11 @@ std::string format_select(const Table& table, std::string_view leading_items) {
   if (!json_values.empty()) {
     items.push_back(fmt::format("CONCAT_WS(',', {})", fmt::join(json_values, ",")));
   }
-  return fmt::format("SELECT SQL_NO_CACHE {}{} FROM {}", leading_items, fmt::join(items, ","),
+  return items;
+}
+
+std::string format_select(const Table& table) {
+  return fmt::format("SELECT SQL_NO_CACHE {} FROM {}", fmt::join(list_select_items(table), ","),
                      table.quoted_name);
 }
 

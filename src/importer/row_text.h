@@ -20,8 +20,9 @@ inline constexpr std::string_view kDestinationSettings =
 
 // Selects all columns but the virtual ones, whose values can depend on the reader. The names of
 // ENUM and SET values follow, so that a comparison covers them too. If the table has a virtual JSON
-// column, the last item has its values for malformed text. `leading_items` ends with a comma.
-std::string format_select(const Table& table, std::string_view leading_items = "");
+// column, the last item has its values for malformed text.
+std::string format_select(const Table& table);
+std::vector<std::string> list_select_items(const Table& table);  // Those of format_select().
 // Ends with VALUES, and names all columns but the generated ones.
 std::string format_insert_prefix(const Table& table);
 

@@ -86,6 +86,7 @@ Result<std::uint64_t> compare_tables(ImportContext& context, const Schema& schem
     // The mark comes first, because the applier may clear it.
     if (CopiedTable* copy = context.state.find_table(name);
         copy != nullptr && !std::exchange(copy->is_compared, true)) {
+      copy->max_bytes = 0;
       tables.push_back(&table);
     }
   }
@@ -98,6 +99,9 @@ Result<std::uint64_t> compare_tables(ImportContext& context, const Schema& schem
     const RangeComparison& comparison = comparisons[index];
     if (comparison.destination == comparison.source) {
       equal_row_count += comparison.source.row_count;
+      if (CopiedTable* copy = context.state.find_table(ranges[index].table->name)) {
+        copy->max_bytes += comparison.source.byte_count;
+      }
     } else if (comparison.destination &&
                comparison.destination->stored_sum == comparison.source.stored_sum) {
       return make_json_error(*ranges[index].table);

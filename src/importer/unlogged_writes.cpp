@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "importer/range_digest.h"
 #include "importer/row_text.h"
 
 namespace tenantdb::importer {
@@ -11,13 +10,15 @@ namespace {
 // The total size of the tables that are compared within the pause.
 constexpr std::uint64_t kMaxComparedBytes = 2 << 20;
 constexpr std::uint64_t kMinTableBytes = 16 << 10;
-// These two bound the work if the source's estimate of a size is outdated.
+// These two bound the work if an unlogged write has made a table larger.
 constexpr std::uint64_t kMinRowBytes = 16;
 constexpr Duration kStatementTimeout = 400ms;
 
 // A time also changes without a write, as when InnoDB evicts the table or Aria flushes it. So it is
 // ignored after this many comparisons have found no difference.
 constexpr int kMaxTimeChangeCount = 2;
+// Likewise a checksum, which depends on how each side converts a value to a string.
+constexpr int kMaxChecksumMismatchCount = 2;
 
 struct TableStatus {
   TableTimes times;
@@ -47,8 +48,11 @@ RowLimits select_small_tables(CopyState& state, const Schema& schema, TableStatu
   std::multimap<std::pair<bool, std::uint64_t>, const Table*> candidates;
   for (const auto& [name, table] : schema.tables) {
     const TableStatus& status = statuses[name];
-    const bool is_unchanged = status.times.update_time == state.find_table(name)->times.update_time;
-    candidates.emplace(std::pair(is_unchanged, status.estimated_bytes), &table);
+    const CopiedTable& copy = *state.find_table(name);
+    const bool is_unchanged = status.times.update_time == copy.times.update_time;
+    // The source's estimate can be outdated.
+    candidates.emplace(std::pair(is_unchanged, std::max(status.estimated_bytes, copy.max_bytes)),
+                       &table);
   }
   RowLimits limits;
   std::uint64_t remaining_bytes = kMaxComparedBytes;
@@ -61,23 +65,33 @@ RowLimits select_small_tables(CopyState& state, const Schema& schema, TableStatu
   return limits;
 }
 
-// One round trip. `prefix` precedes each statement.
-Result<std::vector<RangeDigest>> hash_tables(Connection& connection, std::string_view prefix,
-                                             const RowLimits& limits,
-                                             absl::FunctionRef<Result<void>()> on_row) {
+struct TableChecksum {
+  std::uint64_t row_count = 0;
+  std::string sum;
+
+  bool operator==(const TableChecksum&) const = default;
+};
+
+// One round trip, and one row for each table: the source releases the locks if a reply takes a
+// second to arrive. `prefix` precedes each statement.
+Result<std::vector<TableChecksum>> hash_tables(Connection& connection, std::string_view prefix,
+                                               const RowLimits& limits,
+                                               absl::FunctionRef<Result<void>()> on_table) {
   std::string text;
-  std::vector<RangeDigest> digests;
   for (const auto& [table, row_limit] : limits) {
-    text += fmt::format("{}{} LIMIT {};", prefix,
-                        format_select(*table, fmt::format("{} AS table_index,", digests.size())),
-                        row_limit);
-    digests.emplace_back(*table);
+    text += fmt::format(
+        "{}SELECT SQL_NO_CACHE COUNT(*) AS n, SUM(row_checksum) AS table_checksum FROM (SELECT "
+        "CRC32(CONCAT_WS(',', IFNULL(CRC32({}), -1))) AS row_checksum FROM {} LIMIT {}) checksums;",
+        prefix, fmt::join(list_select_items(*table), "), -1), IFNULL(CRC32("), table->quoted_name,
+        row_limit);
   }
-  TDB_TRY(connection.stream_rows(text, [&](std::span<const Field> row) -> Result<void> {
-    TDB_TRY(on_row());
-    return digests.at(std::stoul(std::string(row.front().value()))).add_row(row.subspan(1));
+  std::vector<TableChecksum> checksums;
+  TDB_TRY(connection.stream_rows(text, [&](std::span<const Field> row) {
+    checksums.push_back(
+        {std::stoull(std::string(row[0].value())), std::string(row[1].value_or(""))});
+    return on_table();
   }));
-  return digests;
+  return checksums;
 }
 
 // Returns whether each table that it could read completely is equal.
@@ -99,9 +113,9 @@ Result<std::map<const Table*, bool>> compare_small_tables(ImportContext& context
   TDB_ASSIGN(const auto destination, hash_tables(context.destination.front(), "", limits,
                                                  [&lock] { return lock.renew_if_due(); }));
   for (std::size_t index = 0; index < limits.size(); ++index) {
-    if (const RangeDigest::Value& expected = (*source)[index].value;
+    if (const TableChecksum& expected = source->at(index);
         expected.row_count < limits[index].second) {
-      outcomes[limits[index].first] = expected == destination[index].value;
+      outcomes[limits[index].first] = expected == destination.at(index);
     }
   }
   return outcomes;
@@ -144,7 +158,6 @@ Result<bool> check_for_unlogged_writes(ImportContext& context, const Schema& sch
     position = std::max(position, context.state.find_table(name)->last_write_position);
   }
   bool is_complete = true;
-  std::set<const Table*> unequal_tables;
   for (const auto& [name, table] : schema.tables) {
     CopiedTable& copy = *context.state.find_table(name);
     const TableTimes& times = statuses[name].times;
@@ -152,23 +165,18 @@ Result<bool> check_for_unlogged_writes(ImportContext& context, const Schema& sch
     const bool has_unexplained_update =
         outcome == outcomes.end() && times.update_time != copy.times.update_time &&
         write_positions_by_group[table.group] <= copy.times_position;
-    if (outcome != outcomes.end() && !outcome->second) {
+    if (outcome != outcomes.end() && !outcome->second &&
+        ++copy.checksum_mismatch_count <= kMaxChecksumMismatchCount) {
       report_table(name, "differs from the source at the switch");
-      unequal_tables.insert(&table);
+      copy.is_compared = false;
     } else if ((has_unexplained_update || times.create_time != copy.times.create_time) &&
                ++copy.time_change_count <= kMaxTimeChangeCount) {
       report_table(name, "has a new CREATE_TIME or UPDATE_TIME that the binlog does not explain");
       copy.is_compared = false;
-      is_complete = false;
     }
+    is_complete &= copy.is_compared;
   }
-  if (unequal_tables.empty()) {
-    return is_complete;
-  }
-  TDB_TRY(context.state.remove_tables(context.destination.front(), schema, [&](const Table& table) {
-    return unequal_tables.contains(&table);
-  }));
-  return false;
+  return is_complete;
 }
 
 }  // namespace tenantdb::importer

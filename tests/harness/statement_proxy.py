@@ -16,6 +16,7 @@ class StatementProxy:
         self.clients: set[socket.socket] = set()  # Those that are not yet closed.
         # It gets each request before the server does. An OSError discards it and its connection.
         self.observe_request: Callable[[bytes], object] = lambda data: None
+        self.observe_reply: Callable[[bytes], object] = lambda data: None
         self.port: int = self._listener.getsockname()[1]
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
@@ -49,8 +50,7 @@ class StatementProxy:
         with suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 20):
-                if is_request:
-                    self.observe_request(data)
+                (self.observe_request if is_request else self.observe_reply)(data)
                 for text in list(self._callbacks) if is_request else []:
                     if text in data and (callback := self._callbacks.pop(text, None)):
                         callback()

@@ -4,6 +4,7 @@ import pytest
 
 from harness import query_rows
 from harness.hosted_account import read_import_result
+from imports.contents import assert_same_contents
 
 
 def test_latin1_trigger_of_a_renamed_table(customer, cluster):
@@ -94,3 +95,37 @@ def test_virtual_json_columns_with_equal_values(customer, cluster, proxy, key):
     proxy.intercept_statement("` WRITE", lambda: customer.execute(
         insert.format(2), "UPDATE IGNORE t SET id = id + 100"))
     assert customer.run_import(cluster, port=proxy.port)["retries"] == []
+    # Each reader gets another value of `noise`.
+    query = "SELECT id, name, body, a, is_valid, label, noise IS NULL FROM t ORDER BY id"
+    expected = customer.execute_as_administrator(query)
+    assert len(expected) == 10
+    assert customer.execute(query, port=cluster.servers[0].sql_port) == expected
+
+
+def test_virtual_json_object_that_depends_on_the_session(customer, cluster, proxy):
+    customer.execute(
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT, name TEXT, created TIMESTAMP DEFAULT NOW(), "
+        "document TEXT AS (JSON_OBJECT('name', name, 'created', created)))",
+        "INSERT t (id, n, name) VALUES (1, 0, 'alice')")
+    proxy.intercept_statement(
+        "` WRITE", lambda: customer.execute("SET time_zone = '+02:00'", "UPDATE t SET n = 1"))
+    assert customer.run_import(cluster, port=proxy.port)["retries"] == []
+    assert_same_contents(customer, cluster)
+
+
+def test_virtual_json_column_that_depends_on_the_time(customer, cluster):
+    customer.execute(
+        "CREATE TABLE t (status TEXT, body TEXT, age DOUBLE AS (IF(status = 'active', "
+        "UNIX_TIMESTAMP(NOW(6)) - IFNULL(JSON_VALUE(body, '$.start'), 0), 0)))",
+        """INSERT t (status, body) VALUES ('active', '{"start": 1}'), ('active', '')""")
+    assert customer.run_import(cluster)["retries"] == []
+
+
+@pytest.mark.parametrize("expression", [
+    "JSON_UNQUOTE(JSON_VALUE(LOWER(body), '$.a'))",
+    "JSON_OBJECT('b', name, 'a', JSON_VALUE(body, '$.a'))"])
+def test_malformed_json_in_a_nested_call(customer, cluster, expression):
+    customer.execute(f"CREATE TABLE t (id INT, name TEXT, body TEXT, a TEXT AS ({expression}))",
+                     MALFORMED_INSERT)
+    message = read_import_result(customer.start_import(cluster), 1)
+    assert "JSON_VALID(`body`)" in message and "`name`" not in message

@@ -370,3 +370,28 @@ def test_event_with_the_settings_of_another_moment(customer, cluster, proxy, sta
     retries = customer.run_import(cluster, port=proxy.port)["retries"]
     assert "sql_log_bin" not in str(retries)
     assert_same_contents(customer, cluster)
+
+
+@pytest.mark.parametrize("trigger_body, action, statement, is_uncertain", [
+    ("SET NEW.caller_id = 1", "ON DELETE CASCADE", "DELETE FROM parents", False),
+    ("CALL do_nothing()", "ON DELETE CASCADE", "DELETE FROM parents", False),
+    ("CALL call_setter()", "ON DELETE CASCADE", "DELETE FROM parents", True),
+    ("CALL call_setter()", "ON UPDATE CASCADE", "UPDATE parents SET caller_id = 2", False),
+    ("CALL call_setter()", "ON UPDATE SET NULL", "UPDATE parents SET part = 2", True),
+    ("CALL call_setter()", "ON UPDATE CASCADE", "DELETE FROM parents WHERE id > 1", False),
+], ids=["no_call", "other_call", "delete", "other_column", "referenced_column", "no_action"])
+def test_only_an_uncertain_cascade_causes_a_retry(
+        customer, cluster, proxy, trigger_body, action, statement, is_uncertain):
+    customer.execute(
+        "CREATE TABLE parents (id INT, part INT, caller_id INT, PRIMARY KEY (id, part)) "
+        "SELECT seq AS id, 1 AS part FROM seq_1_to_3",
+        "CREATE TABLE children (id INT, part INT, "
+        f"FOREIGN KEY (id, part) REFERENCES parents (id, part) {action})",
+        "INSERT children VALUES (1, 1)", "CREATE PROCEDURE do_nothing() DO 0",
+        "CREATE PROCEDURE Set_Checks() SET foreign_key_checks = 1",
+        "CREATE PROCEDURE call_setter() CALL `SET_CHECKS`",
+        f"CREATE TRIGGER g BEFORE UPDATE ON parents FOR EACH ROW {trigger_body}")
+    proxy.intercept_statement("` WRITE", lambda: customer.execute(statement))
+    retries = customer.run_import(cluster, port=proxy.port)["retries"]
+    assert ["foreign_key_checks" in retry for retry in retries] == [True] * is_uncertain
+    assert_same_contents(customer, cluster)

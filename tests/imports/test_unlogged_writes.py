@@ -1,8 +1,12 @@
 """An administrator writes with sql_log_bin=0 between a table's comparison and the switch."""
 
+import re
+import time
+
 import pytest
 
 from harness import wait_until
+from imports.column_types import VALUES_BY_TYPE, format_columns_and_rows
 from imports.contents import assert_same_contents
 
 FILL_STATEMENT = "INSERT t SELECT seq, SPACE(1000) FROM seq_1_to_4000"
@@ -59,3 +63,38 @@ def test_logged_cascade_into_a_large_table_causes_no_retry(customer, cluster, pr
     wait_for_next_second(customer)
     result = run_import_with_writes(customer, cluster, proxy, "DELETE FROM parent WHERE id = 1")
     assert result["retries"] == []
+
+
+def test_switch_over_a_slow_link(customer, cluster, proxy):
+    """The source would release the locks while the tables' rows are in transit."""
+    bytes_per_second = 600_000
+    for index in range(16):
+        customer.execute(f"CREATE TABLE t{index} (id INT PRIMARY KEY, body BLOB) ENGINE = MyISAM "
+                         "SELECT seq AS id, RANDOM_BYTES(1000) AS body FROM seq_1_to_118")
+    proxy.observe_reply = lambda data: time.sleep(len(data) / bytes_per_second)
+    customer.run_import(cluster, port=proxy.port)
+    assert_same_contents(customer, cluster)
+
+
+@pytest.mark.parametrize("write", ["before_copy", "late_insert", "late_update"])
+def test_switch_reads_no_large_table_with_outdated_statistics(customer, cluster, proxy, write):
+    insert = "INSERT t SELECT seq, REPEAT(MD5(seq), {}) FROM seq_1_to_100".format
+    customer.execute("CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB) STATS_AUTO_RECALC = 0",
+                     "CREATE TABLE u SELECT 1 AS n",
+                     {"before_copy": insert(1500), "late_update": insert(1)}.get(write, "DO 0"))
+    late_write = {"late_insert": insert(1500),
+                  "late_update": "UPDATE t SET body = REPEAT(body, 1500)"}.get(write, "DO 0")
+    requests = []
+    proxy.observe_request = requests.append
+    run_import_with_writes(customer, cluster, proxy, late_write)
+    comparisons = b"".join(data for data in requests if b"max_statement_time = 0.4 FOR" in data)
+    assert set(re.findall(rb"`(\w+)` LIMIT", comparisons)) == {b"u"}
+
+
+def test_checksums_of_every_column_type_are_equal(customer, cluster):
+    for index, name in enumerate(VALUES_BY_TYPE):
+        columns, values = format_columns_and_rows([name])
+        customer.execute("SET sql_mode = 'ALLOW_INVALID_DATES'",
+                         f"CREATE TABLE t{index} (n INT, {columns})",
+                         f"INSERT t{index} VALUES {values}")
+    assert customer.run_import(cluster)["retries"] == []

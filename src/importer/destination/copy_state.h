@@ -29,6 +29,8 @@ struct CopiedTable {
   BinlogPosition times_position;
   BinlogPosition last_write_position;
   int time_change_count = 0;  // How often `times` changed without a logged write.
+  int checksum_mismatch_count = 0;
+  std::uint64_t max_bytes = 0;  // The size of the compared rows, plus the growth in the binlog.
 
   bool has_position_after(const BinlogPosition& end) const;
 };

@@ -9,22 +9,42 @@
 namespace tenantdb::importer {
 namespace {
 
+// `text` is in lower case. It may spell a `name` with other characters in another way.
+bool may_call_procedure(std::string_view text, const std::string& name) {
+  const bool is_plain = std::ranges::all_of(
+      name, [](unsigned char byte) { return absl::ascii_isalnum(byte) || byte == '_'; });
+  return contains_name(text, "call") &&
+         (!is_plain || contains_name(text, absl::AsciiStrToLower(name)));
+}
+
 // A procedure's statements are logged separately, unless a function or trigger has called it.
 bool may_change_checks_within_statement(std::span<const StoredObject> objects) {
-  bool has_nested_call = false;
-  bool has_procedure = false;
+  std::map<const StoredObject*, std::string> unreached_texts;
+  std::vector<const StoredObject*> pending;  // They name the variable, or call one that does.
   for (const StoredObject& object : objects) {
-    const std::string text = absl::AsciiStrToLower(object.definition);
-    const bool names_variable = text.find("foreign_key_checks") != std::string::npos;
-    if (object.kind == "FUNCTION" || object.kind == "TRIGGER") {
-      if (names_variable) {
-        return true;
-      }
-      has_nested_call |= text.find("call") != std::string::npos;
+    if (std::string text = absl::AsciiStrToLower(object.definition);
+        contains_name(text, "foreign_key_checks")) {
+      pending.push_back(&object);
+    } else {
+      unreached_texts.emplace(&object, std::move(text));
     }
-    has_procedure |= names_variable && object.kind == "PROCEDURE";
   }
-  return has_nested_call && has_procedure;
+  while (!pending.empty()) {
+    const StoredObject& object = *pending.back();
+    pending.pop_back();
+    if (object.kind == "FUNCTION" || object.kind == "TRIGGER") {
+      return true;
+    }
+    std::erase_if(unreached_texts, [&](const auto& entry) {
+      const bool is_caller =
+          object.kind == "PROCEDURE" && may_call_procedure(entry.second, object.name.name);
+      if (is_caller) {
+        pending.push_back(entry.first);
+      }
+      return is_caller;
+    });
+  }
+  return false;
 }
 
 }  // namespace
@@ -56,7 +76,7 @@ Result<SourceAccount> read_account(Connection& source, const GrantTables& grants
                                                   account.logins.names, account.findings));
   const bool may_change_checks = may_change_checks_within_statement(account.objects);
   for (auto& [name, table] : account.schema.tables) {
-    table.has_uncertain_cascades = may_change_checks && table.is_referenced;
+    table.has_uncertain_cascades = may_change_checks;
     TDB_ASSIGN(const bool is_bounded, has_bounded_ranges(source, table, max_locked_bytes));
     if (!is_bounded) {
       account.findings.add_blocker(

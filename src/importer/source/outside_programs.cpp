@@ -1,30 +1,11 @@
 #include "importer/source/outside_programs.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
-#include "importer/source/schema.h"
+#include "importer/source/stored_objects.h"
 #include "sql/parser/printer.h"
 
 namespace tenantdb::importer {
-namespace {
-
-// It also searches strings, which may become dynamic SQL.
-bool contains_name(std::string_view text, std::string_view name) {
-  const auto is_name_byte = [text](std::size_t index) {
-    return index < text.size() && (absl::ascii_isalnum(text[index]) || text[index] == '_');
-  };
-  for (std::size_t offset = text.find(name); offset != std::string_view::npos;
-       offset = text.find(name, offset + 1)) {
-    if ((offset == 0 || !is_name_byte(offset - 1)) && !is_name_byte(offset + name.size())) {
-      return true;
-    }
-  }
-  return false;
-}
-
-}  // namespace
 
 Result<OutsidePrograms> OutsidePrograms::read(Connection& source) {
   TDB_ASSIGN(const auto rows, source.query_rows(R"(

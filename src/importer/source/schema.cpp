@@ -48,14 +48,43 @@ std::string format_max_value(const std::string& type, const std::string& column_
   return fmt::format("0{}.{}0", std::string(precision - scale, '9'), std::string(scale, '9'));
 }
 
+// Covers the columns that a function parses as JSON: its first argument, also through other calls,
+// and further documents. An empty string has no part that MariaDB could read.
 std::string format_malformed_json_condition(const Table& table, const std::string& expression) {
-  std::vector<std::string> conditions;
-  for (const Column& column : table.columns) {
-    if (column.format >= ValueFormat::kText && absl::StrContains(expression, column.quoted_name)) {
-      conditions.push_back(fmt::format("JSON_VALID({}) <=> 0", column.quoted_name));
+  static const std::regex kOperandPrefixes[] = {
+      std::regex(R"(\bjson_(?!(object|array|quote)\()\w+\(((?!json_)\w+\()*(?=`))"),
+      std::regex(R"(\bjson_(merge\w*|contains|overlaps|equals)\([^(),]{1,200},(?=`))")};
+  std::set<std::string> conditions;
+  for (const std::regex& prefix : kOperandPrefixes) {
+    for (std::sregex_iterator match(expression.begin(), expression.end(), prefix), end;
+         match != end; ++match) {
+      const std::string_view operand((*match)[0].second, expression.end());
+      for (const Column& column : table.columns) {
+        if (column.format >= ValueFormat::kText && operand.starts_with(column.quoted_name)) {
+          conditions.insert(
+              fmt::format("(JSON_VALID({0}) <=> 0 AND LENGTH({0}) > 0)", column.quoted_name));
+        }
+      }
     }
   }
   return fmt::format("{}", fmt::join(conditions, " OR "));
+}
+
+// It takes an action of any foreign key of `child` for one of the key that references `parent`.
+void mark_referential_actions(const Table& child, const std::string& column_name, Table& parent) {
+  const auto has_action = [&child](const std::string& clause) {
+    return absl::StrContains(child.definition, clause + " CASCADE") ||
+           absl::StrContains(child.definition, clause + " SET NULL");
+  };
+  parent.has_delete_action |= has_action("ON DELETE");
+  if (has_action("ON UPDATE")) {
+    // A key can spell `column_name` in another letter case.
+    const std::string name = quote_identifier(column_name);
+    const bool is_exact = std::ranges::count(parent.columns, name, &Column::quoted_name) > 0;
+    for (Column& column : parent.columns) {
+      column.has_update_action |= !is_exact || column.quoted_name == name;
+    }
+  }
 }
 
 std::uint64_t hash_definition(std::string definition) {
@@ -157,8 +186,7 @@ class SchemaReader {
                                 .is_generated = absl::StrContains(extra, " GENERATED"),
                                 .is_virtual = absl::StrContains(extra, "VIRTUAL"),
                                 .updates_to_current_time = absl::StrContains(extra, "on update")});
-      static const std::regex kJsonCall(R"(\bjson_\w+\()");
-      if (table->columns.back().is_virtual && std::regex_search(row[9], kJsonCall)) {
+      if (table->columns.back().is_virtual) {
         json_expressions.emplace_back(table, table->columns.size() - 1, row[9]);
       }
       if (parse_count(row[8]) > 0 && absl::StrContains(column_type, "mariadb-5.3")) {
@@ -185,9 +213,9 @@ class SchemaReader {
   Result<void> read_keys() {
     TDB_ASSIGN(const auto rows,
                query_catalog("SELECT table_schema, table_name, constraint_name, column_name, "
-                             "referenced_table_schema, referenced_table_name "
-                             "FROM information_schema.key_column_usage "
-                             "WHERE table_schema = {0} AND ordinal_position = 1"));
+                             "referenced_table_schema, referenced_table_name, "
+                             "referenced_column_name, ordinal_position "
+                             "FROM information_schema.key_column_usage WHERE table_schema = {0}"));
     boost::disjoint_sets_with_storage<> groups(schema_.tables.size());
     for (const Row& row : rows) {
       Table* const table = find_table(row[0], row[1]);
@@ -196,13 +224,13 @@ class SchemaReader {
       }
       const auto column =
           std::ranges::find(table->columns, quote_identifier(row[3]), &Column::quoted_name);
-      if (row[2] == "PRIMARY" && column != table->columns.end() &&
+      if (row[2] == "PRIMARY" && row[7] == "1" && column != table->columns.end() &&
           column->format == ValueFormat::kInteger) {
         table->range_column = column - table->columns.begin();
       } else if (Table* const parent = find_table(row[4], row[5])) {
-        parent->is_referenced = true;
+        mark_referential_actions(*table, row[6], *parent);
         groups.union_set(table->group, parent->group);
-      } else if (!row[4].empty() && std::ranges::count(databases_, row[4]) == 0) {
+      } else if (!row[4].empty() && row[7] == "1" && std::ranges::count(databases_, row[4]) == 0) {
         findings_.add_blocker("table {} has a foreign key to database {}; add that to --databases",
                               table->quoted_name, quote_identifier(row[4]));
       }

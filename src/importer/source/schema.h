@@ -41,6 +41,7 @@ struct Column {
   // Of a virtual column that calls a JSON function: the SQL condition that an operand is malformed.
   // MariaDB then reads the text up to the fault, and tenantdb may compute another value.
   std::string malformed_json_condition;
+  bool has_update_action = false;  // A table with ON UPDATE CASCADE or SET NULL references it.
   bool is_unsigned = false;
   bool is_key = false;  // It is part of the primary key, or of the unique key that serves as one.
   bool is_generated = false;
@@ -64,7 +65,7 @@ struct Table {
   // Equal for tables that foreign keys connect. The binlog omits the effects of cascades, so the
   // destination repeats them, and needs such tables at one position.
   std::size_t group = 0;
-  bool is_referenced = false;  // By a foreign key.
+  bool has_delete_action = false;  // A child table has ON DELETE CASCADE or SET NULL.
   // A function or trigger may change foreign_key_checks between two rows of one statement, and the
   // binlog has only the first row's setting.
   bool has_uncertain_cascades = false;

@@ -1,5 +1,6 @@
 #include "importer/source/stored_objects.h"
 
+#include <absl/strings/ascii.h>
 #include <algorithm>
 
 #include "importer/source/definers.h"
@@ -223,6 +224,19 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                          sql::quote_identifier(database));
   }
   return objects;
+}
+
+bool contains_name(std::string_view text, std::string_view name) {
+  const auto is_name_byte = [text](std::size_t index) {
+    return index < text.size() && (absl::ascii_isalnum(text[index]) || text[index] == '_');
+  };
+  for (std::size_t offset = text.find(name); offset != std::string_view::npos;
+       offset = text.find(name, offset + 1)) {
+    if ((offset == 0 || !is_name_byte(offset - 1)) && !is_name_byte(offset + name.size())) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace tenantdb::importer

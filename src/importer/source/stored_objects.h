@@ -49,4 +49,8 @@ Result<std::vector<StoredObject>> read_stored_objects(Connection& source,
                                                       const std::set<std::string>& imported_logins,
                                                       Findings& findings);
 
+// Whether `text` has `name` as a whole word. It also searches strings, which may become dynamic
+// SQL.
+bool contains_name(std::string_view text, std::string_view name);
+
 }  // namespace tenantdb::importer
