@@ -16,6 +16,7 @@ If a disk holds an intent for revision R of an account's record, and the directo
    A disk that is known to be rolled back, or whose files were copied while they were open, inherits nothing.
 
 The first paced takeover from a lost owner makes one task visit all accounts of that owner that are at least as urgent, and write the file `takeover_intents` once.
+That needs an owner that refuses connections or has been silent for the delay of idle accounts, and [a successful write to etcd](bugs/takeover_intents_block_returning_owner.md).
 Accounts in use neither get an intent nor wait for it. A failed write only loses the intents. Release 0.4.0 ignores the file, and follows rule 2 by its confirmation.
 
 ## Options
@@ -33,6 +34,6 @@ The simulator's directory has no terms, so `tests/integration/test_idle_takeover
 
 ## Cost and limits
 
-- An owner that returns during the takeovers waits for one write of each remaining record, as after a restart of its standby. If etcd fails in just that time, those accounts wait for it.
-- The window is now the time until the file is written: 0.1 s after the first takeover is decided, and the visit. That was not measured with thousands of accounts.
+- An owner that returns during the takeovers waits for one write of each remaining record, as after a restart of its standby. If etcd fails in just that time, [those accounts wait for it](bugs/takeover_intents_block_returning_owner.md).
+- The window is now the time until the file is written: 0.1 s after the first takeover is decided, a write to etcd, and the visit. That was not measured with thousands of accounts.
 - A restart of both the standby and etcd still needs `account recover --lost-server`, and so does an account with a move or a witness.

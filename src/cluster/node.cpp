@@ -504,6 +504,10 @@ void Node::Implementation::handle_lost_peer() {
 }
 
 void Node::Implementation::collect_takeover_intents(const TakeoverIntents::Scope& scope) {
+  // Only a write withdraws an intent, and a directory at its quota answers nothing but reads.
+  if (!registration.rewrite_record().ok()) {
+    return;
+  }
   for (const auto& controller : controllers.list_controllers()) {
     controller->request_takeover_intent(scope);
     yield_if_due();

@@ -17,6 +17,8 @@ def expect_failure(test_name, record_name):
                    "paused_original_serves_beside_its_clone"),
     expect_failure("UnacknowledgedCommitOfTheOriginalDoesNotStopItsClone",
                    "unacknowledged_commit_of_original_stops_clone"),
+    expect_failure("OwnerReturnsAfterTheDirectoryHasFailedDuringTheTakeovers",
+                   "takeover_intents_block_returning_owner"),
 ])
 def test_disabled_simulator_test_passes(test_name):
     result = subprocess.run([

@@ -73,6 +73,8 @@ class DirectoryWriter {
   bool is_registered() const { return key_revision_ != kAbsent; }
   // Of the incarnation key; kAbsent unless is_registered(). No earlier process has written since.
   Revision get_key_revision() const { return key_revision_; }
+  // As get_key_revision(), but it stays after suspend_requests().
+  Revision get_latest_key_revision() const { return latest_key_revision_; }
 
   // For one request that starts now.
   TimePoint make_deadline() const { return runtime_.now() + directory_.get_timeout(timeout_); }

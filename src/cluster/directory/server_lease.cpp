@@ -34,6 +34,12 @@ Duration measure_suspended_duration(const Runtime& runtime) {
   return boot_time - runtime.now();
 }
 
+// The incarnation as of the latest registration. The process's own may come from an empty
+// directory, and remains below its predecessor's after the rebuild.
+Incarnation get_announced_incarnation(const DirectoryWriter& writer) {
+  return make_incarnation(writer.get_latest_key_revision());
+}
+
 // Returns 0 without an answer, as from a server of release 0.4.0.
 Incarnation announce_incarnation(net::RpcNode& rpc, const std::string& peer_address,
                                  const std::string& server, Incarnation incarnation,
@@ -176,7 +182,7 @@ Result<std::string> ServerLease::relay_incarnation(std::string_view server) {
 
 // A pause of all clocks may have hidden the lease's expiry, which an extension must not undo.
 void ServerLease::check_for_successor(const std::string& peer_address) {
-  const Incarnation own = writer_.get_incarnation();
+  const Incarnation own = get_announced_incarnation(writer_);
   const Incarnation highest =
       announce_incarnation(rpc_, peer_address, server_, own, runtime_.now());
   const std::lock_guard guard(mutex_);
@@ -209,8 +215,8 @@ Result<void> wait_for_lease_expiry(Runtime& runtime, Directory& directory, Direc
   TaskGroup announcements(runtime);
   for (const ServerRecord& peer : peers) {
     announcements.spawn("incarnation announcement", [&] {
-      announce_incarnation(rpc, peer.identity.peer_address, server, writer.get_incarnation(),
-                           runtime.now());
+      announce_incarnation(rpc, peer.identity.peer_address, server,
+                           get_announced_incarnation(writer), runtime.now());
     });
   }
   for (const TimePoint end_time = runtime.now() + kExpiryDelay; runtime.now() < end_time;) {

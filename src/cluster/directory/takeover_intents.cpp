@@ -7,7 +7,7 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
-// Lets the takeovers of accounts in use go first, and a start add all inherited intents.
+// Lets the takeovers of accounts in use go first.
 constexpr Duration kStartDelay = 100ms;
 // A collection visits every account of the server.
 constexpr Duration kCollectionInterval = 1s;
@@ -38,6 +38,7 @@ void TakeoverIntents::inherit_intents(const Registration::PreviousProcess& previ
       Incarnation{file.incarnation()} != previous.incarnation || previous.directory_term != term) {
     return;
   }
+  std::map<AccountId, Intent> inherited_intents;
   std::map<AccountId, const wire::TakeoverIntent*> intents;
   for (const wire::TakeoverIntent& intent : file.intents()) {
     intents[AccountId{intent.account_id()}] = &intent;
@@ -52,17 +53,28 @@ void TakeoverIntents::inherit_intents(const Registration::PreviousProcess& previ
       if (Revision{intent.revision()} == assignment.record.revision && intent.term() == term &&
           CopyId{intent.copy_id()} == copy->get_key().copy &&
           Sequence{intent.durable()} <= copy->get_progress().durable) {
-        add_intent(assignment.record, *copy);
+        inherited_intents[assignment.record.id] = make_intent(assignment.record, *copy);
       }
     }
   }
+  // Before this process is ready, since its successor accepts no file of an earlier one.
+  if (!inherited_intents.empty()) {
+    save_intents(inherited_intents);
+  }
+  const std::lock_guard guard(mutex_);
+  intents_.merge(inherited_intents);
+}
+
+TakeoverIntents::Intent TakeoverIntents::make_intent(const AccountRecord& record,
+                                                     const txn::Account& copy) const {
+  return {.revision = record.revision,
+          .copy_id = copy.get_key().copy,
+          .durable = copy.get_progress().durable,
+          .term = directory_.get_term()};
 }
 
 void TakeoverIntents::add_intent(const AccountRecord& record, const txn::Account& copy) {
-  const Intent intent{.revision = record.revision,
-                      .copy_id = copy.get_key().copy,
-                      .durable = copy.get_progress().durable,
-                      .term = directory_.get_term()};
+  const Intent intent = make_intent(record, copy);
   const std::lock_guard guard(mutex_);
   intents_[record.id] = intent;
   has_unsaved_intents_ = true;
@@ -115,14 +127,18 @@ void TakeoverIntents::run_writes() {
     if (std::exchange(has_unsaved_intents_, false)) {
       const std::map<AccountId, Intent> intents = intents_;
       lock.unlock();
-      if (const Result<void> result = runtime_.run_blocking([&] { return write_file(intents); });
-          !result.ok()) {
-        log_warning("could not save the takeover intents: {}", result.error().message);
-      }
+      save_intents(intents);
       lock.lock();
     }
     saved_count_ = change_count;
     saved_.notify_all();
+  }
+}
+
+void TakeoverIntents::save_intents(const std::map<AccountId, Intent>& intents) {
+  if (const Result<void> result = runtime_.run_blocking([&] { return write_file(intents); });
+      !result.ok()) {
+    log_warning("could not save the takeover intents: {}", result.error().message);
   }
 }
 

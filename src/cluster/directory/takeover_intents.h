@@ -35,8 +35,8 @@ class TakeoverIntents {
                   const std::string& data_directory,
                   std::function<void(const Scope&)> collect_intents);
 
-  // Keeps the intents of `previous` that hold for the records and copies of `assignments`. A file
-  // that cannot be read counts as empty.
+  // Keeps and saves the intents of `previous` that hold for the records and copies of
+  // `assignments`. A file that cannot be read counts as empty.
   void inherit_intents(const Registration::PreviousProcess& previous,
                        const std::vector<CopyInventory::Assignment>& assignments);
   // Has `collect_intents` called, unless that was done recently. Never suspends.
@@ -56,8 +56,10 @@ class TakeoverIntents {
     std::uint64_t term = 0;  // The directory's.
   };
 
+  Intent make_intent(const AccountRecord& record, const txn::Account& copy) const;
   void record_change() TDB_REQUIRES(mutex_);
   void run_writes();
+  void save_intents(const std::map<AccountId, Intent>& intents);
   Result<void> write_file(const std::map<AccountId, Intent>& intents);
 
   Runtime& runtime_;

@@ -69,9 +69,10 @@ Result<DirectoryReply> write_paced_record(NodeContext& context, const Actor& act
                                           DirectoryWriter::WriteOptions options) {
   const auto get_urgency = [&] { return actor.get_urgency(context.now()); };
   const std::string& owner = write.before.owner.server;
-  const bool may_wait_for_long = context.is_dense && write.after->owner.server != owner &&
-                                 owner != context.get_server() &&
-                                 context.detector.is_peer_lost(owner, CopyRole::kOwner);
+  // An owner that returns needs the directory to end the intents, so a short pause adds none.
+  const bool may_wait_for_long =
+      context.is_dense && write.after->owner.server != owner && owner != context.get_server() &&
+      context.detector.has_peer_failed(owner, CopyRole::kOwner, context.now(), {.is_idle = true});
   const bool needs_intent = may_wait_for_long && !context.takeover_intents.has_intent(write.before);
   if (const Urgency urgency = get_urgency(); needs_intent && urgency != Urgency::kInUse) {
     context.takeover_intents.request_collection({owner, urgency});

@@ -18,12 +18,13 @@ Scenario make_dense_scenario(std::size_t server_count = 2, int copy_count = 2) {
 // Accounts on s0, each of which has the key "key".
 class IdleAccounts {
  public:
-  explicit IdleAccounts(ScriptedCluster& cluster) : cluster_(cluster) {
+  explicit IdleAccounts(ScriptedCluster& cluster, Duration idle_duration = 70s)
+      : cluster_(cluster) {
     while (names.size() < kAccountCount) {
       cluster.create_account(names.emplace_back(fmt::format("idle{}", names.size())), "s0");
       cluster.insert_key(names.back(), "key").value();
     }
-    cluster.root.sleep_for(70s);
+    cluster.root.sleep_for(idle_duration);
   }
 
   std::vector<std::string> list_remaining_names() const {
@@ -42,6 +43,15 @@ class IdleAccounts {
   void expect_no_loss() const {
     for (const std::string& name : names) {
       EXPECT_EQ(cluster_.count_missing_keys(name, {"key"}), 0) << name;
+    }
+  }
+
+  // Requires: no write to the directory can succeed.
+  void expect_commits() const {
+    const std::vector<std::string> remaining_names = list_remaining_names();
+    ASSERT_FALSE(remaining_names.empty());
+    for (const std::string& name : remaining_names) {
+      ASSERT_TRUE(cluster_.insert_key(name, "later key").ok()) << name;
     }
   }
 
@@ -77,6 +87,56 @@ TEST(SecondCrashTest, TakeoversSurviveRepeatedPowerLosses) {
     cluster.root.sleep_for(60s);
     ASSERT_EQ(accounts.list_remaining_names().size(), 0);
     accounts.expect_no_loss();
+  });
+}
+
+TEST(SecondCrashTest, TakeoversSurviveACrashRightAfterTheRestart) {
+  ScriptedCluster::run(make_dense_scenario(), [](ScriptedCluster& cluster) {
+    const IdleAccounts accounts(cluster);
+    Machine& standby = cluster.get_machine("s1");
+    cluster.get_machine("s0").kill(std::nullopt);
+    accounts.wait_for_first_takeover();
+    for (int count = 0; count < 2; ++count) {
+      standby.kill(10ms);
+      ASSERT_TRUE(cluster.wait_until([&] { return standby.is_ready(); }));
+    }
+    cluster.root.sleep_for(60s);
+    ASSERT_EQ(accounts.list_remaining_names().size(), 0);
+    accounts.expect_no_loss();
+  });
+}
+
+TEST(SecondCrashTest, OwnerReturnsWhileTheDirectoryIsAtItsQuota) {
+  ScriptedCluster::run(make_dense_scenario(), [](ScriptedCluster& cluster) {
+    const IdleAccounts accounts(cluster);
+    cluster.directory.set_full(true);
+    cluster.get_machine("s0").pause(10s);
+    cluster.root.sleep_for(15s);
+    accounts.expect_commits();
+  });
+}
+
+// Accounts that were used recently are taken over without the delay of idle ones.
+TEST(SecondCrashTest, DirectoryFailsDuringAShortPauseOfTheOwner) {
+  ScriptedCluster::run(make_dense_scenario(), [](ScriptedCluster& cluster) {
+    const IdleAccounts accounts(cluster, /*idle_duration=*/5s);
+    cluster.get_machine("s0").pause(1s);
+    cluster.root.sleep_for(700ms);
+    cluster.cut_off_directory();
+    cluster.root.sleep_for(5s);
+    accounts.expect_commits();
+  });
+}
+
+// test_open_bugs.py expects this to fail.
+TEST(SecondCrashTest, DISABLED_OwnerReturnsAfterTheDirectoryHasFailedDuringTheTakeovers) {
+  ScriptedCluster::run(make_dense_scenario(), [](ScriptedCluster& cluster) {
+    const IdleAccounts accounts(cluster);
+    cluster.get_machine("s0").pause(10s);
+    accounts.wait_for_first_takeover();
+    cluster.cut_off_directory();
+    cluster.root.sleep_for(15s);
+    accounts.expect_commits();
   });
 }
 
