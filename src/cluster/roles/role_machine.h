@@ -163,7 +163,8 @@ class RoleMachine {
     // Commits wait for this candidate until the record's next revision.
     std::optional<CopyLocation> promoted_candidate;
     std::vector<CopyLocation> inherited_replicas;
-    std::string chosen_server;  // This owner has placed a candidate there.
+    std::string chosen_server;            // This owner has placed a candidate there.
+    std::optional<MoveId> drain_move_id;  // This owner has chosen that move's destination.
     std::map<CopyId, StandbyPlacement> standby_placements;  // Of those that have been reviewed.
     CopyId reviewed_standby{};                              // The latest.
     TimePoint review_time = kNoDeadline;          // When to review those again that are not final.

@@ -9,9 +9,11 @@
 namespace tenantdb::cluster {
 
 void RoleMachine::write_move(const std::string& destination, RecordChange change) {
-  write_record(begin_move(record_, {MoveId{input_.random_number}, destination},
-                          CopyId{input_.random_number}),
-               change,
+  const MoveId move_id{input_.random_number};
+  if (change != RecordChange::kCommand) {
+    ownership_->drain_move_id = move_id;
+  }
+  write_record(begin_move(record_, {move_id, destination}, CopyId{input_.random_number}), change,
                fmt::format("move started: account={} destination={}", record_.name, destination));
 }
 
@@ -28,6 +30,14 @@ void RoleMachine::advance_move() {
                                  }) != nullptr) {
     move_->fail("the source is stopping or degraded, and hands the account to its standby");
   }
+  // Any other server would do, so the destination is given up like a candidate for a standby.
+  const bool is_destination_lost = ownership_->drain_move_id == move_->get_status().id &&
+                                   !is_standby(record_, destination->location) &&
+                                   destination->error &&
+                                   destination->stall_duration > options_.rebuild_delay;
+  if (is_destination_lost) {
+    move_->fail("the drain's destination is lost: " + destination->error->message);
+  }
   move_->observe_account(input_.sequenced, input_.urgency == Urgency::kIdle);
   const bool had_converged = move_->has_converged();
   const Move::Step step =
@@ -37,7 +47,7 @@ void RoleMachine::advance_move() {
     wake_time_ = input_.now;  // The destination's promotion may begin.
   }
   // Servers that are drained together may choose each other before they have learned of that.
-  if (destination->feed.is_peer_draining && can_write()) {
+  if ((destination->feed.is_peer_draining || is_destination_lost) && can_write()) {
     emit(action::AvoidServer{destination->location.server});
     ownership_->choice_time =
         std::min(ownership_->choice_time, input_.now + options_.retry_interval);

@@ -171,6 +171,26 @@ TEST(DrainTest, MoveToAServerThatBeginsToDrainIsRepeatedAtOnce) {
   });
 }
 
+TEST(DrainTest, LostDestinationIsReplacedUnlessAnOperatorHasChosenIt) {
+  for (const bool is_chosen_by_operator : {false, true}) {
+    const Scenario scenario = make_scripted_scenario(3, 1);
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0", 8 << 20);
+      if (is_chosen_by_operator) {
+        cluster.start_move("shop", "s1").value();
+      }
+      start_drain(cluster, "s0");
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_record("shop").move.has_value(); }));
+      ASSERT_TRUE(cluster.get_record("shop").standbys.empty());
+      cluster.get_machine(cluster.get_record("shop").move->destination).cut_power(std::nullopt);
+      const auto has_left = [&] { return cluster.get_record("shop").owner.server != "s0"; };
+      EXPECT_NE(cluster.wait_until(has_left, 2 * scenario.cluster.rebuild_delay),
+                is_chosen_by_operator);
+      EXPECT_TRUE(cluster.wait_until(has_left, scenario.cluster.move_stall_timeout));
+    });
+  }
+}
+
 TEST(DrainTest, IdleAccountsSurviveAPowerLossAtAnyWriteOfAnyServer) {
   constexpr std::size_t kCount = 6;
   for (const char* server : {"s0", "s1", "s2"}) {
