@@ -208,6 +208,17 @@ def test_covering_scan_passes_an_insert_that_waits_for_its_parent(
     insertion.result()
 
 
+def test_scan_passes_an_insert_that_waits_for_its_transaction(tenant: Tenant) -> None:
+    tenant.execute("INSERT INTO posts VALUES " + ", ".join(
+        f"({row_id}, {row_id}, 0)" for row_id in range(10, 400, 10)))
+    holder = open_session(tenant, "BEGIN", "DELETE FROM posts WHERE id > 15 AND id < 30")
+    insertion = start_blocked_statement(
+        tenant, tenant.connect(), "INSERT INTO posts VALUES (15, 20, 0)")
+    query_rows(holder, "UPDATE posts SET topic = 7 WHERE id <= 20")
+    holder.commit()
+    insertion.result()
+
+
 def test_scan_continues_after_the_failure_of_a_waiting_insert(tenant: Tenant) -> None:
     holder = open_session(tenant, "BEGIN", "INSERT INTO posts VALUES (2, 2, 2)")
     with open_session(tenant, "BEGIN") as inserter:

@@ -136,15 +136,17 @@ std::size_t export_key(const LockOwner& owner, const LockOwner::HeldKey& held,
   return get_weight(held.entry->first.size());
 }
 
-// A key in `range` that another group has inserted and not yet committed. With `includes_pending`,
-// it may have yet to be written.
-std::optional<std::string> find_inserted_key(const SpaceLocks& locks, KeyRange range,
-                                             TransactionId group, bool includes_pending) {
-  const ModeSet flags = includes_pending ? kInsertedFlag | kPendingInsertFlag : kInsertedFlag;
+// A key in `range` that another group has inserted and not yet committed. If `includes_pending`
+// accepts that group, it may have yet to be written.
+std::optional<std::string> find_inserted_key(
+    const SpaceLocks& locks, KeyRange range, TransactionId group,
+    absl::FunctionRef<bool(TransactionId)> includes_pending) {
   for (auto entry = locks.keys.lower_bound(range.lower);
        entry != locks.keys.end() && range.is_below_upper(entry->first); ++entry) {
     for (const LockQueue::Holder& holder : entry->second.get_holders()) {
-      if ((holder.modes & flags) != 0 && holder.group != group) {
+      if (holder.group != group &&
+          ((holder.modes & kInsertedFlag) != 0 ||
+           ((holder.modes & kPendingInsertFlag) != 0 && includes_pending(holder.group)))) {
         return entry->first;
       }
     }
@@ -274,6 +276,7 @@ Result<void> LockTable::lock_space(LockOwner& owner, Space space, SpaceLockMode 
     Guard guard(lock_);
     const auto locks = spaces_.find(space);
     const bool is_holder = owner.holds_lock(space) ||
+                           metadata_locks_.is_held_by(owner.group, space) ||
                            (locks != spaces_.end() && locks->second->queue.is_held_by(owner.group));
     TDB_TRY(reservations_.wait_for_predecessors(guard, owner.session_id, space, mode, is_holder,
                                                 options.statement));
@@ -386,9 +389,12 @@ Result<LockOutcome> LockTable::lock_scan_step(LockOwner& owner, Space space, con
   if (held == nullptr) {
     return LockOutcome::kLocked;
   }
-  // A gap lock would block a pending insert, which a replayed scan has originally preceded.
-  const bool includes_pending =
-      step.locks_gap && !step.passes_pending_inserts && !options.statement.is_repeated();
+  // A gap lock would block a pending insert, which a replayed scan has originally preceded. A wait
+  // for an insert that waits for the scan's transaction would be a deadlock.
+  const auto includes_pending = [&](TransactionId inserter) {
+    return step.locks_gap && !step.passes_pending_inserts && !options.statement.is_repeated() &&
+           (skips_locked || !is_blocked_by(waiting_groups_, inserter, owner.group));
+  };
   if (const auto key = find_inserted_key(*held->locks, step.passed, owner.group, includes_pending);
       key && !skips_locked && step.waits_for_inserts) {
     return acquire_key(guard, owner, *held, *key, step.mode, options);

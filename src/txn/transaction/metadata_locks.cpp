@@ -52,6 +52,15 @@ MetadataLocks::Spaces MetadataLocks::list_spaces(const LockOwner& owner) {
   return owner.metadata.spaces;
 }
 
+bool MetadataLocks::is_held_by(TransactionId group, Space space) {
+  return std::ranges::any_of(shards_, [&](Shard& shard) {
+    const std::lock_guard guard(shard.lock);
+    return std::ranges::any_of(shard.owners, [&](const LockOwner* owner) {
+      return owner->group == group && std::ranges::count(owner->metadata.spaces, space) > 0;
+    });
+  });
+}
+
 void MetadataLocks::begin_exclusive(Space space, absl::FunctionRef<void(LockOwner&)> transfer) {
   ++exclusive_count_;
   for (Shard& shard : shards_) {

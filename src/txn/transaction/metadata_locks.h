@@ -10,6 +10,7 @@
 
 #include "base/sync.h"
 #include "txn/space.h"
+#include "txn/transaction.h"
 
 namespace tenantdb::txn {
 
@@ -36,6 +37,8 @@ class MetadataLocks {
   void release_lock(LockOwner& owner, Space space);
   // For tasks other than the owner's.
   Spaces list_spaces(const LockOwner& owner);
+  // Visits every owner.
+  bool is_held_by(TransactionId group, Space space);
 
   // Calls `transfer` for each owner of a lock on `space`. try_acquire() then fails until the
   // matching end_exclusive().

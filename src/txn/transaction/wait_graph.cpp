@@ -48,4 +48,10 @@ bool has_waiter_for(const WaitGraph& graph, TransactionId group) {
   });
 }
 
+bool is_blocked_by(const WaitGraph& graph, TransactionId group, TransactionId blocker) {
+  const auto entry = graph.find(group);
+  return entry != graph.end() && !entry->second->is_granted &&
+         std::ranges::count(list_blockers(*entry->second), blocker) > 0;
+}
+
 }  // namespace tenantdb::txn

@@ -17,5 +17,6 @@ using WaitGraph = absl::btree_map<TransactionId, LockRequest*>;
 std::vector<LockRequest*> find_cycle(const WaitGraph& graph, const LockRequest& request);
 
 bool has_waiter_for(const WaitGraph& graph, TransactionId group);
+bool is_blocked_by(const WaitGraph& graph, TransactionId group, TransactionId blocker);
 
 }  // namespace tenantdb::txn

@@ -60,6 +60,21 @@ TEST_F(TransferTest, TableLockOfAStatementThatNeverRestartsIsReservedForOneSecon
   EXPECT_GE(runtime_.now() - start_time, 1s);
 }
 
+TEST_F(TransferTest, GroupOfAReplayedReaderDoesNotWaitForAReservation) {
+  const auto schema_change = begin({.is_single_statement = true, .session_id = SessionId{1}});
+  schema_change->lock_space(kTable, SpaceLockMode::kExclusive).value();
+  move_account();
+  StatementInputs inputs;
+  inputs.is_repeated = true;
+  const auto reader = manager_->begin({});
+  reader->begin_statement({.inputs = &inputs}).value();
+  reader->lock_space(kTable, SpaceLockMode::kMetadata).value();
+  const std::atomic<bool> is_cancelled = true;  // Makes a wait fail.
+  const auto member = manager_->begin({.lock_group = reader->get_id()});
+  member->begin_statement({.cancelled = &is_cancelled}).value();
+  EXPECT_TRUE(member->lock_space(kTable, SpaceLockMode::kMetadata).ok());
+}
+
 TEST_F(TransferTest, FenceHoldsACommitUntilItIsLifted) {
   const auto transaction = begin({.is_single_statement = true});
   write(*transaction, "a", "1").value();
