@@ -1,6 +1,5 @@
 #include "net/tls.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
@@ -10,18 +9,14 @@
 #include <mutex>
 #include <vector>
 
-#include "base/blocking_pool.h"
 #include "base/sync.h"
+#include "net/handshake_executor.h"
 
 namespace tenantdb::net {
 namespace {
 
 constexpr std::size_t kMinReadBytes = 4 << 10;
 constexpr std::size_t kMaxTransferBytes = 128 << 10;
-constexpr std::size_t kMinHandshakeConcurrency = 4;
-// A step that takes the first time shows a backlog, which then counts for the second.
-constexpr Duration kSlowStepTime = 100ms;
-constexpr Duration kBacklogDuration = 500ms;
 
 // A detached thread may still be freeing its OpenSSL state while the process runs exit handlers.
 [[maybe_unused]] const int kInitializationStatus =
@@ -44,37 +39,6 @@ PeerRole read_role(const X509* certificate) {
   const Result<PeerRole> role = parse_role(name.data());
   return role ? *role : PeerRole::kNone;
 }
-
-// A handshake computes for milliseconds. On an event loop, a burst of them would delay heartbeats
-// and acknowledgements until peers give this server up.
-class HandshakeExecutor {
- public:
-  explicit HandshakeExecutor(Runtime& runtime)
-      : runtime_(runtime), permits_(std::max(kMinHandshakeConcurrency, runtime.get_loop_count())) {}
-
-  Result<bool> run_step(TimePoint deadline, absl::FunctionRef<Result<bool>()> step) {
-    const absl::Cleanup record_delay = [this, start_time = runtime_.now()] {
-      if (const TimePoint now = runtime_.now(); now - start_time >= kSlowStepTime) {
-        backlog_end_time_ = now + kBacklogDuration;
-      }
-    };
-    if (!permits_.acquire_until(deadline)) {
-      return Error{ErrorCode::kTimeout, "timed out behind other TLS handshakes"};
-    }
-    const absl::Cleanup release_permit = [&] { permits_.release(); };
-    Result<bool> result = false;
-    pool_.execute([&] { result = step(); });
-    return result;
-  }
-
-  bool has_backlog() const { return runtime_.now() < backlog_end_time_.load(); }
-
- private:
-  Runtime& runtime_;
-  std::atomic<TimePoint> backlog_end_time_ = TimePoint::min();
-  Semaphore permits_;
-  BlockingPool pool_{ThreadKind::kBackground};  // A hung disk can occupy the runtime's pool.
-};
 
 // The encrypted bytes between a session and its transport. OpenSSL's own memory BIO would add a
 // copy of each byte in either direction.
@@ -198,11 +162,13 @@ class TlsStream final : public Stream {
     const std::lock_guard guard(handshake_mutex_);
     while (!is_established_) {
       const auto step = [this] { return advance_handshake(); };
-      const Result<bool> is_complete = executor_ ? executor_->run_step(deadline, step) : step();
+      const Result<bool> is_complete =
+          executor_ ? executor_->run_step(deadline, has_sent_output_, step) : step();
       if (!is_complete.ok()) {
         std::ignore = send_output(deadline);  // The alert tells the peer why.
         return is_complete.error();
       }
+      has_sent_output_ |= !buffers_.output.empty();
       TDB_TRY(send_output(deadline));
       if (*is_complete) {
         is_established_ = true;
@@ -285,6 +251,7 @@ class TlsStream final : public Stream {
   Stream& transport_;
   std::shared_ptr<HandshakeExecutor> executor_;  // Null if the caller's thread does that work.
   Mutex handshake_mutex_;  // Its holder is the only user of the session until it is established.
+  bool has_sent_output_ = false;  // During the handshake.
   std::atomic<bool> is_established_ = false;
   std::mutex session_mutex_;  // Guards `buffers_` and `session_`.
   CipherBuffers buffers_;
