@@ -48,6 +48,26 @@ def test_skipped_login_cannot_change_the_sealed_source(customer, cluster, source
     assert customer.execute_as_administrator("SELECT * FROM t") == [(7,)]
 
 
+@pytest.mark.parametrize("is_skipped", [True, False])
+def test_login_with_only_global_ddl_blocks_the_import(customer, cluster, source, is_skipped):
+    neighbour = HostedAccount(source)
+    login, role = neighbour.login, f"{neighbour.login}_role"
+    arguments = ["--skip-logins", login] if is_skipped else []
+    customer.execute_as_administrator("CREATE TABLE t SELECT 7 AS n", f"CREATE ROLE {role}",
+                                      f"GRANT {role} TO {login}")
+    grants = [(name, login) for name in DDL_PRIVILEGES.split(", ")] + [("DROP", role)]
+    try:
+        for privilege, grantee in grants:
+            customer.execute_as_administrator(f"GRANT {privilege} ON *.* TO {grantee}")
+            command = customer.start_import(cluster, *arguments)
+            assert "the seal cannot stop" in read_import_result(command, 1), privilege
+            customer.execute_as_administrator(f"REVOKE {privilege} ON *.* FROM {grantee}")
+        customer.execute_as_administrator(f"GRANT PROCESS, SHOW VIEW ON *.* TO {login}")
+        customer.run_import(cluster, *arguments)
+    finally:  # A global privilege would block the imports of other tests.
+        customer.execute_as_administrator(f"DROP USER {login}", f"DROP ROLE {role}")
+
+
 @pytest.mark.parametrize("definition, remedy", [
     ("DEFINER = {login} PROCEDURE p() TRUNCATE {database}.t",
      "ALTER PROCEDURE p SQL SECURITY INVOKER"),

@@ -43,6 +43,11 @@ constexpr PrivilegeColumn kPrivilegeColumns[] = {
 constexpr std::string_view kResourceLimits[] = {"max_questions", "max_updates", "max_connections",
                                                 "max_user_connections", "max_statement_time"};
 
+// In `access` of mysql.global_priv: CREATE, DROP, INDEX, ALTER, EXECUTE, CREATE VIEW,
+// CREATE ROUTINE, ALTER ROUTINE, EVENT and TRIGGER.
+constexpr std::uint64_t kGlobalDdlMask = 1U << 4 | 1U << 5 | 1U << 12 | 1U << 13 | 1U << 18 |
+                                         1U << 21 | 1U << 23 | 1U << 24 | 1U << 26 | 1U << 27;
+
 // The value of ssl_type for REQUIRE SSL. Higher ones need a client certificate.
 constexpr double kRequiresTls = 1;
 
@@ -165,9 +170,9 @@ bool GrantTables::User::can_use(const std::string& database) const {
 }
 
 bool GrantTables::User::can_run_ddl(const std::string& database) const {
-  return std::ranges::any_of(grants, [&](const Grant& grant) {
-    return grant.allows_ddl && sql::matches_pattern(database, grant.pattern);
-  });
+  return has_global_ddl || std::ranges::any_of(grants, [&](const Grant& grant) {
+           return grant.allows_ddl && sql::matches_pattern(database, grant.pattern);
+         });
 }
 
 bool GrantTables::User::is_locked() const {
@@ -221,12 +226,15 @@ Result<GrantTables> GrantTables::read(Connection& source,
     flags.append(", ").append(entry.column);
   }
   // A role is a user without a host. The databases of table and routine grants are not patterns.
+  // A row without a database stands for global DDL privileges.
   TDB_ASSIGN(const auto grants, source.query_rows(fmt::format(
                                     R"(WITH RECURSIVE direct AS (
            SELECT User, Host, Db, CONCAT({}) AS flags,
              'Y' IN (Create_priv, Drop_priv, Alter_priv, Trigger_priv, Index_priv, Event_priv,
                Create_view_priv, Create_routine_priv, Alter_routine_priv, Execute_priv)
-               AS allows_ddl FROM mysql.db
+               AS allows_ddl FROM mysql.db WHERE Db <> ''
+           UNION ALL SELECT User, Host, '', '', TRUE FROM mysql.global_priv
+             WHERE CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & {} > 0
            UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '',
              Table_priv REGEXP 'Create|Drop|Alter|Trigger|Index' FROM mysql.tables_priv
            UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '', TRUE FROM mysql.procs_priv
@@ -240,13 +248,18 @@ Result<GrantTables> GrantTables::read(Connection& source,
          SELECT * FROM direct WHERE Host <> '' OR User IN ('', 'PUBLIC')
          UNION ALL SELECT roles.User, roles.Host, Db, '', allows_ddl FROM roles
            JOIN direct ON direct.User = roles.Role AND direct.Host = '')",
-                                    flags)));
+                                    flags, kGlobalDdlMask)));
   for (const Row& row : grants) {
-    const Grant grant{row[1], row[2], row[3], row[4] == "1"};
-    if (row[0].empty() || (row[0] == "PUBLIC" && row[1].empty())) {
-      tables.public_user_.grants.push_back(grant);
-    } else if (const auto user = tables.users_.find(row[0]); user != tables.users_.end()) {
-      user->second.grants.push_back(grant);
+    const bool is_public = row[0].empty() || (row[0] == "PUBLIC" && row[1].empty());
+    const auto entry = tables.users_.find(row[0]);
+    if (!is_public && entry == tables.users_.end()) {
+      continue;
+    }
+    User& user = is_public ? tables.public_user_ : entry->second;
+    if (row[2].empty()) {
+      user.has_global_ddl = true;
+    } else {
+      user.grants.push_back({row[1], row[2], row[3], row[4] == "1"});
     }
   }
   return tables;
@@ -297,24 +310,26 @@ void GrantTables::add_user(const std::string& name, const User& user, bool is_ma
 void GrantTables::check_unfenced_access(const AccountScope& scope, AccountLogins& logins,
                                         Findings& findings) const {
   for (const std::string& database : scope.databases) {
-    if (public_user_.can_use(database)) {
+    if (public_user_.can_use(database) || public_user_.has_global_ddl) {
       findings.add_blocker(
           "PUBLIC or the anonymous user has privileges on database {}; grant them to the "
           "account's logins instead",
           quote_identifier(database));
     }
-    for (const std::string& name : scope.skipped_logins) {
-      const auto user = users_.find(name);
-      if (user == users_.end() || user->second.is_administrator ||
-          !user->second.can_run_ddl(database)) {
+    for (const auto& entry : users_) {
+      const auto& [name, user] = entry;
+      const auto can_use = [&entry](const auto& other) { return entry.second.can_use(other); };
+      if (user.is_administrator || !user.can_run_ddl(database) ||
+          (std::ranges::count(scope.skipped_logins, name) == 0 &&
+           std::ranges::any_of(scope.databases, can_use))) {
         continue;
       }
       logins.skipped_ddl_names.insert(name);
-      if (!user->second.is_locked()) {
+      if (!user.is_locked()) {
         findings.add_blocker(
             "the seal cannot stop TRUNCATE or DDL of the skipped login {}; lock it, or revoke its "
             "CREATE, DROP, ALTER, TRIGGER, INDEX, EVENT, CREATE VIEW, CREATE ROUTINE, "
-            "ALTER ROUTINE and EXECUTE on database {}",
+            "ALTER ROUTINE and EXECUTE on database {} and on *.*",
             quote_identifier(name), quote_identifier(database));
       }
     }

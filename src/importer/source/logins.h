@@ -37,7 +37,7 @@ struct AccountLogins {
   std::vector<Login> other_logins;
   // The names that can use every database.
   std::set<std::string> administrator_names;
-  // The other skipped names that are granted DDL on the account's databases, and must be locked.
+  // The other names that are not imported, may run DDL on the account, and must be locked.
   std::set<std::string> skipped_ddl_names;
 
   bool operator==(const AccountLogins&) const = default;
@@ -75,6 +75,7 @@ class GrantTables {
     std::map<std::string, std::string> attributes_by_host;  // JSON
     std::vector<Grant> grants;
     bool is_administrator = false;  // It can read or write every database.
+    bool has_global_ddl = false;    // Granted ON *.*, also through a role.
 
     bool can_use(const std::string& database) const;
     bool can_run_ddl(const std::string& database) const;
