@@ -234,7 +234,16 @@ Result<void> Archiver::publish_state() {
   TDB_ASSIGN(PublishedState earlier_state, needs_earlier_state
                                                ? read_server_state(parts_.repository, server_)
                                                : PublishedState());
-  if (!std::exchange(has_loaded_packed_accounts_, true)) {
+  if (!has_loaded_packed_accounts_) {
+    if (earlier_state.packed.start_time == WallTime::max()) {
+      // Otherwise each search for a new server's packs would read all of them.
+      TDB_ASSIGN(const auto packs, parts_.repository.list_objects(get_pack_prefix(server_)));
+      TDB_TRY(parts_.repository.check_marker());  // An unmounted archive has no pack at all.
+      if (packs.empty()) {
+        earlier_state.packed.start_time = WallTime();
+      }
+    }
+    has_loaded_packed_accounts_ = true;
     collector_.load_packed_accounts(std::move(earlier_state.packed));
   }
   ServerState state;

@@ -256,9 +256,9 @@ Result<Head> HistoryOffloader::find_head(txn::Account& copy, Sequence sequence) 
 Result<std::shared_ptr<txn::Account>> HistoryOffloader::restore_copy(
     txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
     Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) {
-  TDB_ASSIGN(
-      const ArchivedAccount source,
-      find_latest_state(repository_, key.account, {servers.begin(), servers.end()}, min_sequence));
+  TDB_ASSIGN(const ArchivedAccount source,
+             find_state_through(repository_, key.account, {servers.begin(), servers.end()},
+                                min_sequence, check_cancelled));
   const Sequence target = source.chain.end.sequence;
   if (target < min_sequence) {
     return make_error(ErrorCode::kNotFound,

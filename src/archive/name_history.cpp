@@ -24,6 +24,7 @@ Result<void> NameHistory::add_account(AccountId id, const AccountListing& listin
   const auto add_name = [&](const Result<std::string>& name, Recency recency) -> Result<void> {
     if (!is_object_lost(name)) {
       TDB_TRY(name);
+      const std::lock_guard guard(lock_);
       Recency& known = holders_by_name_[remove_drop_suffix(*name)][id];
       known = std::max(known, recency);
     }
@@ -48,6 +49,7 @@ Result<void> NameHistory::add_account(AccountId id, const AccountListing& listin
     TDB_TRY(add_name(read_extent_name(repository_, packed, state.chain.links.front().extent),
                      {false, listing.creation_time}));
   }
+  const std::lock_guard guard(lock_);
   states_.emplace(id, std::move(state));
   return {};
 }

@@ -33,7 +33,7 @@ class NameHistory {
   NameHistory(Repository& repository, WallTime target_time)
       : repository_(repository), target_time_(target_time) {}
 
-  // Skips the objects that are damaged or missing.
+  // Skips the objects that are damaged or missing. Calls of it may be concurrent.
   Result<void> add_account(AccountId id, const AccountListing& listing,
                            const std::vector<PackEntry>& packed, LatestState state);
   // Starts with the holders of `name`, which account `id` had at `name_time`, newest first and up
@@ -47,6 +47,7 @@ class NameHistory {
 
   Repository& repository_;
   const WallTime target_time_;
+  SpinLock lock_;  // For add_account().
   std::map<AccountId, LatestState> states_;
   std::map<std::string, std::map<AccountId, Recency>> holders_by_name_;
 };

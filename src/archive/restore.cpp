@@ -13,11 +13,14 @@
 #include "archive/segments.h"
 #include "archive/server_state.h"
 #include "base/log.h"
+#include "base/task_group.h"
 
 namespace tenantdb::archive {
 namespace {
 
 constexpr std::size_t kAppendBytes = std::size_t{1} << 20;
+constexpr std::size_t kPlanConcurrency = 64;
+constexpr std::size_t kPlanBatchSize = 4096;
 
 // The newest history, and its last snapshot from before `time`.
 Result<ArchivedAccount> find_state(Repository& repository, const AccountListing& listing, Tip tip,
@@ -176,6 +179,7 @@ std::string describe_name(Repository& repository, const AccountListing& listing,
   return name.empty() ? "" : fmt::format("account={} ", name);
 }
 
+// Requires: `plan` has no other account.
 Result<void> add_account(Repository& repository, AccountId id, AccountListing listing,
                          const std::vector<PackEntry>& packed, const RestoreEvidence& evidence,
                          WallTime time, RestorePlan& plan) {
@@ -266,10 +270,7 @@ Result<void> add_account(Repository& repository, AccountId id, AccountListing li
   account.name_time = std::max(
       {listing.creation_time, known_time, known.is_recorded ? recorded->time : known_time});
   account.placement_key = find_placement_key(listing);
-  // The drop of a name's earlier holder may be within the archive's lag.
-  if (account.name_time >= plan.accounts[name].name_time) {
-    plan.accounts[name] = std::move(account);
-  }
+  plan.accounts[name] = std::move(account);
   return {};
 }
 
@@ -368,6 +369,66 @@ bool is_omitted_despite_earlier_commits(const AccountListing& listing, const Cha
           (!chain.links.empty() && chain.links.front().extent.first_time <= time));
 }
 
+Result<ArchivedAccount> select_latest_state(Repository& repository, AccountId account,
+                                            const AccountListing& listing, Sequence segment_end,
+                                            Sequence min_sequence) {
+  // A snapshot can be ahead of all uploaded commits, and the caller has those in between.
+  Tip tip = find_tip(listing);
+  if (const Tip log_tip = find_tip({.extents = listing.extents});
+      log_tip.timeline == tip.timeline && log_tip.head.sequence >= min_sequence &&
+      log_tip.head != tip.head) {
+    TDB_ASSIGN(const Chain chain, find_chain(repository, listing, log_tip.head, log_tip.timeline));
+    tip = chain.is_restorable() && log_tip.head.sequence >= chain.floor && log_tip.head != Head{}
+              ? log_tip
+              : tip;
+  }
+  TDB_ASSIGN(ArchivedAccount state, find_state(repository, listing, tip, WallTime::max()));
+  choose_base_within(state, segment_end);
+  if (!state.chain.is_restorable()) {
+    return make_error(ErrorCode::kNotFound, "the archived history has a gap: account_id={:016x}",
+                      to_number(account));
+  }
+  return state;
+}
+
+void merge_plans(RestorePlan& plan, RestorePlan part) {
+  for (auto& [name, account] : part.accounts) {
+    // The drop of a name's earlier holder may be within the archive's lag.
+    if (account.name_time >= plan.accounts[name].name_time) {
+      plan.accounts[name] = std::move(account);
+    }
+  }
+  for (const auto& [name, holders] : part.name_holders) {
+    std::ranges::copy(holders, std::back_inserter(plan.name_holders[name]));
+  }
+  std::ranges::move(part.superseded_accounts, std::back_inserter(plan.superseded_accounts));
+  std::ranges::move(part.later_accounts, std::back_inserter(plan.later_accounts));
+  plan.covered_accounts.merge(part.covered_accounts);
+  std::ranges::move(part.errors, std::back_inserter(plan.errors));
+}
+
+// Calls `plan_account` for several accounts at a time, and merges the results into `plan` in the
+// order of the identifiers. `plan` does not change during any of these calls.
+Result<void> plan_accounts(Runtime& runtime, const PackCatalog& catalog, RestorePlan& plan,
+                           absl::FunctionRef<Result<RestorePlan>(AccountId)> plan_account) {
+  for (auto next = catalog.accounts.begin(); next != catalog.accounts.end();) {
+    std::vector<AccountId> ids;
+    for (; next != catalog.accounts.end() && ids.size() < kPlanBatchSize; ++next) {
+      ids.push_back(next->first);
+    }
+    std::vector<Result<RestorePlan>> parts(ids.size(), RestorePlan());
+    run_in_parallel(
+        runtime, ids.size(), kPlanConcurrency,
+        [&](std::size_t index) { parts[index] = plan_account(ids[index]); }, Placement::kBulkLoop);
+    for (Result<RestorePlan>& part : parts) {
+      TDB_TRY(part);
+      merge_plans(plan, std::move(*part));
+      yield_if_due();
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string format_time_option(WallTime time) {
@@ -400,11 +461,16 @@ std::set<std::string> ArchivedAccount::collect_extent_keys() const {
   return keys;
 }
 
-Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
+Result<void> check_archive_access(Repository& repository) {
   if (const auto marker = repository.read_object(kMarkerKey);
       !marker.has_error(ErrorCode::kCorruption)) {
-    TDB_TRY(marker);  // It only shows that this is an archive, and that the key fits.
+    TDB_TRY(marker);
   }
+  return {};
+}
+
+Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
+  TDB_TRY(check_archive_access(repository));
   TDB_ASSIGN(const auto states, read_published_states(repository));
   // Packs come next: one that is deleted meanwhile has its commits in segments.
   TDB_ASSIGN(PackCatalog catalog, read_pack_catalog(repository));
@@ -425,45 +491,58 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
   for (const auto& [key, error] : catalog.damage) {
     plan.errors.push_back(error);
   }
-  bool has_restored_account = false;
-  for (const auto& [id, packed] : catalog.accounts) {
-    const AccountListing listing = parse_listing(id, account_objects[id]);
-    has_restored_account |= listing.creation_time != WallTime::min();
-    if (!listing.is_purged && listing.creation_time <= time) {
-      plan.covered_accounts.insert(id);
-    }
-    const Result<void> result =
-        add_account(repository, id, listing, packed, evidence[id], time, plan);
-    if (!result.ok()) {
-      plan.errors.push_back(make_error(result.error().code, "{}account_id={:016x}: {}",
-                                       describe_name(repository, listing, packed, evidence[id]),
-                                       to_number(id), result.error().message));
-    }
+  for (const auto& [id, packed] : catalog.accounts) {  // The parallel tasks insert nothing.
+    account_objects.try_emplace(id);
+    evidence.try_emplace(id);
     yield_if_due();
   }
-  // A successor that 0.4.0 has restored has no creation time. It shares a name, or begins later.
-  has_restored_account |=
-      !plan.errors.empty() || std::ranges::any_of(plan.name_holders, [](const auto& entry) {
-        return entry.second.size() > 1;
-      });
-  NameHistory names(repository, time);
-  if (time != WallTime::max() && has_restored_account) {
-    for (const auto& [id, packed] : catalog.accounts) {
-      const AccountListing listing = parse_listing(id, account_objects[id]);
-      RestorePlan latest;
-      const Result<void> result =
-          add_account(repository, id, listing, packed, evidence[id], WallTime::max(), latest);
-      TDB_TRY(is_object_lost(result) ? Result<void>() : result);
-      for (auto& [name, state] : latest.accounts) {
-        if (is_omitted_despite_earlier_commits(listing, state.chain, time) &&
-            !plan.name_holders.contains(remove_drop_suffix(name))) {
-          plan.later_accounts.push_back({id, name, listing.creation_time, state.chain});
-        }
-        TDB_TRY(names.add_account(id, listing, packed,
-                                  {name, state.name_time, std::move(state.chain)}));
-      }
-      yield_if_due();
+  std::atomic<bool> has_creation_time = false;
+  const auto plan_target_state = [&](AccountId id) -> Result<RestorePlan> {
+    const AccountListing listing = parse_listing(id, account_objects.at(id));
+    const std::vector<PackEntry>& packed = catalog.accounts.at(id);
+    if (listing.creation_time != WallTime::min()) {
+      has_creation_time = true;
     }
+    RestorePlan part;
+    if (!listing.is_purged && listing.creation_time <= time) {
+      part.covered_accounts.insert(id);
+    }
+    const Result<void> result =
+        add_account(repository, id, listing, packed, evidence.at(id), time, part);
+    if (!result.ok()) {
+      part.errors.push_back(make_error(result.error().code, "{}account_id={:016x}: {}",
+                                       describe_name(repository, listing, packed, evidence.at(id)),
+                                       to_number(id), result.error().message));
+    }
+    return part;
+  };
+  TDB_TRY(plan_accounts(repository.get_runtime(), catalog, plan, plan_target_state));
+  // A successor that 0.4.0 has restored has no creation time. It shares a name, or begins later.
+  const bool has_restored_account = has_creation_time || !plan.errors.empty() ||
+                                    std::ranges::any_of(plan.name_holders, [](const auto& entry) {
+                                      return entry.second.size() > 1;
+                                    });
+  NameHistory names(repository, time);
+  const auto plan_latest_state = [&](AccountId id) -> Result<RestorePlan> {
+    const AccountListing listing = parse_listing(id, account_objects.at(id));
+    const std::vector<PackEntry>& packed = catalog.accounts.at(id);
+    RestorePlan latest;
+    const Result<void> result =
+        add_account(repository, id, listing, packed, evidence.at(id), WallTime::max(), latest);
+    TDB_TRY(is_object_lost(result) ? Result<void>() : result);
+    RestorePlan part;
+    for (auto& [name, state] : latest.accounts) {
+      if (is_omitted_despite_earlier_commits(listing, state.chain, time) &&
+          !plan.name_holders.contains(remove_drop_suffix(name))) {
+        part.later_accounts.push_back({id, name, listing.creation_time, state.chain});
+      }
+      TDB_TRY(
+          names.add_account(id, listing, packed, {name, state.name_time, std::move(state.chain)}));
+    }
+    return part;
+  };
+  if (time != WallTime::max() && has_restored_account) {
+    TDB_TRY(plan_accounts(repository.get_runtime(), catalog, plan, plan_latest_state));
   }
   for (auto& [name, account] : plan.accounts) {
     TDB_TRY(add_successor_chains(repository, account_objects, catalog, account));
@@ -480,28 +559,35 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
 
 Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId account,
                                           const std::set<std::string>& servers,
-                                          Sequence min_sequence) {
-  TDB_ASSIGN(const auto objects, repository.list_objects(get_account_prefix(account)));
-  AccountListing listing = parse_listing(account, objects);
+                                          Sequence min_sequence,
+                                          const CancellationCheck& check_cancelled) {
+  TDB_ASSIGN(AccountListing listing, repository.list_account(account));
   const Sequence segment_end = find_tip({.extents = listing.extents}).head.sequence;
-  TDB_TRY(add_packed_extents(repository, servers, account, segment_end, listing));
-  // A snapshot can be ahead of all uploaded commits, and the caller has those in between.
-  Tip tip = find_tip(listing);
-  if (const Tip log_tip = find_tip({.extents = listing.extents});
-      log_tip.timeline == tip.timeline && log_tip.head.sequence >= min_sequence &&
-      log_tip.head != tip.head) {
-    TDB_ASSIGN(const Chain chain, find_chain(repository, listing, log_tip.head, log_tip.timeline));
-    tip = chain.is_restorable() && log_tip.head.sequence >= chain.floor && log_tip.head != Head{}
-              ? log_tip
-              : tip;
+  TDB_TRY(add_packed_extents(repository, servers, account, segment_end, listing, check_cancelled));
+  return select_latest_state(repository, account, listing, segment_end, min_sequence);
+}
+
+Result<ArchivedAccount> find_state_through(Repository& repository, AccountId account,
+                                           const std::set<std::string>& servers,
+                                           Sequence min_sequence,
+                                           const CancellationCheck& check_cancelled) {
+  TDB_ASSIGN(AccountListing listing, repository.list_account(account));
+  const Sequence segment_end = find_tip({.extents = listing.extents}).head.sequence;
+  TDB_ASSIGN(
+      const bool has_last_commit,
+      add_extents_of_owner(repository, servers, account, segment_end, listing, check_cancelled));
+  if (has_last_commit) {
+    // A former owner's packs may fill a gap after the segments.
+    Result<ArchivedAccount> state =
+        select_latest_state(repository, account, listing, segment_end, min_sequence);
+    if (state.ok()
+            ? state->chain.end.sequence >= min_sequence &&
+                  (state->chain.gaps.empty() || state->chain.gaps.back().through <= segment_end)
+            : !is_object_lost(state)) {
+      return state;
+    }
   }
-  TDB_ASSIGN(ArchivedAccount state, find_state(repository, listing, tip, WallTime::max()));
-  choose_base_within(state, segment_end);
-  if (!state.chain.is_restorable()) {
-    return make_error(ErrorCode::kNotFound, "the archived history has a gap: account_id={:016x}",
-                      to_number(account));
-  }
-  return state;
+  return find_latest_state(repository, account, servers, min_sequence, check_cancelled);
 }
 
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,

@@ -71,13 +71,22 @@ struct RestorePlan {
 
 // The argument of `restore --all` that selects `time`.
 std::string format_time_option(WallTime time);
+// Fails unless `repository` is an archive that its encryption key fits.
+Result<void> check_archive_access(Repository& repository);
 // Finds the accounts that existed at `time`, which is WallTime::max() for the latest state.
 Result<RestorePlan> plan_restore(Repository& repository, WallTime time);
 // The latest state of one account, with the commits that `servers` have only packed so far. It may
 // end as early as `min_sequence`, where a later state would leave a gap in the history.
 Result<ArchivedAccount> find_latest_state(Repository& repository, AccountId account,
                                           const std::set<std::string>& servers,
-                                          Sequence min_sequence);
+                                          Sequence min_sequence,
+                                          const CancellationCheck& check_cancelled = {});
+// The same, but other servers' packs are searched only if those of `servers` do not lead to both
+// `min_sequence` and the last commit that the account's owner has archived.
+Result<ArchivedAccount> find_state_through(Repository& repository, AccountId account,
+                                           const std::set<std::string>& servers,
+                                           Sequence min_sequence,
+                                           const CancellationCheck& check_cancelled);
 // Returns the commit before the first one after `time`. Reads and checks the log up to it.
 Result<Head> find_restore_target(Repository& repository, const ArchivedAccount& source,
                                  WallTime time);

@@ -56,7 +56,7 @@ Result<void> AdminClient::send_request(const AdminRequest& request) {
     TDB_ASSIGN(connection_, net::HttpConnection::open(network_, address_, deadline));
   }
   TDB_TRY(connection_->require_peer_role(net::PeerRole::kServer, deadline));
-  std::uint64_t attachment_bytes = 0;
+  std::uint64_t attachment_bytes = request.attachment_text.size();
   if (request.attachment != nullptr) {
     TDB_ASSIGN(attachment_bytes, request.attachment->get_size());
   }
@@ -70,7 +70,11 @@ Result<void> AdminClient::send_request(const AdminRequest& request) {
   std::string part;
   for (std::uint64_t offset = 0; offset < attachment_bytes; offset += part.size()) {
     part.resize(std::min(kUploadPartBytes, attachment_bytes - offset));
-    TDB_TRY(request.attachment->read_at(offset, part));
+    if (request.attachment != nullptr) {
+      TDB_TRY(request.attachment->read_at(offset, part));
+    } else {
+      request.attachment_text.copy(part.data(), part.size(), offset);
+    }
     TDB_TRY(connection_->write_body_part(part, runtime_.now() + kUploadTimeout));
   }
   return {};

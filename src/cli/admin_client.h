@@ -37,6 +37,7 @@ struct AdminRequest {
   std::function<void()> on_start;
   // Receives a streamed response, in which case the result is an empty object.
   OutputHandler on_output;
+  std::string_view attachment_text;  // Used if `attachment` is null.
 };
 
 // Calls the admin API of one server, from one task at a time. An operation may take any time while

@@ -5,6 +5,7 @@ import http.server
 import random
 import threading
 from collections import Counter
+from collections.abc import Callable
 from contextlib import closing, suppress
 
 FAULTS = ["status_503", "status_500_after_effect", "no_response", "truncated_response"]
@@ -18,6 +19,8 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         if self.command == "PUT" and "Content-MD5" not in self.headers:
             self.send_error(400)  # As a bucket with Object Lock does.
             return
+        if self.command == "GET":
+            self.server.before_read(self.path, self.headers.get("Range", ""))
         fault = self.server.draw_fault()
         if fault == "status_503":
             self.send_error(503)
@@ -52,6 +55,7 @@ class FailingProxy(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.target_port = target_port
         self.fault_counts: Counter[str] = Counter()
+        self.before_read: Callable[[str, str], object] = lambda path, byte_range: None
         self._failure_rate = failure_rate
         self._random = random.Random(seed)
         threading.Thread(target=self.serve_forever, daemon=True).start()

@@ -2,11 +2,10 @@
 #include <set>
 
 #include "archive/commit_batch.h"
-#include "base/task_group.h"
+#include "cli/archive_restore.h"
 #include "cli/commands/commands.h"
 #include "cli/context.h"
 #include "cli/output.h"
-#include "cluster/directory/placement.h"
 #include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cli {
@@ -165,25 +164,9 @@ Result<void> restore_all_accounts(Context& context, const std::string& url,
     return Error{ErrorCode::kFailedPrecondition, "the cluster has no server"};
   }
   wait_for_archived_drops(*client, servers);
-  // The other servers get no shard, and only complete the accounts that they own.
-  std::vector<cluster::ServerRecord> creators = servers;
-  cluster::remove_unconfirmed_disks(creators, client->get_runtime().get_wall_time());
-  std::erase_if(creators, [](const cluster::ServerRecord& server) { return server.draining; });
-  if (creators.empty()) {
-    creators = servers;  // Each of them reports why it refuses.
-  }
-  const auto get_name = [](const cluster::ServerRecord& server) { return server.identity.name; };
-  std::vector<Result<json::object>> responses(servers.size(), json::object());
-  run_in_parallel(client->get_runtime(), servers.size(), servers.size(), [&](std::size_t index) {
-    const auto creator = std::ranges::find(creators, get_name(servers[index]), get_name);
-    json::object parameters{{"url", url},
-                            {"shard_index", creator - creators.begin()},
-                            {"shard_count", creators.size()}};
-    parameters["to_time"] = time;
-    responses[index] =
-        client->call_server(servers[index].identity.name, {"archive/restore", parameters});
-  });
-  const Report report = merge_responses(servers, responses);
+  ArchiveRestore restore(*client, servers, {{"url", url}, {"to_time", time}});
+  Report report;
+  restore.restore_accounts(report.accounts, report.problems);
   print_report(context, report, {"STATE", "state"}, {});
   return check_report(report);
 }

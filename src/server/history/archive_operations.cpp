@@ -1,10 +1,12 @@
-#include <numeric>
+#include <absl/strings/str_split.h>
+
+#include <boost/json/serialize.hpp>
 
 #include "archive/archiver.h"
 #include "archive/commit_batch.h"
 #include "archive/placement.h"
 #include "archive/restore.h"
-#include "base/hash.h"
+#include "archive/restore_plan_codec.h"
 #include "base/task_group.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/registry.h"
@@ -23,7 +25,8 @@ namespace tenantdb::server {
 namespace {
 
 constexpr std::size_t kRestoreConcurrency = 8;
-constexpr int kMaxPlanCount = 5;
+constexpr std::size_t kCheckConcurrency = 64;
+constexpr std::size_t kPlanOutputBytes = std::size_t{1} << 20;
 
 Result<void> create_archived_account(const ServerParts& server, const Request& request,
                                      archive::Repository& repository, const std::string& name,
@@ -86,11 +89,10 @@ json::object make_report_row(const std::string& name, const std::string& server,
           {"state", state}};
 }
 
-// Returns the account's row of the report, which is empty if another server handles the account.
+// Returns the account's row of the report. If another server owns it, the row only names that one.
 OperationResult restore_archived_account(const ServerParts& server, const Request& request,
                                          archive::Repository& repository, const std::string& name,
-                                         const archive::RestorePlan& plan, WallTime time,
-                                         bool is_assigned) {
+                                         const archive::RestorePlan& plan, WallTime time) {
   const archive::ArchivedAccount& planned = plan.accounts.at(name);
   const auto get_record = [&](const std::string& account_name) {
     return cluster::Registry(*server.directory)
@@ -100,8 +102,8 @@ OperationResult restore_archived_account(const ServerParts& server, const Reques
   if (!existing.has_error(ErrorCode::kNotFound)) {
     TDB_TRY(existing);
   }
-  if (existing.ok() ? existing->owner.server != server.name : !is_assigned) {
-    return json::object();
+  if (existing.ok() && existing->owner.server != server.name) {
+    return json::object{{"owner", existing->owner.server}};
   }
   TDB_TRY(request.check_connected());
   // The --to-time that one account needs must not undo the later drop or undrop of another.
@@ -161,6 +163,67 @@ bool has_replaced_extent(const archive::RestorePlan& old_plan, const archive::Re
          old_entry->second.id == new_entry->second.id &&
          !std::ranges::includes(new_entry->second.collect_extent_keys(),
                                 old_entry->second.collect_extent_keys());
+}
+
+Result<WallTime> parse_target_time(const ServerParts& server, const Request& request) {
+  const auto text = find_text(request.get_parameters(), "to_time");
+  if (!text) {
+    return WallTime::max();
+  }
+  TDB_ASSIGN(const WallTime time, parse_time(*text));
+  if (time > server.runtime.get_wall_time()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot restore to time={}: it is in the future; check the UTC offset",
+                      format_time(time));
+  }
+  return time;
+}
+
+Result<std::unique_ptr<archive::Repository>> open_source_archive(const ServerParts& server,
+                                                                 const Request& request) {
+  archive::ObjectStoreOptions options = server.archive_options->store;
+  options.url = get_text(request.get_parameters(), "url");
+  return archive::Repository::open(server.runtime, server.file_system, options,
+                                   server.archive_options->encryption_key_file);
+}
+
+// The attachment has some accounts' lines of the output of plan_archive_restore().
+Result<archive::RestorePlan> read_attached_plan(Request& request, archive::Repository& repository) {
+  std::string attachment;
+  for (bool has_ended = false; !has_ended;) {
+    TDB_ASSIGN(const std::string part, request.read_attachment_part());
+    attachment += part;
+    has_ended = part.empty();
+  }
+  archive::RestorePlan plan;
+  for (const auto line : absl::StrSplit(attachment, '\n', absl::SkipEmpty())) {
+    TDB_ASSIGN(const json::object entry, parse_object(std::string(line)));
+    TDB_TRY(archive::decode_plan_entry(repository, get_text(entry, "name"), get_text(entry, "plan"),
+                                       plan));
+    yield_if_due();
+  }
+  return plan;
+}
+
+// Describes the accounts that `plan` omits although they may have existed at its time.
+Result<std::vector<std::string>> list_plan_problems(const ServerParts& server,
+                                                    archive::Repository& repository,
+                                                    const archive::RestorePlan& plan) {
+  std::vector<std::string> problems;
+  TDB_ASSIGN(const auto discarded, list_discarded_restores(server, repository, plan));
+  std::ranges::transform(plan.errors, std::back_inserter(problems), &Error::message);
+  std::ranges::transform(discarded, std::back_inserter(problems), &Error::message);
+  std::vector<Result<void>> checks(plan.later_accounts.size());
+  run_in_parallel(server.runtime, checks.size(), kCheckConcurrency, [&](std::size_t index) {
+    checks[index] = check_original_is_archived(repository, plan, plan.later_accounts[index]);
+  });
+  for (std::size_t index = 0; index < checks.size(); ++index) {
+    if (!checks[index].ok()) {
+      problems.push_back(fmt::format("account={}: {}", plan.later_accounts[index].name,
+                                     checks[index].error().message));
+    }
+  }
+  return problems;
 }
 
 // An instant DROP COLUMN rewrites no row. Returns a message for each table that keeps such values.
@@ -231,93 +294,65 @@ OperationResult erase_archived_history(const ServerParts& server, Request& reque
                       {"rewrite_failures", std::move(failures)}};
 }
 
-OperationResult restore_from_archive(const ServerParts& server, Request& request) {
-  const json::object& parameters = request.get_parameters();
-  WallTime time = WallTime::max();
-  if (const auto text = find_text(parameters, "to_time")) {
-    TDB_ASSIGN(time, parse_time(*text));
-    if (time > server.runtime.get_wall_time()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "cannot restore to time={}: it is in the future; check the UTC offset",
-                        format_time(time));
-    }
-  }
-  const std::uint64_t shard_index = get_number(parameters, "shard_index");
-  const std::uint64_t shard_count =
-      std::max<std::uint64_t>(1, get_number(parameters, "shard_count"));
-  archive::ObjectStoreOptions options = server.archive_options->store;
-  options.url = get_text(parameters, "url");
-  TDB_ASSIGN(const auto repository,
-             archive::Repository::open(server.runtime, server.file_system, options,
-                                       server.archive_options->encryption_key_file));
-  TDB_ASSIGN(archive::RestorePlan plan, archive::plan_restore(*repository, time));
-  const cluster::Registry registry(*server.directory);
+// Streams a JSON line for each problem and each account. The attachment has the accounts that could
+// not be read, if any. Then only those are returned whose packs or segments have been replaced.
+OperationResult plan_archive_restore(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const WallTime time, parse_target_time(server, request));
+  TDB_ASSIGN(const auto repository, open_source_archive(server, request));
+  TDB_ASSIGN(const archive::RestorePlan failed_plan, read_attached_plan(request, *repository));
+  TDB_ASSIGN(const archive::RestorePlan plan, archive::plan_restore(*repository, time));
   if (!plan.accounts.empty()) {
     // The archive supplies the accounts that an emptied directory has lost.
-    TDB_TRY(registry.initialize_directory(server.runtime.now() + kOperationTimeout));
+    TDB_TRY(cluster::Registry(*server.directory)
+                .initialize_directory(server.runtime.now() + kOperationTimeout));
   }
+  std::string output;
+  if (failed_plan.accounts.empty()) {
+    TDB_ASSIGN(const auto problems, list_plan_problems(server, *repository, plan));
+    for (const std::string& problem : problems) {
+      output += json::serialize(json::object{{"problem", problem}}) + '\n';
+    }
+  }
+  for (const auto& [name, account] : plan.accounts) {
+    if (failed_plan.accounts.empty() || has_replaced_extent(failed_plan, plan, name)) {
+      const json::object entry{{"name", name},
+                               {"plan", archive::encode_plan_entry(*repository, plan, name)}};
+      output += json::serialize(entry) + '\n';
+    }
+    if (output.size() >= kPlanOutputBytes) {
+      TDB_TRY(request.write_output(std::exchange(output, {})));
+    }
+    yield_if_due();
+  }
+  TDB_TRY(request.write_output(output + '\n'));
+  return json::object();
+}
+
+OperationResult restore_from_archive(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const WallTime time, parse_target_time(server, request));
+  TDB_ASSIGN(const auto repository, open_source_archive(server, request));
+  // The attachment is read first, or its sender would not receive the check's error.
+  const Result<archive::RestorePlan> plan = read_attached_plan(request, *repository);
+  TDB_TRY(archive::check_archive_access(*repository));
+  TDB_TRY(plan);
   std::vector<std::string> names;
-  names.reserve(plan.accounts.size());
-  for (const auto& [name, source] : plan.accounts) {
+  names.reserve(plan->accounts.size());
+  for (const auto& [name, source] : plan->accounts) {
     names.push_back(name);
   }
   std::vector<OperationResult> results(names.size(), json::object());
-  json::array problems;
-  TDB_ASSIGN(const auto discarded, list_discarded_restores(server, *repository, plan));
-  plan.errors.insert(plan.errors.end(), discarded.begin(), discarded.end());
-  for (const Error& error : plan.errors) {
-    problems.emplace_back(error.message);
-  }
-  std::vector<Result<void>> checks(plan.later_accounts.size());
-  run_in_parallel(server.runtime, checks.size(), kRestoreConcurrency, [&](std::size_t index) {
-    if (const archive::LaterAccount& account = plan.later_accounts[index];
-        compute_hash64(account.name) % shard_count == shard_index) {
-      checks[index] = check_original_is_archived(*repository, plan, account);
-    }
+  run_in_parallel(server.runtime, names.size(), kRestoreConcurrency, [&](std::size_t index) {
+    results[index] =
+        restore_archived_account(server, request, *repository, names[index], *plan, time);
   });
-  for (std::size_t index = 0; index < checks.size(); ++index) {
-    if (!checks[index].ok()) {
-      problems.emplace_back(fmt::format("account={}: {}", plan.later_accounts[index].name,
-                                        checks[index].error().message));
-    }
-  }
-  std::vector<std::size_t> pending_indexes(names.size());
-  std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
-  for (int plan_count = 1; !pending_indexes.empty(); ++plan_count) {
-    run_in_parallel(
-        server.runtime, pending_indexes.size(), kRestoreConcurrency, [&](std::size_t task) {
-          const std::size_t index = pending_indexes[task];
-          const std::string& name = names[index];
-          results[index] =
-              restore_archived_account(server, request, *repository, name, plan, time,
-                                       compute_hash64(name) % shard_count == shard_index);
-        });
-    std::erase_if(pending_indexes,
-                  [&](std::size_t index) { return !is_read_failure(results[index]); });
-    if (pending_indexes.empty() || plan_count == kMaxPlanCount) {
-      break;
-    }
-    // The archive's cluster may have replaced a listed pack with segments.
-    Result<archive::RestorePlan> new_plan = archive::plan_restore(*repository, time);
-    if (!new_plan.ok()) {
-      problems.emplace_back(new_plan.error().message);
-      break;
-    }
-    std::erase_if(pending_indexes, [&](std::size_t index) {
-      return !has_replaced_extent(plan, *new_plan, names[index]);
-    });
-    plan = std::move(*new_plan);
-  }
-  json::array accounts;
+  json::object accounts;  // By planned name. The row of a renamed account has its current one.
   for (std::size_t index = 0; index < names.size(); ++index) {
-    if (!results[index].ok()) {
-      problems.emplace_back(
-          fmt::format("account={}: {}", names[index], results[index].error().message));
-    } else if (!results[index]->empty()) {
-      accounts.push_back(*results[index]);
-    }
+    accounts[names[index]] =
+        results[index].ok() ? std::move(*results[index])
+                            : json::object{{"error", results[index].error().message},
+                                           {"is_read_failure", is_read_failure(results[index])}};
   }
-  return json::object{{"accounts", std::move(accounts)}, {"problems", std::move(problems)}};
+  return json::object{{"accounts", std::move(accounts)}};
 }
 
 }  // namespace tenantdb::server

@@ -18,6 +18,7 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
 OperationResult get_archive_status(const ServerParts& server, Request& request);
 // Creates the archived accounts whose names hash to one shard. Idempotent.
 OperationResult erase_archived_history(const ServerParts& server, Request& request);
+OperationResult plan_archive_restore(const ServerParts& server, Request& request);
 OperationResult restore_from_archive(const ServerParts& server, Request& request);
 // Streams a snapshot archive.
 OperationResult export_snapshot(const ServerParts& server, Request& request);
