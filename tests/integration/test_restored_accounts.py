@@ -107,8 +107,6 @@ def test_snapshot_is_continued_by_its_renamed_account(make_cluster, tmp_path, la
     assert Account(cluster, "copy", "replacement").execute("SELECT * FROM shop.t") == expected_rows
 
 
-@pytest.mark.xfail(strict=True, raises=pymysql.OperationalError,
-                   reason="journal/bugs/swap_revives_password_of_original.md")
 def test_swap_keeps_the_last_password_of_the_original(make_cluster):
     cluster = make_cluster(server_count=1)
     cluster.create_account("acme")
@@ -117,3 +115,32 @@ def test_swap_keeps_the_last_password_of_the_original(make_cluster):
     cluster.run("account", "drop", "acme")
     cluster.run("restore", "acme", "--from-account", "copy")
     Account(cluster, "acme", "replacement").connect().close()
+
+
+def test_swap_keeps_the_later_password_of_each_login(make_cluster):
+    cluster = make_cluster(server_count=2)
+    account = cluster.create_account("acme", "s0")
+    logins = ["altered", "granted", "assigned", "unchanged"]
+    account.execute(*(f"CREATE USER {login} IDENTIFIED BY 'initial'" for login in logins))
+    cluster.run("restore", "copy", "--from-account", "acme")
+    account.move_to("s1")
+    account.execute("ALTER USER altered IDENTIFIED BY 'second'",
+                    "GRANT USAGE ON *.* TO granted IDENTIFIED BY 'second'",
+                    "SET PASSWORD FOR assigned = PASSWORD('second')", "CREATE USER added")
+    cluster.run("account", "password", "acme", "--password", "second")
+    cluster.run("account", "password", "copy", "--password", "third")
+    cluster.run("account", "drop", "acme")
+    cluster.run("restore", "acme", "--from-account", "copy")
+    expected = dict.fromkeys(logins, "second") | {"unchanged": "initial", "acme": "third"}
+    for login, password in expected.items():
+        pymysql.connect(host="127.0.0.1", port=cluster.servers[0].sql_port, user=login,
+                        password=password).close()
+
+
+def test_restore_takes_no_password_from_an_unrelated_dropped_account(make_cluster):
+    cluster = make_cluster(server_count=1)
+    cluster.create_account("template")
+    cluster.create_account("acme", password="unrelated")
+    cluster.run("account", "drop", "acme")
+    cluster.run("restore", "acme", "--from-account", "template")
+    Account(cluster, "acme", "test-password").connect().close()

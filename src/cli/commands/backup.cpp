@@ -148,6 +148,32 @@ Result<RestoreSource> find_source(const ClusterClient& cluster, const RestoreOpt
   return RestoreSource();
 }
 
+// Returns the passwords in which a dropped account `name` differs from its restored copy `source`.
+Result<json::array> list_original_passwords(const ClusterClient& cluster, const std::string& name,
+                                            const cluster::AccountRecord& source) {
+  TDB_ASSIGN(auto dropped,
+             cluster.get_registry().list_dropped_accounts(name, cluster.make_deadline()));
+  std::erase_if(dropped, [&](const auto& record) { return record.id == source.id; });
+  json::array passwords;
+  if (dropped.empty()) {
+    return passwords;
+  }
+  const AdminRequest request{"account/restore/list_passwords"};
+  TDB_ASSIGN(const OwnerResponse copy, cluster.call_owner(source.name, request));
+  const auto has_element = [&copy](const char* key, const json::value& value) {
+    return std::ranges::count(copy.body.at(key).as_array(), value) > 0;
+  };
+  for (const cluster::AccountRecord& record : dropped) {
+    if (has_element("ancestors", to_number(record.id))) {
+      TDB_ASSIGN(const OwnerResponse original, cluster.call_owner(record.name, request));
+      std::ranges::copy_if(
+          original.body.at("passwords").as_array(), std::back_inserter(passwords),
+          [&](const json::value& password) { return !has_element("passwords", password); });
+    }
+  }
+  return passwords;
+}
+
 // Runs where the source's change logs are. An attempt that follows a successful one is refused.
 Result<json::object> send_restore(const ClusterClient& cluster,
                                   const std::optional<cluster::AccountRecord>& source,
@@ -321,9 +347,16 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
   TDB_ASSIGN(const RestoreSource found, find_source(*cluster, options, snapshot));
   const std::optional<cluster::AccountRecord>& source = found.record;
   const std::uint64_t request_id = context.get_runtime().generate_random();
+  const Result<json::array> original_passwords =
+      source ? list_original_passwords(*cluster, options.name, *source) : json::array();
+  if (!original_passwords) {
+    print_diagnostic(fmt::format("Password changes of the dropped account {} are not applied: {}",
+                                 options.name, original_passwords.error().message));
+  }
   const json::object parameters = {
       {"account", options.name},
       {"request_id", request_id},
+      {"original_passwords", original_passwords ? *original_passwords : json::array()},
       {"source", source ? source->name : snapshot.manifest.account_name},
       {"has_snapshot", snapshot.file != nullptr},
       {"has_source", source.has_value()},

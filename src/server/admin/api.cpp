@@ -33,6 +33,7 @@ constexpr Operation kOperations[] = {
     {"account/repair", repair_account, true},
     {"account/restore", restore_account, true},
     {"account/restore/activate_logins", activate_restored_logins, true},
+    {"account/restore/list_passwords", list_login_passwords, true},
     {"account/restore/release_login", release_transferable_login, true},
     {"account/restore_in_place", restore_in_place, true, true},
     // A server that does not know "table" or "clone" would restore the whole database.

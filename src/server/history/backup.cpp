@@ -3,6 +3,7 @@
 #include "server/history/commit_feed.h"
 #include "server/history/damaged_copy.h"
 #include "server/history/operations.h"
+#include "server/history/original_passwords.h"
 #include "server/history/restore_point.h"
 #include "server/history/snapshot_archive.h"
 #include "server/units.h"
@@ -278,6 +279,10 @@ class Restore {
       if (auto credentials = read_latest_credentials(); !has_damaged_tables(credentials)) {
         TDB_ASSIGN(latest, std::move(credentials));
       }
+    }
+    if (const json::value* passwords = parameters_.if_contains("original_passwords");
+        passwords != nullptr && latest) {
+      TDB_TRY(apply_later_passwords(*passwords, *latest));
     }
     if (source_.account && !latest) {
       result_["has_old_passwords"] = target_ < source_.account->get_progress().durable;

@@ -27,6 +27,8 @@ OperationResult export_snapshot(const ServerParts& server, Request& request);
 OperationResult restore_account(const ServerParts& server, Request& request);
 // Activates each login of a restored account whose name is free, and lists them all. Idempotent.
 OperationResult activate_restored_logins(const ServerParts& server, Request& request);
+// Returns the password hashes of an account's logins, and the accounts that it was restored from.
+OperationResult list_login_passwords(const ServerParts& server, Request& request);
 // Frees a login's name if a restored copy holds it in place of its original. Idempotent.
 OperationResult release_transferable_login(const ServerParts& server, Request& request);
 // Commits the changes that take an account's databases back to an earlier commit.
