@@ -1,9 +1,12 @@
 """The reads of a restore or a takeover do not grow with the number of servers."""
 
+import re
 import threading
+import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from urllib.parse import quote
 
 import pytest
 
@@ -29,8 +32,8 @@ def proxy(s3_server, monkeypatch):
 
 
 @pytest.fixture
-def archive_url(tmp_path):
-    return f"{S3Server.url}/{tmp_path.name}"
+def archive_url():
+    return f"{S3Server.url}/{uuid.uuid4().hex}"
 
 
 def record_reads(proxy):
@@ -82,13 +85,21 @@ def test_restore_reports_an_account_that_moves_meanwhile(make_cluster, proxy, ar
 
 
 @pytest.mark.parametrize("has_packed_commit", [False, True])
-def test_takeover_reads_no_state_of_another_server(make_cluster, proxy, archive_url,
+def test_takeover_reads_no_state_of_another_server(make_cluster, s3_server, proxy, archive_url,
                                                    has_packed_commit):
     cluster = make_cluster(server_count=5, gateway_count=1, settings={
         "archive.url": archive_url, "archive.upload_interval": "100ms",
         "replication.restore_delay": "1s", "replication.rebuild_delay": "10min"})
+
+    def list_owner_states():
+        prefix = quote(f"{archive_url.removeprefix('s3://archive/')}/states/s0/", safe="")
+        listing = s3_server.send_request("GET", f"archive?list-type=2&prefix={prefix}")
+        return set(re.findall(rb"<Key>(.*?)</Key>", listing or b""))
+
+    empty_states = wait_until(list_owner_states)
     account = create_shop(cluster, "acme", "s0")
     wait_until_archived(cluster)
+    wait_until(lambda: list_owner_states() - empty_states, "s0 publishes the account")
     if has_packed_commit:
         insert_row(account, 1)
         wait_until_archived(cluster)
