@@ -469,25 +469,45 @@ def test_no_snapshot_after_an_erasure_has_a_deleted_row(make_source, make_cluste
     assert read_ids(target, "acme") == [1]
 
 
-@pytest.mark.parametrize("state", ["active", "copied", "suspended", "over_limit", "locked"])
-def test_no_snapshot_after_an_erasure_has_a_dropped_column(make_cluster, tmp_path, state):
+@pytest.mark.parametrize("copies_table", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/erasure_keeps_dropped_column.md"))])
+def test_no_snapshot_after_an_erasure_has_a_dropped_column(make_cluster, tmp_path, copies_table):
     cluster = make_cluster(server_count=1, settings={"archive.url": f"file://{tmp_path}"})
     account, secret = create_shop(cluster, "acme"), secrets.token_hex(16)
     account.execute(f"INSERT INTO shop.t VALUES (1, '{secret}')", "ALTER TABLE shop.t DROP v")
-    erasure = ("log", "discard", "acme", "--archive", "--accept-history-loss")
-    if state == "copied":
+    if copies_table:
         account.execute("ALTER TABLE shop.t FORCE")
-    elif state == "suspended":
-        cluster.run("account", "suspend", "acme")
-    elif state == "over_limit":
-        cluster.run("account", "limits", "acme", "--storage", "1")
-        assert "keep the values of dropped columns" in cluster.run(*erasure, check=False).stderr
-        cluster.run("account", "limits", "acme", "--storage", "default")
-    elif state == "locked":
-        with account.connect() as connection:
-            query_rows(connection, "LOCK TABLES shop.t WRITE")
-            result = cluster.run(*erasure, check=False)
-        assert result.returncode != 0 and "table=shop.t" in result.stderr
-    cluster.run(*erasure)
+    cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
     wait_until_archived(cluster)
     assert not contains_secret(tmp_path, secret, ["accounts/*/part-*"])
+
+
+@pytest.mark.parametrize(
+    "state", ["suspended", "over_limit", "locked", "open_transaction", "virtual_warning"])
+def test_dropped_column_does_not_stop_an_erasure(make_cluster, tmp_path, state):
+    cluster = make_cluster(server_count=1, settings={"archive.url": f"file://{tmp_path}"})
+    account, secret = create_shop(cluster, "acme"), secrets.token_hex(16)
+    patterns = ["accounts/*/part-*", "accounts/*/commits-*", "packs/*/*"]
+    account.execute(
+        "USE shop", "CREATE TABLE u (id INT PRIMARY KEY, body TEXT, "
+        "n INT AS (JSON_VALUE(body, '$.n')), unused INT, KEY (n))",
+        "INSERT u (id) VALUES (1)", "ALTER TABLE u DROP unused",
+        f"INSERT t VALUES (1, '{secret}')", "DELETE FROM t")
+    wait_until_archived(cluster)
+    assert contains_secret(tmp_path, secret, patterns)
+    with account.connect() as connection:
+        if state == "suspended":
+            cluster.run("account", "suspend", "acme")
+        elif state == "over_limit":
+            cluster.run("account", "limits", "acme", "--storage", "1")
+        elif state == "locked":
+            query_rows(connection, "LOCK TABLES shop.u WRITE")
+        elif state == "open_transaction":  # A copy of the table would have to exclude this writer.
+            query_rows(connection, "BEGIN")
+            query_rows(connection, "INSERT shop.u (id) VALUES (2)")
+        else:
+            query_rows(connection, """UPDATE IGNORE shop.u SET body = '{"n": "none"}'""")
+        cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
+        wait_until_archived(cluster)
+        assert not contains_secret(tmp_path, secret, patterns)

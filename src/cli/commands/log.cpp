@@ -224,15 +224,11 @@ Result<void> run_discard(Context& context, const DiscardOptions& options) {
   }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   json::object parameters;
-  json::array rewrite_failures;
   if (options.erases_archive) {
     TDB_ASSIGN(const OwnerResponse erasure,
                cluster->call_owner(options.account, {"archive/erase"}));
     parameters = {{"is_erasure", true},
                   {"erased_sequence", get_number(erasure.body, "erased_sequence")}};
-    if (const json::value* failures = erasure.body.if_contains("rewrite_failures")) {
-      rewrite_failures = failures->as_array();
-    }
     TDB_TRY(wait_for_standbys(*cluster, options.account));
   }
   TDB_ASSIGN(DiscardResult result, discard_on_copies(*cluster, options.account, parameters));
@@ -249,12 +245,6 @@ Result<void> run_discard(Context& context, const DiscardOptions& options) {
       format_cell(report.at("retained_bytes"), CellFormat::kByteCount));
   if (options.erases_archive) {
     TDB_TRY(check_erasure(*cluster, options.account, result.erased_copies));
-    if (!rewrite_failures.empty()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the history is erased, but table_count={} keep the values of dropped "
-                        "columns; remove the cause, and repeat the command: {}",
-                        rewrite_failures.size(), rewrite_failures.front().as_string().c_str());
-    }
     report["archive_erasure"] = "pending";
     message += describe_pending_erasure(record.id);
   }

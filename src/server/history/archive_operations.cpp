@@ -7,7 +7,6 @@
 #include "archive/placement.h"
 #include "archive/restore.h"
 #include "archive/restore_plan_codec.h"
-#include "base/task_group.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/registry.h"
 #include "server/history/archived_credentials.h"
@@ -16,7 +15,6 @@
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
 #include "server/units.h"
-#include "sql/inspect/account_repair.h"
 #include "sql/inspect/restored_defaults.h"
 #include "sql/inspect/restored_events.h"
 #include "sql/inspect/restored_logins.h"
@@ -226,26 +224,6 @@ Result<std::vector<std::string>> list_plan_problems(const ServerParts& server,
   return problems;
 }
 
-// An instant DROP COLUMN rewrites no row. Returns a message for each table that keeps such values.
-Result<json::array> erase_dropped_columns(const ServerParts& server, txn::Account& account,
-                                          const archive::CancellationCheck& check_cancelled) {
-  TDB_ASSIGN(const auto transactions, account.get_transactions());
-  Result<std::vector<sql::TableRepair>> tables = std::vector<sql::TableRepair>();
-  TaskGroup(server.runtime).spawn("erase-columns", [&] {  // A session needs a fiber.
-    tables = sql::remove_dropped_fields(server.runtime, server.sql_options, transactions,
-                                        check_cancelled);
-  });
-  TDB_TRY(tables);
-  json::array failures;
-  for (const sql::TableRepair& table : *tables) {
-    if (table.state == sql::TableRepair::State::kFailed) {
-      failures.emplace_back(
-          fmt::format("table={}.{}: {}", table.database, table.table, table.message));
-    }
-  }
-  return failures;
-}
-
 }  // namespace
 
 OperationResult get_archive_status(const ServerParts& server, Request& /*request*/) {
@@ -287,11 +265,9 @@ OperationResult erase_archived_history(const ServerParts& server, Request& reque
     TDB_TRY(get_owned_copy(server, name));
     return request.check_connected();
   };
-  TDB_ASSIGN(json::array failures, erase_dropped_columns(server, *copy.account, check_cancelled));
   TDB_TRY(server.archiver->erase_history(copy.status.record.id, check_cancelled));
   TDB_TRY(erase_lost_accounts(server, *copy.account, check_cancelled));
-  return json::object{{"erased_sequence", to_number(copy.account->get_progress().applied)},
-                      {"rewrite_failures", std::move(failures)}};
+  return json::object{{"erased_sequence", to_number(copy.account->get_progress().applied)}};
 }
 
 // Streams a JSON line for each problem and each account. The attachment has the accounts that could

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "base/sync.h"
 #include "base/task_group.h"
@@ -25,9 +24,7 @@ struct RepairPlan {
   std::vector<TableRepair> tables;
 };
 
-using TableFilter = bool (TableDefinition::*)() const;
-
-RepairPlan plan_repair(txn::TransactionManager& transactions, TableFilter is_selected) {
+RepairPlan plan_repair(txn::TransactionManager& transactions) {
   const auto transaction = transactions.begin({.is_single_statement = true});
   get_or_throw(transaction->begin_statement({}));
   RepairPlan plan;
@@ -37,18 +34,18 @@ RepairPlan plan_repair(txn::TransactionManager& transactions, TableFilter is_sel
   CatalogStore store(*transaction, txn::LockMode::kNone);
   for (const Database& database : store.list_databases()) {
     store.visit_tables(database, [&](const TablePtr& table) {
-      if (std::invoke(is_selected, *table->definition))
+      if (table->definition->has_generated_column())
         plan.tables.push_back({database.name, table->definition->name});
     });
   }
   return plan;
 }
 
-Result<void> repair_table(InternalSession& session, std::string_view verb, TableRepair& repair) {
+Result<void> repair_table(InternalSession& session, TableRepair& repair) {
   constexpr std::size_t kTypeColumn = 2;
   constexpr std::size_t kTextColumn = 3;
   const auto rows = session.execute(fmt::format(
-      "{} TABLE {}.{}", verb, quote_identifier(repair.database), quote_identifier(repair.table)));
+      "REPAIR TABLE {}.{}", quote_identifier(repair.database), quote_identifier(repair.table)));
   if (rows.has_error(ErrorCode::kNotOwner)) return rows.error();
   if (!rows) {
     repair.state = TableRepair::State::kFailed;
@@ -64,13 +61,13 @@ Result<void> repair_table(InternalSession& session, std::string_view verb, Table
   return {};
 }
 
-Result<std::vector<TableRepair>> repair_tables(
+}  // namespace
+
+Result<std::vector<TableRepair>> repair_generated_columns(
     Runtime& runtime, const SqlOptions& options,
-    const std::shared_ptr<txn::TransactionManager>& transactions, std::string_view verb,
-    TableFilter is_selected, absl::FunctionRef<Result<void>()> check_cancelled) {
-  TDB_ASSIGN(RepairPlan plan,
-             catch_errors([&] { return plan_repair(*transactions, is_selected); }));
-  if (plan.tables.empty()) return std::move(plan.tables);
+    const std::shared_ptr<txn::TransactionManager>& transactions,
+    absl::FunctionRef<Result<void>()> check_cancelled) {
+  TDB_ASSIGN(RepairPlan plan, catch_errors([&] { return plan_repair(*transactions); }));
   InternalSession session(runtime, options, transactions, plan.main_login);
   Semaphore completion(0);
   TaskGroup watcher(runtime);
@@ -82,28 +79,10 @@ Result<std::vector<TableRepair>> repair_tables(
   });
   TDB_TRY(session.execute(kSettings));
   for (TableRepair& repair : plan.tables) {
-    TDB_TRY(repair_table(session, verb, repair));
+    TDB_TRY(repair_table(session, repair));
     TDB_TRY(check_cancelled());
   }
   return std::move(plan.tables);
-}
-
-}  // namespace
-
-Result<std::vector<TableRepair>> repair_generated_columns(
-    Runtime& runtime, const SqlOptions& options,
-    const std::shared_ptr<txn::TransactionManager>& transactions,
-    absl::FunctionRef<Result<void>()> check_cancelled) {
-  return repair_tables(runtime, options, transactions, "REPAIR",
-                       &TableDefinition::has_generated_column, check_cancelled);
-}
-
-Result<std::vector<TableRepair>> remove_dropped_fields(
-    Runtime& runtime, const SqlOptions& options,
-    const std::shared_ptr<txn::TransactionManager>& transactions,
-    absl::FunctionRef<Result<void>()> check_cancelled) {
-  return repair_tables(runtime, options, transactions, "OPTIMIZE",
-                       &TableDefinition::has_dropped_fields, check_cancelled);
 }
 
 }  // namespace tenantdb::sql

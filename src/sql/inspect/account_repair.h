@@ -24,10 +24,5 @@ Result<std::vector<TableRepair>> repair_generated_columns(
     Runtime& runtime, const SqlOptions& options,
     const std::shared_ptr<txn::TransactionManager>& transactions,
     absl::FunctionRef<Result<void>()> check_cancelled);
-// Likewise runs OPTIMIZE TABLE on each table whose rows may hold the values of dropped columns.
-Result<std::vector<TableRepair>> remove_dropped_fields(
-    Runtime& runtime, const SqlOptions& options,
-    const std::shared_ptr<txn::TransactionManager>& transactions,
-    absl::FunctionRef<Result<void>()> check_cancelled);
 
 }  // namespace tenantdb::sql
