@@ -315,10 +315,11 @@ Decision decide_account(AccountId id, const Evidence& evidence, const Fleet& fle
                              : AccountRecord{.name = evidence.copies.front()->label.account_name,
                                              .id = id,
                                              .owner = choose_newest_copy(evidence.copies).location};
-  if (const std::optional<MoveRequest> move = std::exchange(record.move, std::nullopt)) {
-    std::erase_if(record.candidates,
-                  [&](const CopyLocation& copy) { return copy.server == move->destination; });
+  if (record.move && !record.standbys.empty()) {
+    record = cancel_move(std::move(record));
   }
+  // Without a standby, the destination may be the only other copy of some commits.
+  record.move.reset();
   if (evidence.previous != nullptr) {
     record.epoch = std::max(record.epoch, evidence.previous->epoch);
   }

@@ -74,6 +74,21 @@ TEST_F(RebuildPlanTest, PendingStandbyThatHasBecomeTheOwnerIsNoFork) {
   EXPECT_EQ(decide_owner(true), "b");
 }
 
+TEST_F(RebuildPlanTest, CancelledMoveKeepsItsDestinationOnlyWithoutAStandby) {
+  for (const std::string standby : {"", "b"}) {
+    surveys_.clear();
+    const AccountRecord record =
+        begin_move(make_record(2, "a", standby), {MoveId{1}, "c"}, make_location("c").copy_id);
+    for (const char* server : {"a", "b", "c"}) {
+      add_copy(server, record, 2, 100).is_active = true;
+    }
+    ASSERT_EQ(decide_owner(true), "a");
+    const AccountRecord& rebuilt = plan_.contents.accounts.at("shop");
+    EXPECT_FALSE(rebuilt.move);
+    EXPECT_EQ(get_role(rebuilt, "c"), standby.empty() ? CopyRole::kCandidate : CopyRole::kRetired);
+  }
+}
+
 TEST_F(RebuildPlanTest, PredecessorOfAWitnessMayHaveTakenOver) {
   AccountRecord record = remove_standby(make_record(2, "a", "b"), "b");
   record.witness = {make_location("c"), Sequence{90}};
