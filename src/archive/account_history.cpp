@@ -69,7 +69,7 @@ class AccountHistory::LogReader final : public changelog::Reader {
 
   Result<void> open_source() {
     auto local = history_.account_.open_log(database_, position_);
-    is_archived_ = local.has_error(ErrorCode::kNotFound);
+    is_archived_ = history_.repository_ != nullptr && local.has_error(ErrorCode::kNotFound);
     TDB_ASSIGN(source_,
                is_archived_ ? history_.open_archived_log(database_, position_) : std::move(local));
     source_count_ = 0;
@@ -77,7 +77,7 @@ class AccountHistory::LogReader final : public changelog::Reader {
   }
 
   Result<std::optional<changelog::Record>> read_next() override {
-    while (true) {
+    for (bool has_reopened_locally = false;;) {
       Result<std::optional<changelog::Record>> record = source_->read_next();
       if (is_archived_ && record.ok() && !*record) {
         // The archived commits end with a whole one.
@@ -91,7 +91,8 @@ class AccountHistory::LogReader final : public changelog::Reader {
       } else if (!is_archived_ && record.has_error(ErrorCode::kNotFound)) {
         TDB_PROBE("archive.log_reader_overtaken");
         TDB_TRY(open_source());
-        if (!is_archived_) {
+        // The removed records may all precede `position_`, which the new source then has.
+        if (!is_archived_ && std::exchange(has_reopened_locally, true)) {
           return record;
         }
       } else if (!record.ok() || !*record || count_record((*record)->header)) {
@@ -324,9 +325,6 @@ Result<std::unique_ptr<txn::CommitStream>> AccountHistory::open_quarantined_stre
 
 Result<std::unique_ptr<changelog::Reader>> AccountHistory::open_log(DatabaseId database,
                                                                     LogPosition first) {
-  if (repository_ == nullptr) {
-    return account_.open_log(database, first);
-  }
   auto reader = std::make_unique<LogReader>(*this, database, first);
   TDB_TRY(reader->open_source());
   return reader;

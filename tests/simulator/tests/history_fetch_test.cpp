@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "archive/account_history.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/survey.h"
 #include "cluster/ownership.h"
@@ -102,6 +103,41 @@ void switch_without_history(ScriptedCluster& cluster, const std::string& destina
       .value();
   ASSERT_TRUE(cluster.wait_until(
       [&] { return std::ranges::all_of(cluster.machines, &Machine::is_ready); }));
+}
+
+// A follower's first position is ahead of a copy that has not applied all commits yet.
+TEST(HistoryReaderTest, RemovalOfRecordsBeforeTheFirstPositionIsNoError) {
+  for (const bool has_object_store : {false, true}) {
+    Scenario scenario = make_scripted_scenario(1, 1);
+    scenario.has_object_store = has_object_store;
+    ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.insert_key("shop", "earlier").value();
+      cluster.root.sleep_for(1s);
+      Machine& machine = cluster.get_machine("s0");
+      std::optional<archive::AccountHistory> history;
+      std::unique_ptr<changelog::Reader> reader;
+      LogPosition first{};
+      machine.call("script", [&](Server& server) {
+        txn::Account& copy = *server.store->list_copies().at(0);
+        const txn::DatabaseStatus database = copy.get_contents().value().databases.back();
+        first = LogPosition{to_number(database.position) + 2};
+        history.emplace(server.repository.get(), copy, std::set<std::string>());
+        reader = history->open_log(database.id, first).value();
+      });
+      cluster.insert_key("shop", "removed").value();
+      cluster.root.sleep_for(1s);
+      discard_history(cluster, "s0");
+      cluster.insert_key("shop", "retained").value();
+      cluster.root.sleep_for(1s);
+      machine.call("script", [&](Server&) {
+        const auto record = reader->read_next();
+        ASSERT_TRUE(record.ok()) << record.error().message;
+        EXPECT_EQ(record->value().header.position, first);
+      });
+      machine.call("script", [&](Server&) { reader.reset(); });
+    });
+  }
 }
 
 TEST(HistoryFetchTest, DestinationHasTheHistoryBeforeItIsPublished) {
