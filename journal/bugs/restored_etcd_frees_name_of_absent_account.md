@@ -35,6 +35,6 @@
   So do `test_removed_standby_does_not_take_over_in_a_restored_snapshot` and `test_paused_server_creates_no_name_that_old_etcd_files_lack`.
   `test_cut_off_standby_does_not_take_over_in_old_etcd_files` is expected to fail; it has two servers. `test_directory_rollback.py` has three, and passes. So does its `test_server_without_access_to_etcd_keeps_the_name_of_its_account_reserved`.
 - Cost: An owner that is lost while its standby is paused and etcd holds an election needs `account recover`. With a dead server still registered, a later election of etcd and then a restart of another server make that one
-  refuse `account create` and `restore`, until `remove-server` or `directory rebuild`. The command tries no other
-  server. Each process lists the servers once, at its first creation.
+  refuse `account create` and `restore`, until `remove-server` or `directory rebuild`. `account create` [tries other
+  servers](account_create_tries_no_other_server.md). Each process lists the servers once, at its first creation.
 - Stored data: A registration of an earlier release has no term, and causes no refusal.

@@ -105,12 +105,15 @@ Result<std::vector<cluster::ServerRecord>> ClusterClient::list_servers() const {
   return get_registry().list_servers(make_deadline());
 }
 
-Result<std::string> ClusterClient::choose_server(const std::string& requested_server) const {
+Result<std::string> ClusterClient::choose_server(
+    const std::string& requested_server, const std::set<std::string>& excluded_servers) const {
   if (!requested_server.empty()) {
     return requested_server;
   }
   TDB_ASSIGN(auto servers, list_servers());
   cluster::remove_unconfirmed_disks(servers, runtime_.get_wall_time());
+  std::erase_if(
+      servers, [&](const auto& server) { return excluded_servers.contains(server.identity.name); });
   // A wrong clock makes running servers' registrations look old, so the second pass ignores age.
   for (const WallTime now : {runtime_.get_wall_time(), WallTime()}) {
     // A registration outlives its server by some seconds, so each draw is checked.
@@ -125,6 +128,33 @@ Result<std::string> ClusterClient::choose_server(const std::string& requested_se
   return make_error(ErrorCode::kUnavailable,
                     "no server accepts accounts: each is down, draining or short of disk space, or "
                     "has a new disk that `tenantdb drain SERVER --cancel` must confirm");
+}
+
+// A server that has started since an election of etcd refuses while another one is silent. One that
+// ran through the election does not.
+Result<std::string> ClusterClient::create_account(const std::string& name,
+                                                  const std::string& password,
+                                                  const std::string& requested_server) const {
+  constexpr std::size_t kMaxAttemptCount = 5;  // A refusal can take 2 s.
+  std::set<std::string> refusing_servers;
+  TDB_ASSIGN(std::string server, choose_server(requested_server));
+  while (true) {
+    const Result<json::object> result =
+        call_server(server, {"account/create", {{"account", name}, {"password", password}}});
+    if (result.ok()) {
+      return server;
+    }
+    refusing_servers.insert(server);
+    if (!requested_server.empty() || !result.has_error(ErrorCode::kFailedPrecondition) ||
+        refusing_servers.size() == kMaxAttemptCount) {
+      return result.error();
+    }
+    const Result<std::string> next_server = choose_server("", refusing_servers);
+    if (!next_server.ok()) {
+      return result.error();
+    }
+    server = *next_server;
+  }
 }
 
 AdminClient ClusterClient::make_client(const std::string& server_name,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,7 +51,11 @@ class ClusterClient {
   Result<cluster::ServerRecord> get_server(const std::string& name) const;
   Result<std::vector<cluster::ServerRecord>> list_servers() const;
   // Returns `requested_server`, or if that is empty one with free disk space and low load.
-  Result<std::string> choose_server(const std::string& requested_server) const;
+  Result<std::string> choose_server(const std::string& requested_server,
+                                    const std::set<std::string>& excluded_servers = {}) const;
+  // Creates the account on a result of choose_server(), and returns that.
+  Result<std::string> create_account(const std::string& name, const std::string& password,
+                                     const std::string& requested_server) const;
 
   AdminClient make_client(const std::string& server_name, const std::string& admin_address) const;
   Result<AdminClient> make_client(const std::string& server_name) const;

@@ -166,6 +166,23 @@ def test_creation_waits_for_a_server_only_after_etcd_and_the_creator_restart(mak
     cluster.create_account(server="s1")
 
 
+def test_creation_tries_another_server_if_one_waits_for_a_silent_server(make_cluster):
+    cluster = make_cluster(server_count=3, copies=1)
+    cluster.servers[0].kill()
+    cluster.etcd_members[0].kill()
+    cluster.etcd_members[0].start()
+    cluster.create_account("first", server="s2")
+    cluster.servers[1].restart()
+    with pytest.raises(CommandError, match="has been silent.*server=s0"):
+        cluster.create_account(server="s1")
+    for index in range(12):
+        result = cluster.run_json("account", "create", f"shop{index}", "--password", "secret")
+        assert result["server"] == "s2"
+    cluster.servers[2].restart()
+    with pytest.raises(CommandError, match="has been silent.*server=s0"):
+        cluster.run("account", "create", "last", "--password", "secret")
+
+
 @pytest.mark.parametrize("back_up", [save_etcd_snapshot, back_up_etcd])
 def test_removed_standby_does_not_take_over_in_a_restored_snapshot(make_cluster, back_up):
     cluster = make_cluster(server_count=2, settings=SETTINGS | {"replication.lease_duration": "5s"})

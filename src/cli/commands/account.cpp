@@ -54,9 +54,8 @@ Result<void> run_create(Context& context, const AccountOptions& options) {
   TDB_TRY(cluster::validate_name("account", options.name));
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const ChosenPassword password, choose_password(options.password));
-  TDB_ASSIGN(const std::string server, cluster->choose_server(options.server));
-  TDB_TRY(cluster->call_server(
-      server, {"account/create", {{"account", options.name}, {"password", password.text}}}));
+  TDB_ASSIGN(const std::string server,
+             cluster->create_account(options.name, password.text, options.server));
   json::object result = {{"name", options.name}, {"server", server}};
   std::string text = fmt::format("Created account {} on {}.", options.name, server);
   if (password.is_generated) {

@@ -37,9 +37,7 @@ class ClusterAdmin final : public importer::AccountAdmin {
       : cluster_(cluster), name_(options.import.scope.name), server_(options.server) {}
 
   Result<void> create_account(const std::string& password) override {
-    TDB_ASSIGN(const std::string server, cluster_.choose_server(server_));
-    TDB_TRY(cluster_.call_server(server,
-                                 {"account/create", {{"account", name_}, {"password", password}}}));
+    TDB_TRY(cluster_.create_account(name_, password, server_));
     return {};
   }
 
