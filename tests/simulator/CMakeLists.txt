@@ -23,6 +23,7 @@ endforeach()
 
 add_test(NAME simulator_seeds COMMAND tenantdb-simulator --count 200 --jobs 2 --log-lines 30)
 add_test(NAME simulator_rejection_during_promotion COMMAND tenantdb-simulator --seed 31003503)
+add_test(NAME simulator_removal_during_final_check COMMAND tenantdb-simulator --seed 1400)
 # Their full load exceeds the bound without any move: journal/bugs/simulated_transaction_exceeds_stall_bound.md.
 add_test(NAME simulator_stall_bound_1 COMMAND tenantdb-simulator --seed 32000980 --half-load)
 add_test(NAME simulator_stall_bound_2 COMMAND tenantdb-simulator --seed 32008703 --half-load)

@@ -62,13 +62,23 @@ Result<void> check_account(World& world, SimulatedAccount& account) {
   return check_history(account.history, state);
 }
 
-void check_accounts(World& world) {
+void wait_for_final_state(World& world) {
   require_converged(world);
   if (world.scenario.has_object_store) {
     wait_until_archived(world);
   }
+}
+
+void check_accounts(World& world) {
+  wait_for_final_state(world);
   for (SimulatedAccount& account : world.accounts) {
-    const Result<void> status = check_account(world, account);
+    const Epoch epoch = world.get_record(account).epoch;
+    Result<void> status = check_account(world, account);
+    // Delays from the last fault can still remove a standby, whose copy is then deleted.
+    if (status.has_error(ErrorCode::kNotOwner) && world.get_record(account).epoch != epoch) {
+      wait_for_final_state(world);
+      status = check_account(world, account);
+    }
     TDB_CHECK(status.ok(), "{} account={}", status.error().message, account.name);
   }
 }
