@@ -48,3 +48,28 @@ def test_session_continues_after_a_lost_reply(make_cluster, statements, lost_sta
             assert get_error_number(holder, "COMMIT") is None
         increment.result()
         assert query_value(observer, "SELECT n FROM t") == 11
+
+
+@pytest.mark.parametrize("has_other_commit", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/lost_reply_fails_commit_without_writes.md"))])
+def test_commit_without_writes_succeeds_after_a_lost_reply(make_cluster, has_other_commit):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    server = cluster.servers[0]
+    with closing(ReplyProxy(server)) as proxy, ThreadPoolExecutor() as pool:
+        cluster.start()
+        account = cluster.create_account()
+        account.execute("CREATE DATABASE shop", "CREATE TABLE shop.t (id INT PRIMARY KEY, n INT)",
+                        "INSERT INTO shop.t VALUES (1, 0)")
+        with (closing(open_session(account, member="s0")) as writer,
+              closing(open_session(account, "BEGIN", "SELECT * FROM t FOR UPDATE")) as holder):
+            query_rows(holder, "DO 0")  # An idle session would first ask for the sequence.
+            initial_count = server.read_metrics()["tenantdb_statements_total"]
+            proxy.drop_replies()
+            error_number = pool.submit(get_error_number, holder, "COMMIT")
+            wait_until(lambda: server.read_metrics()["tenantdb_statements_total"] > initial_count,
+                       "COMMIT has run")
+            if has_other_commit:
+                query_rows(writer, "UPDATE t SET n = 1")
+            proxy.reset_connections()
+            assert error_number.result() is None

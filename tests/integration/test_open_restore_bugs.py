@@ -11,8 +11,8 @@ import pytest
 from pymysql.constants import ER
 
 from harness import Account, query_rows, wait_until
-from harness.archive import (create_packed_shop, create_shop, damage_object, insert_row, read_ids,
-                             wait_until_archived)
+from harness.archive import (create_packed_shop, create_shop, damage_object, hide_archive,
+                             insert_row, read_ids, read_problems, restore_all, wait_until_archived)
 from test_archived_accounts import remove_successor_log, restore_lost_account
 from test_restored_events import wait_for_due_events
 
@@ -102,6 +102,36 @@ def test_missing_undrop_manifest_before_a_later_snapshot(make_cluster):
     result = run_restore(
         make_cluster(server_count=1), cluster.directory / "archive", "--to-time", target_time)
     assert "restored_as_dropped" not in result.stdout
+
+
+OUTAGE_BUG = pytest.mark.xfail(strict=True, raises=AssertionError,
+                               reason="journal/bugs/restore_all_misses_name_change_in_outage.md")
+
+
+@pytest.mark.parametrize("command, later_step, expected_state", [
+    ("drop", "restart", "restored_as_dropped"),
+    pytest.param("undrop", "restart", "restored", marks=OUTAGE_BUG),
+    pytest.param("drop", "undrop", "restored_as_dropped", marks=OUTAGE_BUG),
+    pytest.param("undrop", "drop", "restored", marks=OUTAGE_BUG)])
+def test_name_change_in_an_outage_outlives_a_later_step(make_cluster, command, later_step,
+                                                        expected_state):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    if command == "undrop":
+        upload_snapshot(cluster, "drop")
+    with hide_archive(cluster):
+        cluster.run("account", command, "acme")
+        target_time = datetime.now(timezone.utc).isoformat()
+        wait_until(lambda: read_problems(cluster), "the server has noticed the outage")
+        if later_step == "restart":
+            cluster.servers[0].restart()
+        else:
+            cluster.run("account", later_step, "acme")
+    wait_until_archived(cluster)
+    cluster.stop(force=True)
+    states = restore_all(make_cluster(server_count=1), f"file://{cluster.directory / 'archive'}",
+                         "--to-time", target_time)
+    assert list(states.values()) == [expected_state]
 
 
 def test_missing_manifest_does_not_undo_a_drop(make_cluster):
