@@ -68,6 +68,21 @@ Result<Sequence> find_readable_start(Repository& repository, AccountId id,
   return listing.is_purged ? head.sequence : std::max(after, chain.get_readable_start());
 }
 
+// As find_latest_state(), but also if no restore is possible: a copy may have the missing commits.
+Result<Chain> find_chain_with_gaps(Repository& repository, AccountId account,
+                                   const std::set<std::string>& servers, Sequence min_sequence) {
+  Result<ArchivedAccount> state = find_latest_state(repository, account, servers, min_sequence);
+  if (!state.has_error(ErrorCode::kNotFound)) {
+    TDB_TRY(state);
+    return std::move(state->chain);
+  }
+  TDB_ASSIGN(AccountListing listing, repository.list_account(account));
+  TDB_TRY(add_packed_extents(repository, servers, account,
+                             find_tip({.extents = listing.extents}).head.sequence, listing));
+  const Tip tip = find_tip(listing);
+  return find_chain(repository, listing, tip.head, tip.timeline);
+}
+
 // A lower bound for the size of the commits after `start`, which are compressed in the archive.
 std::uint64_t count_stored_bytes(const Chain& chain, Sequence start) {
   std::uint64_t byte_count = 0;
@@ -149,11 +164,43 @@ Result<cluster::ArchivedState> HistoryOffloader::find_state(AccountId account,
                                                             cluster::ArchiveEnd end) {
   const Sequence min_sequence{
       end == cluster::ArchiveEnd::kLog ? 0 : std::numeric_limits<std::uint64_t>::max()};
-  TDB_ASSIGN(const Chain chain, find_latest_chain(account, servers, min_sequence));
+  const auto is_listed = std::make_shared<std::atomic<bool>>(false);
+  const auto find_commits = [this, account, servers, min_sequence, is_listed]() -> Result<Chain> {
+    TDB_TRY(repository_.list_account(account));
+    // Without this cluster's marker, the listing is that of another directory.
+    const Result<std::string> marker = repository_.read_object(kMarkerKey);
+    if (!marker.ok() && !is_object_lost(marker)) {
+      *is_listed = true;
+      return marker.error();
+    }
+    TDB_TRY(repository_.check_marker());
+    *is_listed = true;
+    ++reading_lookup_count_;
+    const absl::Cleanup end_reading = [this] { --reading_lookup_count_; };
+    return find_chain_with_gaps(repository_, account, {servers.begin(), servers.end()},
+                                min_sequence);
+  };
+  const Result<Chain> result = run_lookup<Chain>(find_commits, runtime_.now() + kChainTimeout,
+                                                 [this] { return stopped_.is_set(); });
+  if (!result.ok()) {
+    // No lookup starts while an earlier one is overdue.
+    const bool has_read_failed =
+        (*is_listed && !is_object_lost(result)) ||
+        (result.has_error(ErrorCode::kTimeout) && overdue_count_ > 0 && reading_lookup_count_ > 0);
+    return Error{has_read_failed ? ErrorCode::kAborted : ErrorCode::kUnavailable,
+                 result.error().message};
+  }
+  const Chain& chain = *result;
   cluster::ArchivedState state{.end = chain.end, .log_start = chain.get_contiguous_start()};
+  for (const auto& [extent, through] : chain.links) {
+    if (through == extent.through.sequence &&
+        std::ranges::count(chain.gaps, through, &SequenceRange::after) > 0) {
+      state.gap_starts.push_back(extent.through);
+    }
+  }
   if (!chain.snapshots.empty()) {
     const Snapshot& snapshot = chain.snapshots.back();
-    state.snapshot = snapshot.head.sequence;
+    state.snapshot = chain.is_restorable() ? snapshot.head.sequence : Sequence{};
     state.epoch = snapshot.origin.epoch;
     state.time = snapshot.time;
   } else if (chain.links.empty()) {

@@ -89,6 +89,8 @@ class HistoryOffloader final : public cluster::HistoryArchive {
   // These bound the tasks that a hung archive holds.
   std::atomic<int> overdue_count_ = 0;
   std::atomic<int> query_count_ = 0;
+  std::atomic<int> reading_lookup_count_ =
+      0;  // Those of find_state() that have listed the account.
   Event stopped_;
   TaskGroup tasks_;
 };

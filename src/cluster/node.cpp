@@ -25,6 +25,7 @@ namespace {
 constexpr Duration kTickInterval = 1s;
 constexpr Duration kHintTimeout = 1s;
 constexpr Duration kHandOverGracePeriod = 200ms;
+constexpr Duration kRecoveryStartTimeout = 10s;
 // A new account is returned without its standby after this long.
 constexpr Duration kStandbyWaitTimeout = 10s;
 
@@ -946,7 +947,7 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
       }
       RecoveredLog log = recover_log(node.replication, *record, *copy);
       if (requires_snapshot(log.completion)) {
-        // The adoption takes the longest copy.
+        // The adoption takes the latest copy.
         TDB_ASSIGN(const auto restored_copy, restore_copy(*record, *copy));
         if (restored_copy) {
           log = recover_log(node.replication, *record, *restored_copy);
@@ -983,6 +984,8 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
     }
     TDB_TRY(result);
   }
+  // Transfers, and requests to a source that does not answer, may have exceeded `deadline`.
+  deadline = std::max(deadline, node.runtime.now() + kRecoveryStartTimeout);
   const AccountRecord record =
       controller->wait_for_state([](const State& state) { return state.status.serving; }, deadline)
           .status.record;

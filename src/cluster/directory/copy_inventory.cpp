@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/task_group.h"
+#include "cluster/copy_order.h"
 #include "cluster/directory/name_claims.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/survey.h"
@@ -294,11 +295,17 @@ Result<std::vector<CopyInventory::StoredAccount>> CopyInventory::find_unexplaine
 Result<void> CopyInventory::adopt_copy(const std::string& name) {
   TDB_ASSIGN(const auto accounts, find_unexplained_accounts(name));
   const Copies& copies = accounts.front().copies;
+  TDB_ASSIGN(const std::optional<AccountRecord> existing, find_account(writer_, name));
+  const bool is_same_account = existing && existing->id == copies.front()->get_key().account;
+  const AccountRecord latest_record =
+      is_same_account ? *existing : accounts.front().label.record.value_or(AccountRecord());
   std::optional<SurveyedCopy> best;
+  txn::Account* best_copy = nullptr;
   for (const auto& stored_copy : copies) {
     SurveyedCopy copy = survey_copy(*stored_copy, server_);
     if (copy.condition == SurveyedCondition::kIntact &&
-        (!best || copy.head.sequence > best->head.sequence)) {
+        (best_copy == nullptr || is_later_copy(latest_record, *stored_copy, *best_copy))) {
+      best_copy = stored_copy.get();
       best = std::move(copy);
     }
   }
@@ -306,9 +313,7 @@ Result<void> CopyInventory::adopt_copy(const std::string& name) {
     return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}", name,
                       server_);
   }
-  TDB_ASSIGN(const std::optional<AccountRecord> existing, find_account(writer_, name));
   TDB_TRY(mark_as_outdated(copies, false));
-  const bool is_same_account = existing && existing->id == best->account_id;
   const bool is_undecided =
       (existing && existing->is_undecided) ||
       (is_same_account &&

@@ -237,6 +237,11 @@ std::string encode_record(const AccountRecord& record) {
     entry.set_number(recovery.number);
     entry.set_kept_epoch(to_number(recovery.kept_end.epoch));
     entry.set_kept_sequence(to_number(recovery.kept_end.sequence));
+    if (recovery.actual_end) {
+      entry.set_has_actual_end(true);
+      entry.set_actual_epoch(to_number(recovery.actual_end->epoch));
+      entry.set_actual_sequence(to_number(recovery.actual_end->sequence));
+    }
   }
   if (record.drop) {
     wire::DropState& drop = *message.mutable_drop();
@@ -270,6 +275,10 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
   for (const wire::Recovery& recovery : message.recoveries()) {
     record.recoveries.push_back(
         {recovery.number(), {Epoch{recovery.kept_epoch()}, Sequence{recovery.kept_sequence()}}});
+    if (recovery.has_actual_end()) {
+      record.recoveries.back().actual_end = {Epoch{recovery.actual_epoch()},
+                                             Sequence{recovery.actual_sequence()}};
+    }
   }
   record.copy_count = static_cast<int>(message.copy_count());
   for (const wire::CopyLocation& candidate : message.candidates()) {

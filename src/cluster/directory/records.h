@@ -105,6 +105,8 @@ struct LogEnd {
 struct Recovery {
   std::uint64_t number = 0;  // The EpochFields::recovery_count that it has produced.
   LogEnd kept_end;           // It has kept each acknowledged commit through this one.
+  // Of a lossless one: where its log has ended. Only an old image puts commits beyond that.
+  std::optional<LogEnd> actual_end;
 
   bool operator==(const Recovery&) const = default;
 };

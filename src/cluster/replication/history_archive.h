@@ -18,7 +18,8 @@ struct ArchivedState {
   WallTime time;  // Of `end`.
   // The archive has all commits after this one. Only a snapshot has the effects of earlier ones.
   Sequence log_start{};
-  Sequence snapshot{};  // The last commit of the latest snapshot, or 0.
+  Sequence snapshot{};                      // The last commit of the latest snapshot, or 0.
+  std::vector<changelog::Head> gap_starts;  // The last commit before each gap, ascending.
 };
 
 // A snapshot can be ahead of all uploaded commits. kLog then ignores it if it can.
@@ -43,7 +44,8 @@ class HistoryArchive {
   virtual Result<Sequence> find_restorable_sequence(txn::Account& copy,
                                                     const std::vector<std::string>& servers,
                                                     Sequence min_sequence) = 0;
-  // Fails with kNotFound if the archive has no restorable state.
+  // `snapshot` is 0 if a gap follows it. Fails with kNotFound if the archive has no commit, with
+  // kUnavailable if it cannot be listed, and with kAborted if it can, but a read fails.
   virtual Result<ArchivedState> find_state(AccountId account,
                                            const std::vector<std::string>& servers,
                                            ArchiveEnd end) = 0;

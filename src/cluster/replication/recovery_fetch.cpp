@@ -1,5 +1,7 @@
 #include "cluster/replication/recovery_fetch.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "cluster/directory/copy_label.h"
 #include "cluster/epoch.h"
@@ -14,6 +16,30 @@ namespace {
 
 constexpr char kSnapshotMessage[] = "only the archive's snapshot has the later commits";
 
+// Whether the newest lineage has all of the copy but, perhaps, its records in doubt. If those
+// differ, a copy from the archive replaces it, since they may still have been acknowledged.
+bool has_superseded_tail(const AccountRecord& record, txn::Account& copy) {
+  const Sequence committed = copy.get_progress().committed;
+  const std::optional<LogEnd> end = find_log_end(copy);
+  if (!end || end->sequence == committed || record.owner.copy_id == copy.get_key().copy) {
+    return false;
+  }
+  const Lineage lineage = classify_lineage(record, *end);
+  if (lineage != Lineage::kUnverified || get_label(copy).has_diverged) {
+    return lineage == Lineage::kInherited;
+  }
+  const Result<Epoch> epoch = read_epoch(copy, committed);
+  return classify_lineage(record, {epoch.ok() ? *epoch : end->epoch, committed}) ==
+         Lineage::kInherited;
+}
+
+// A record from a backup of the directory may lack a recovery that `state` follows.
+bool must_keep_tail(const AccountRecord& record, txn::Account& copy, const ArchivedState& state) {
+  const std::optional<LogEnd> end = find_log_end(copy);
+  return must_keep_tail(record, copy, WitnessFetch::kRecover) ||
+         (end && is_recovered_between(end->epoch, state.epoch));
+}
+
 // Whether `state` has commits of the newest lineage that the copy lacks.
 bool is_archive_ahead(const AccountRecord& record, txn::Account& copy, const ArchivedState& state) {
   const txn::Progress progress = copy.get_progress();
@@ -27,7 +53,7 @@ bool is_archive_ahead(const AccountRecord& record, txn::Account& copy, const Arc
   }
   // A later owner's commits supersede a longer tail in doubt.
   if (!end || state.epoch <= end->epoch || state.end.sequence <= progress.committed ||
-      must_keep_tail(record, copy, WitnessFetch::kRecover)) {
+      (must_keep_tail(record, copy, state) && !has_superseded_tail(record, copy))) {
     return false;
   }
   const Result<bool> has_end = contains_head(copy, state.end);
@@ -41,6 +67,7 @@ bool has_own_history(const AccountRecord& record, txn::Account& copy, const Arch
   const Lineage lineage = end ? classify_lineage(record, *end) : Lineage::kUnknown;
   // A copy that cannot be compared with the owner's has this flag too.
   if (lineage == Lineage::kAbandoned ||
+      (lineage == Lineage::kUnverified && !has_superseded_tail(record, copy)) ||
       (lineage != Lineage::kInherited && get_label(copy).has_diverged)) {
     return true;
   }
@@ -52,10 +79,14 @@ bool has_own_history(const AccountRecord& record, txn::Account& copy, const Arch
   return header.ok() && header->time > state.time;
 }
 
-// An archive that cannot be listed is no reachable source.
-std::optional<ArchivedState> find_later_state(HistoryArchive& archive, const AccountRecord& record,
-                                              txn::Account& copy, ArchiveEnd end) {
+// Returns nullopt unless the archive is ahead. One that cannot be listed is no reachable source.
+Result<std::optional<ArchivedState>> find_later_state(HistoryArchive& archive,
+                                                      const AccountRecord& record,
+                                                      txn::Account& copy, ArchiveEnd end) {
   const Result<ArchivedState> state = archive.find_state(record.id, get_copy_servers(record), end);
+  if (state.has_error(ErrorCode::kAborted)) {
+    return check_archive_result(record, state.error()).error();
+  }
   if (!state.ok() && !state.has_error(ErrorCode::kNotFound)) {
     log_warning("recovering without the archive: account={}: {}", record.name,
                 state.error().message);
@@ -67,21 +98,34 @@ std::optional<ArchivedState> find_later_state(HistoryArchive& archive, const Acc
 // Appends the archived commits, and then decides from the copy's actual end whether that suffices.
 Result<void> catch_up_with_archive(HistoryArchive& archive, const AccountRecord& record,
                                    txn::Account& copy) {
-  const auto get_final_sequence = [&] {
-    return must_keep_tail(record, copy, WitnessFetch::kRecover)
+  const auto get_final_sequence = [&](const ArchivedState& state) {
+    return must_keep_tail(record, copy, state) && !has_superseded_tail(record, copy)
                ? copy.get_progress().sequenced.sequence
                : copy.get_progress().committed;
   };
-  if (const auto state = find_later_state(archive, record, copy, ArchiveEnd::kLog)) {
-    const Result<void> result =
-        add_archived_commits(archive, record, copy, WitnessFetch::kRecover, state->end);
-    if (result.has_error(ErrorCode::kNotFound) && state->log_start <= get_final_sequence()) {
-      return {};  // The hashes differ, so the operator has chosen another history.
+  TDB_ASSIGN(auto state, find_later_state(archive, record, copy, ArchiveEnd::kLog));
+  if (state) {
+    const auto add_commits = [&](const changelog::Head& target) {
+      return add_archived_commits(archive, record, copy, target,
+                                  must_keep_tail(record, copy, *state));
+    };
+    const auto gap_start = std::ranges::upper_bound(
+        state->gap_starts, copy.get_progress().sequenced.sequence, {}, &changelog::Head::sequence);
+    if (gap_start != state->gap_starts.end()) {
+      TDB_TRY(check_archive_result(record, add_commits(*gap_start)));
+    }
+    const Result<void> result = add_commits(state->end);
+    if (result.has_error(ErrorCode::kNotFound) && state->log_start <= get_final_sequence(*state)) {
+      // The hashes differ. Unless only the tail does, the operator has chosen another history.
+      return has_superseded_tail(record, copy)
+                 ? Error{ErrorCode::kFailedPrecondition, kSnapshotMessage}
+                 : Result<void>();
     }
     TDB_TRY(check_archive_result(record, result));
   }
-  const auto state = find_later_state(archive, record, copy, ArchiveEnd::kLogOrSnapshot);
-  if (state && state->snapshot > get_final_sequence() && !has_own_history(record, copy, *state)) {
+  TDB_ASSIGN(state, find_later_state(archive, record, copy, ArchiveEnd::kLogOrSnapshot));
+  if (state && state->snapshot > get_final_sequence(*state) &&
+      !has_own_history(record, copy, *state)) {
     return Error{ErrorCode::kFailedPrecondition, kSnapshotMessage};
   }
   return {};

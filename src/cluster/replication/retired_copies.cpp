@@ -59,11 +59,18 @@ std::shared_ptr<txn::Account> RetiredCopies::take_copy(CopyId id) {
   std::shared_ptr<txn::Account> copy = std::move(*entry);
   copies_.erase(entry);
   if (divergence_epochs_.erase(id) > 0) {
-    // After a failure, the copy is only kept for longer than it need be.
-    std::ignore = set_label_flag(*copy, &CopyLabel::has_diverged, false);
+    taken_diverged_copy_ = copy;
   }
   update_history_pins();
   return copy;
+}
+
+void RetiredCopies::clear_taken_copy_flag() {
+  if (const auto copy = std::exchange(taken_diverged_copy_, {}).lock();
+      copy && !has_diverged(*copy)) {
+    // After a failure, the copy is only kept for longer than it need be.
+    std::ignore = set_label_flag(*copy, &CopyLabel::has_diverged, false);
+  }
 }
 
 std::vector<std::shared_ptr<txn::Account>> RetiredCopies::take_copies() {

@@ -24,6 +24,8 @@ class RetiredCopies {
   void add_copy(std::shared_ptr<txn::Account> copy);
   // Returns nullptr if there is no such copy.
   std::shared_ptr<txn::Account> take_copy(CopyId id);
+  // Resets CopyLabel::has_diverged of the result of take_copy(), which must not wait for the disk.
+  void clear_taken_copy_flag();
   // Leaves the copies on the disk.
   std::vector<std::shared_ptr<txn::Account>> take_copies();
   // Deletes the copies unconditionally.
@@ -54,6 +56,7 @@ class RetiredCopies {
 
   ReplicationContext& context_;
   std::vector<std::shared_ptr<txn::Account>> copies_;
+  std::weak_ptr<txn::Account> taken_diverged_copy_;
   std::vector<std::unique_ptr<txn::RetentionPin>> history_pins_;  // While supplies_history().
   std::optional<CopyCheck> check_;
   CopyId checked_id_{};

@@ -6,7 +6,6 @@
 #include "base/probe.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/epoch.h"
-#include "cluster/lineage.h"
 #include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/history_archive.h"
@@ -124,7 +123,7 @@ bool may_have_omitted_tail(const AccountRecord& record, txn::Account& copy, Witn
     return false;
   }
   const std::optional<LogEnd> end = find_log_end(copy);
-  return !end || !is_in_newest_lineage(classify_lineage(record, *end));
+  return !end || is_recovered_between(end->epoch, record.epoch);
 }
 
 // As open_log(). A takeover or a recovery first takes the commits between the copy and the log from
@@ -140,7 +139,8 @@ Result<OpenLog> open_next_log(ReplicationContext& context, const AccountRecord& 
   }
   log.stream.reset();
   // After a failure the gap remains, which the comparison with the log then finds.
-  std::ignore = add_archived_commits(*archive, record, copy, purpose, from_wire(log.reply.start()));
+  std::ignore = add_archived_commits(*archive, record, copy, from_wire(log.reply.start()),
+                                     must_keep_tail(record, copy, purpose));
   return open_log(context, record, copy, purpose, location);
 }
 
@@ -325,10 +325,10 @@ bool must_keep_tail(const AccountRecord& record, txn::Account& copy, WitnessFetc
 }
 
 Result<void> add_archived_commits(HistoryArchive& archive, const AccountRecord& record,
-                                  txn::Account& copy, WitnessFetch purpose,
-                                  const changelog::Head& target) {
-  if (const Result<void> result = archive.extend_copy(copy, get_copy_servers(record), target,
-                                                      must_keep_tail(record, copy, purpose));
+                                  txn::Account& copy, const changelog::Head& target,
+                                  bool keeps_tail) {
+  if (const Result<void> result =
+          archive.extend_copy(copy, get_copy_servers(record), target, keeps_tail);
       !result.ok()) {
     log_warning("cannot continue the log from the archive: account={}: {}", record.name,
                 result.error().message);

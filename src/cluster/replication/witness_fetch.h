@@ -35,8 +35,8 @@ bool must_keep_tail(const AccountRecord& record, txn::Account& copy, WitnessFetc
 
 // As HistoryArchive::extend_copy(), and logs the result.
 Result<void> add_archived_commits(HistoryArchive& archive, const AccountRecord& record,
-                                  txn::Account& copy, WitnessFetch purpose,
-                                  const changelog::Head& target);
+                                  txn::Account& copy, const changelog::Head& target,
+                                  bool keeps_tail);
 
 // All but kExtend use the former witnesses' logs and the archive to reach the witness's log.
 // Returns whether the copy is then known to hold every acknowledged commit, unless a disk is an old

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
@@ -224,7 +225,8 @@ Result<void> AccountController::run_command(Command command) {
 Result<std::shared_ptr<txn::Account>> AccountController::find_recovery_copy() {
   std::shared_ptr<txn::Account> copy;
   TDB_TRY(call([&]() -> Result<void> {
-    const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());
+    const std::optional<CopyId> copy_id =
+        copies_.choose_recovery_copy(machine_.get_record(), machine_.get_role());
     copy = copy_id ? context_.replication.store.find_copy({machine_.get_record().id, *copy_id})
                    : nullptr;
     if (!copy) {
@@ -255,12 +257,21 @@ Result<void> AccountController::promote_restored_copy(const std::shared_ptr<txn:
 
 Result<void> AccountController::submit_command(Command command) {
   if (command.kind == Command::Kind::kRecover && command.copy_id == CopyId{}) {
-    const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());
+    const std::optional<CopyId> copy_id =
+        copies_.choose_recovery_copy(machine_.get_record(), machine_.get_role());
     if (!copy_id) {
       return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}",
                         name_, context_.get_server());
     }
     command.copy_id = *copy_id;
+  }
+  if (const AccountRecord& record = machine_.get_record();
+      command.kind == Command::Kind::kRecover) {
+    if (const auto copy = context_.replication.store.find_copy({record.id, command.copy_id})) {
+      // A commit that the log no longer has is final, so its sequence suffices.
+      command.log_end =
+          find_log_end(*copy).value_or(LogEnd{record.epoch, copy->get_progress().committed});
+    }
   }
   if (is_finished_) {
     return make_error(ErrorCode::kNotOwner, "the server has no copy: account={} server={}", name_,

@@ -4,26 +4,9 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "cluster/epoch.h"
-#include "cluster/log_epoch.h"
+#include "cluster/copy_order.h"
 
 namespace tenantdb::cluster {
-namespace {
-
-// Sequences do not order two logs that a recovery has separated.
-bool is_later_copy(txn::Account& copy, txn::Account& other) {
-  const Sequence sequence = copy.get_progress().durable;
-  const Sequence other_sequence = other.get_progress().durable;
-  const Result<Epoch> epoch = read_epoch(copy, sequence);
-  const Result<Epoch> other_epoch = read_epoch(other, other_sequence);
-  if (!epoch.ok() || !other_epoch.ok()) {
-    return sequence > other_sequence;
-  }
-  return std::pair(split_epoch(*epoch).recovery_count, sequence) >
-         std::pair(split_epoch(*other_epoch).recovery_count, other_sequence);
-}
-
-}  // namespace
 
 LocalCopies::LocalCopies(ReplicationContext& context,
                          std::vector<std::shared_ptr<txn::Account>> copies)
@@ -49,7 +32,8 @@ std::string LocalCopies::describe_copies(CopyRole role) const {
                                                    : damage_review_.get_description();
 }
 
-std::optional<CopyId> LocalCopies::choose_recovery_copy(CopyRole role) const {
+std::optional<CopyId> LocalCopies::choose_recovery_copy(const AccountRecord& record,
+                                                        CopyRole role) const {
   const auto is_usable = [](const std::shared_ptr<txn::Account>& copy) {
     return copy && !copy->is_awaiting_snapshot() && !copy->get_quarantine_reason();
   };
@@ -57,7 +41,7 @@ std::optional<CopyId> LocalCopies::choose_recovery_copy(CopyRole role) const {
   // A candidate may not have reached the copy that it replaces.
   if (!best || role == CopyRole::kCandidate) {
     for (const auto& copy : retired_copies_.list_copies()) {
-      if (is_usable(copy) && (!best || is_later_copy(*copy, *best))) {
+      if (is_usable(copy) && (!best || is_later_copy(record, *copy, *best))) {
         best = copy;
       }
     }
@@ -93,6 +77,7 @@ void LocalCopies::retain_until_applied(TimePoint deadline) {
 }
 
 TimePoint LocalCopies::review_damage(Actor& actor, const AccountRecord& record) {
+  retired_copies_.clear_taken_copy_flag();
   return damage_review_.step(actor, record, named_copy_);
 }
 

@@ -30,7 +30,7 @@ class LocalCopies {
   bool has_diverged_copy() const { return retired_copies_.has_diverged_copy(); }
   Result<void> delete_diverged_copies() { return retired_copies_.delete_diverged_copies(); }
   // The copy that an operator's recovery would serve from.
-  std::optional<CopyId> choose_recovery_copy(CopyRole role) const;
+  std::optional<CopyId> choose_recovery_copy(const AccountRecord& record, CopyRole role) const;
 
   // Does nothing if it has `copy` already.
   void add_retired_copy(const std::shared_ptr<txn::Account>& copy);

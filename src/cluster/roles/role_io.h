@@ -88,6 +88,7 @@ struct Command {
   int copy_count = 0;               // For kSetCopyCount; as in AccountRecord.
   CopyLocation witness;             // For kPromoteRestoredCopy.
   bool has_tried_snapshot = false;  // For kRecover; see requires_snapshot().
+  LogEnd log_end;                   // For kRecover: of the copy, before any transfer.
 };
 
 enum class RecordChange : std::uint8_t {

@@ -570,7 +570,8 @@ Result<AccountRecord> RoleMachine::make_recovered_record() const {
   }
   AccountRecord next = force_owner(record_, {server_, command_->copy_id});
   if (get_recovery_purpose() == WitnessFetch::kExtend || (has_fetch && has_witness_log())) {
-    add_recovery(next, make_lossless_end(record_));
+    add_recovery(next, make_lossless_end(record_),
+                 has_fetch && results.end ? *results.end : command_->log_end);
   } else if (has_fetch && results.end && !record_.needs_recovery) {
     // An outdated owner may have diverged from a log with an earlier epoch and a lower sequence.
     add_recovery(next, *results.end);

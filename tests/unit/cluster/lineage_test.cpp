@@ -41,6 +41,15 @@ TEST(LineageTest, LosslessRecoveryKeepsTheVerdictOfAnEarlierOne) {
   EXPECT_EQ(classify_lineage(record, make_end(0, 3, 11)), Lineage::kAbandoned);
 }
 
+TEST(LineageTest, LogBeyondTheActualEndOfALosslessRecoveryIsUnverified) {
+  AccountRecord record = force_owner(kRecord, {"s0", CopyId{1}});
+  add_recovery(record, make_lossless_end(kRecord), make_end(0, 3, 10));
+  EXPECT_EQ(classify_lineage(record, make_end(0, 3, 10)), Lineage::kInherited);
+  EXPECT_EQ(classify_lineage(record, make_end(0, 3, 11)), Lineage::kUnverified);
+  EXPECT_EQ(classify_lineage(record, make_end(0, 4, 9)), Lineage::kUnverified);
+  EXPECT_EQ(from_wire(to_wire(record)).value().recoveries, record.recoveries);
+}
+
 TEST(LineageTest, RecoveryOfAnAbandonedCopyReversesTheVerdicts) {
   const AccountRecord record =
       recover_record(recover_record(kRecord, make_end(0, 3, 10)), make_end(0, 3, 20));
