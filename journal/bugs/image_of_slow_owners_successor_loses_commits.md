@@ -8,4 +8,4 @@
 - Cause: This promotion stored neither a witness nor `min_owner_sequence`, so the restarted owner had nothing to compare its log with.
 - Fix: It stores the sequence that the standby has acknowledged. An earlier image then waits for `account recover`, which loses nothing on the former owner.
 - Test: `ReplacedMemberTest.ImageOfTheSuccessorOfASlowDiskLosesNoCommit`
-- Cost: None. An image from after the promotion's write was sent still lacks the commits that complete until the standby learns of it.
+- Cost: None. An image from after the promotion's write was sent [still lacks commits](image_during_slow_owners_promotion_loses_commits.md).

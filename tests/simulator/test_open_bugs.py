@@ -13,6 +13,8 @@ def expect_failure(test_name, record_name):
 
 
 @pytest.mark.parametrize("test_name", [
+    expect_failure("ImageDuringThePromotionByASlowDiskLosesNoCommit",
+                   "image_during_slow_owners_promotion_loses_commits"),
     expect_failure("OriginalWithStoppedClocksDoesNotServeBesideItsClone",
                    "paused_original_serves_beside_its_clone"),
     expect_failure("UnacknowledgedCommitOfTheOriginalDoesNotStopItsClone",

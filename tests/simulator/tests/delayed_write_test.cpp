@@ -156,6 +156,38 @@ TEST(ReplacedMemberTest, ImageOfTheSuccessorOfASlowDiskLosesNoCommit) {
   });
 }
 
+// journal/bugs/image_during_slow_owners_promotion_loses_commits.md
+TEST(ReplacedMemberTest, DISABLED_ImageDuringThePromotionByASlowDiskLosesNoCommit) {
+  Scenario scenario = make_scenario(3);
+  scenario.disk.min_sync_time = scenario.disk.max_sync_time = 1ms;
+  scenario.cluster.slow_standby_delay = 1h;
+  ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+    Machine& standby = create_shop(cluster);
+    Machine& owner = cluster.get_machine("s0");
+    Writer writer(cluster, "shop", 20ms);
+    cluster.directory.delay_next_account_write(scenario.cluster.directory_timeout * 2 / 5);
+    owner.get_disk().set_sync_time_factor(400);
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.directory.has_sent_delayed_write(); }));
+    std::unique_ptr<Disk> image = standby.get_disk().take_image();
+    Event promoted;
+    cluster.directory.on_account_write = [&](const auto&, const auto&, const auto&) {
+      promoted.set();
+    };
+    ASSERT_TRUE(promoted.wait_until(cluster.root.now() + kWriteDelay));
+    cluster.directory.on_account_write = nullptr;
+    standby.cut_power(100ms);
+    standby.replace_disk(std::move(image));
+    ASSERT_EQ(cluster.get_record("shop").owner.server, standby.get_name());
+    owner.get_disk().set_sync_time_factor(1);
+    if (!wait_until_writable(cluster, 5s)) {
+      recover_shop(cluster, owner);
+    }
+    ASSERT_TRUE(wait_until_writable(cluster));
+    writer.stop();
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
 // Without an image, the owner needs the lost standby only until the witness has stored its log.
 TEST(ReplacedMemberTest, RebootOfTheOwnerAndTheWitnessNeedsNoOtherServer) {
   for (const bool erases_witness : {false, true}) {
