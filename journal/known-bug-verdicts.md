@@ -1,6 +1,6 @@
 # Verdicts on the known bugs of 0.4.0
 
-The manual, the journal and CI admitted 110 bugs, limits and suspicions at `c7f2cd31`. Today 33 are fixed, 20 open, 44 documented limits, 6 not reproduced and 7 missed targets.
+The manual, the journal and CI admitted 110 bugs, limits and suspicions at `c7f2cd31`. Today 33 are fixed, 19 open, 45 documented limits, 6 not reproduced and 7 missed targets.
 The verdicts are model-labelled. They were compared with the linked records, which name their tests; those tests were not run again for this page.
 
 "By reading" means that nothing was run. **Not examined** means that nobody has tried to reproduce or fix it since that release. A documented limit is not a fix.
@@ -9,18 +9,18 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 |---|---|---|---|
 | | **Lost commits and history** | | |
 | KB1 | An identical clone starts while the original is cut off from etcd: two writers | Open | [Detected afterwards](bugs/identical_clone_is_taken_for_a_reboot.md). Independent checks agree that the default settings allow no prevention. |
-| KB2 | A disk image of the last 5 s before a crash lacks commits | Open | [Five cases are detected](bugs/known_recent_disk_image_is_not_detected.md), among them any image without a reboot. Independent checks agree that the rest cannot be. |
+| KB2 | A disk image of the last 5 s before a crash lacks commits | Open | [Five cases are detected](bugs/known_recent_disk_image_is_not_detected.md), among them any image without a reboot. Independent checks agree that the rest cannot be. [A slow owner's promotion](bugs/image_during_slow_owners_promotion_loses_commits.md) has a shorter window of its own. |
 | KB3 | A removed standby takes over in old files of etcd | Open | [Fixed with three servers](bugs/restored_etcd_frees_name_of_absent_account.md). With two, a block image is undetectable; a check for copied files is untried. |
 | KB4 | A server that has just returned is not chosen as witness | Fixed | [Record](bugs/returned_server_is_no_witness.md) |
 | KB5 | `--copies 1` lacks the clone lease and the second sync | Fixed | [Record](bugs/single_copy_account_lacks_protections.md) |
-| KB6 | A suspended original, or a clone with the memory, defeats the lease | Open | [Fixed for a suspension](bugs/suspended_original_serves_beside_its_clone.md). [Untried](bugs/paused_original_serves_beside_its_clone.md) for a hypervisor's pause and a cloned memory. |
+| KB6 | A suspended original, or a clone with the memory, defeats the lease | Open | [Fixed for a suspension](bugs/suspended_original_serves_beside_its_clone.md). After a hypervisor's pause, [a peer or a gateway now ends the lease](bugs/paused_original_serves_beside_its_clone.md), but not before the first commits. A cloned memory stays undetected. |
 | KB7 | An old image is not compared with the archive's last segments | Open | [The window of 30 s is closed](bugs/known_recent_disk_image_is_not_detected.md). The check still follows the start of service, as part of KB2. |
 | KB8 | Old files of etcd free a later account's name | Open | [Fixed for a server that answers](bugs/restored_etcd_frees_name_of_absent_account.md). A silent one that joined after the copy remains, as part of KB3. |
 | KB9 | A full or replaced witness log is deleted | Fixed | [Record](bugs/full_witness_log_is_deleted.md) |
 | KB10 | Commits under `commits_alone` are lost with the owner's disk | Documented limit | [By reading](answer-leads.md#admitted-limits): without a second server, the alternative is no writes |
 | KB11 | A cut-off only owner commits after a forced recovery | Documented limit | [By reading](answer-leads.md#admitted-limits): the operator has accepted the loss |
 | KB12 | A hung server that was replaced at its address resumes | Fixed | [Record](bugs/hung_server_replaced_at_own_address_loses_commits.md); an identical clone is KB1 |
-| KB13 | An import misses an administrator's unlogged write or later DDL | Open | [Two signals failed](bugs/import_misses_unlogged_write.md); a final comparison was not built |
+| KB13 | An import misses an administrator's unlogged write or later DDL | Open | [Narrowed](bugs/import_misses_unlogged_write.md) to a table beyond the 2 MiB that the switch compares again, if it also has a logged write or no reliable `UPDATE_TIME` |
 | KB14 | An administrator writes to a source that restarted before its seal | Documented limit | [Reproduced](import-leads.md); a repeated import reports it |
 | KB15 | An outage of the archive outlasts local retention | Documented limit | [By reading](archive-leads.md): the alternative is to stop commits |
 | KB16 | The archive loses an object that the copies have trimmed | Documented limit | [It keeps one copy](archive-leads.md); `tests/restores/` requires that the latest state becomes restorable again |
@@ -52,15 +52,15 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | | **Crashes and hangs** | | |
 | KB40 | Readers of rows under 1 MiB exceed the memory limit | Fixed | [Record](bugs/small_statements_exceed_server_memory.md) |
 | KB41 | Unread `log show` commands exceed it | Fixed | [Record](bugs/unread_log_shows_exceed_server_memory.md) |
-| KB42 | Partial rollbacks keep locks | Open | [Three cases were fixed earlier](bugs/partial_rollback_keeps_locks.md); no fix was built for the rest |
+| KB42 | Partial rollbacks keep locks | Open | [Four cases are fixed](bugs/partial_rollback_keeps_locks.md). Upserts, some cases of `UPDATE IGNORE` and two bounds remain. |
 | KB43 | A crashing statement with other literals crashes the standby | Fixed | [Record](bugs/crashing_statement_is_repeated_on_standby.md). An owner that the kernel kills still cannot report its statement. |
 | KB44 | Commits hang if another writer takes the WAL's space | Fixed | [Record](bugs/wal_space_is_taken_after_its_reservation.md) |
 | KB45 | A witness restarts around a takeover, and nobody serves | Documented limit | [It cannot prove its log complete](../docs/durability.md#witnesses): `TakeoverThatARestartOfTheWitnessInterruptsWaitsForAnOperator`. No fix was tried. |
 | KB46 | A standby that was paused in an election of etcd does not take over | Documented limit | [The cost of KB3's fix](bugs/restored_etcd_frees_name_of_absent_account.md), by reading |
 | KB47 | An account stalls while etcd and its standby are down | Documented limit | [Four designs were rejected](witnesses.md#not-built), by argument |
 | KB48 | With one copy, a cut-off or paused server stops after 8 s | Documented limit | [The cost of the lease](server-identity.md#a-lease-against-clones). [A pause of 5 s](bugs/short_pause_ends_lease_for_etcd_outage.md) no longer ends it. |
-| KB49 | A dead server's registration blocks `account create` | Open | [The cost of KB8's fix](bugs/restored_etcd_frees_name_of_absent_account.md), which its test still shows. The command tries no other server, and no fix was attempted. |
-| KB50 | One disk is lost and the other member restarts | Documented limit | [That copy may be an old image](verdicts.md) (D12). [Reproduced](bugs/standby_restart_interrupts_paced_takeovers.md), and fixed for takeovers that had begun. |
+| KB49 | A dead server's registration blocks `account create` | Documented limit | [`account create` now tries other servers](bugs/account_create_tries_no_other_server.md). If all have restarted since an election of etcd, the refusal is [the cost of KB8's fix](bugs/restored_etcd_frees_name_of_absent_account.md). |
+| KB50 | One disk is lost and the other member restarts | Documented limit | [That copy may be an old image](verdicts.md) (D12). [Fixed for takeovers that had begun](bugs/standby_restart_interrupts_paced_takeovers.md), at the cost of [an open bug](bugs/takeover_intents_block_returning_owner.md). |
 | KB51 | A rebuild leaves an account undecided without a member | Documented limit | [Fixed for an absent predecessor](witnesses.md#rebuilding-the-directory-without-a-member); an absent witness may have taken over |
 | KB52 | A replay waits after over 32 skipped inserts | Documented limit | [Reproduced, and the bound raised](bugs/replay_waits_for_lock_taken_later.md) to 1,024 for short keys |
 | KB53 | An interrupted import leaves neither side serving | Documented limit | [Reproduced](import-leads.md); one repetition resolves it |
@@ -72,7 +72,7 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | KB58 | A replay locks a skipped row that is its own parent | Fixed | [Record](bugs/replay_locks_key_of_skipped_self_reference.md) |
 | KB59 | `CREATE TABLE … SELECT` deadlocks with a swap | Fixed | [Record](bugs/create_select_deadlocks_with_swap.md) |
 | KB60 | A failover ends a `CALL` with temporary tables half done | Documented limit | [Documented](../docs/stored-programs.md#moves-and-failures); **not examined** |
-| KB61 | An event's run with temporary tables or named locks is abandoned | Documented limit | [Narrowed for moves](bugs/move_abandons_event_that_reads_temporary_table.md). Failovers, two lost owners and merged times were **not examined**. |
+| KB61 | An event's run with temporary tables or named locks is abandoned | Documented limit | Narrowed for moves, after [a read](bugs/move_abandons_event_that_reads_temporary_table.md) and [a drop](bugs/move_abandons_event_that_drops_temporary_table.md) of such a table. Failovers, two lost owners and merged times were **not examined**. |
 | KB62 | A failover loses named locks, table locks and temporary tables | Documented limit | [Documented](../docs/clients.md#when-a-transaction-is-rolled-back); **not examined** |
 | KB63 | A failover fails a transaction of over 4 MiB, or a late replay | Documented limit | [Documented](../docs/clients.md#when-a-transaction-is-rolled-back); **not examined** |
 | KB64 | A move rolls back a transaction with over 32 MiB unsent or without history | Documented limit | [Earlier verdicts](verdicts.md) (D20, J61, J62). [Missing history](bugs/new_copy_lacks_history_of_running_read.md) now comes from the archive; the rest was **not examined** again. |
@@ -83,7 +83,7 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | KB69 | A standby that was always slow, or a slow witness, stays | Documented limit | [The rule is relative](../docs/replication.md); **not examined** |
 | KB70 | Uploads to S3 are not paced | Documented limit | [Documented](../docs/moves.md#sharing-the-network); **not examined** |
 | KB71 | Damage to a closed copy shows only at its next open | Documented limit | [The cost of deferral](shared-checkpoint.md#deferral); **not examined** |
-| KB72 | A scan locks a gap between an insert's check and its write | Open | [Reproduced](bugs/scan_passes_insert_that_waits_for_parent.md); no fix was built, since it needs KB42's |
+| KB72 | A scan locks a gap between an insert's check and its write | Open | [Fixed for a plain `INSERT`](bugs/scan_passes_insert_that_waits_for_parent.md). `REPLACE`, upserts, `INSERT IGNORE` and inserts in functions and triggers need KB42's fix. |
 | KB73 | WordPress retries the old server at an import's switch | Documented limit | [Reproduced](import-leads.md): no comment is lost, and the retries are in PHP |
 | KB74 | An old owner refuses new tables in an upgrade | Documented limit | Not with 0.4.0 (`test_old_owner_writes_the_tables_of_an_upgraded_server`), except for [another division scale](bugs/table_expressions_ignore_div_precision_increment.md). Triggers were not tried. |
 | KB75 | Stalls with 400 moves, drains and abusive neighbours | Missed target | [T7 and T10 to T12](../docs/performance.md#targets) |
@@ -98,14 +98,14 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | KB83 | Stalls of cut-off gateways, a lost address and a paused relay | Open | [The first is fixed](bugs/gateway_does_not_relay_through_third_server.md). The others were **not examined**. |
 | KB84 | No full run under sanitizers passed | Open | [The runs](fuzzing-and-sanitizers.md#complete-runs); **not examined** again |
 | KB85 | Disjoint updates of 490,000 rows deadlock | Not reproduced | [No error in 28 runs](session-leads.md) |
-| KB86 | Unexplained errors 1213 under Django and TCP resets | Open | [A probable cause](bugs/lost_write_reply_passes_locks_to_waiters.md) is fixed, by reading. Neither was run again. |
+| KB86 | Unexplained errors 1213 under Django and TCP resets | Open | [A probable cause](bugs/lost_write_reply_passes_locks_to_waiters.md) is fixed, by reading. Neither was run again. A reset can still fail a `COMMIT` [with temporary tables](bugs/lost_reply_discards_kept_transaction.md) or [without writes](bugs/lost_reply_fails_commit_without_writes.md). |
 | KB87 | A temporary table gives 1053 in a move to an old server | Not reproduced | Not against 0.4.0, in a run with that release: `test_old_owner_resumes_temporary_tables_and_refuses_another_division_scale` |
 | KB88 | `restore --no-replay` failed once during moves | Not reproduced | [38 more runs](archive-leads.md) beside 88 moves |
 | KB89 | Error 1833 of self-references; `FLOAT(7,3)` in `IN` | Fixed | [The first is fixed](verdicts.md), and the second not reproduced |
 | KB90 | Event loop iterations of 10 to 44 ms in the differential test | Open | [A lead](open-leads.md); **not examined** |
-| KB91 | Drains on separate machines hung or took 44 s | Missed target | [Ten servers drained](../docs/fleet-performance.md#moves-a-drain-and-a-lost-machine) in 17 s, in 65 s beside a lost machine, and in 106 s with more steal. The original two were not traced. |
+| KB91 | Drains on separate machines hung or took 44 s | Missed target | [Ten servers drained](../docs/fleet-performance.md#moves-a-drain-and-a-lost-machine) in 17 s, in 65 s beside a lost machine, and in 106 s with more steal. [The cause of the 65 s](bugs/drain_waits_for_lost_destination.md) is fixed. The original two were not traced. |
 | KB92 | A `DELETE` got 1021 once after many kills | Not reproduced | [10 more runs](storage-leads.md#leads-of-the-check-of-c7f2cd31); kills now have their own allowance |
-| KB93 | Areas that no independent check had tried | Open | A gap in coverage. Untried: [torn writes on a device](storage-leads.md#leads-of-the-check-of-c7f2cd31), [a real kill for lack of memory](limit-leads.md), [the archive in the fleet](replication-leads.md), a real clone. |
+| KB93 | Areas that no independent check had tried | Open | A gap in coverage. [The archive has now run in the fleet](fleet-archive.md). Untried: [torn writes on a device](storage-leads.md#leads-of-the-check-of-c7f2cd31), [a real kill for lack of memory](limit-leads.md), a real clone. |
 | KB94 | Tests are skipped without root or an old program; two inject no fault | Open | A gap in coverage, [still listed](open-leads.md); **not examined** |
 | | **Loosened tests** | | |
 | KB95 | A restore test waits out the first uploads to SeaweedFS | Documented limit | The wait stays in `test_cluster_destroyed_under_load_is_restored_up_to_the_lag`. [By reading](archive-leads.md), that delay counts as lag. |
@@ -124,7 +124,7 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | KB107 | Three tests failed intermittently | Fixed | KB106, [`verify`'s race](bugs/verify_overtakes_applied_mark.md) and [the count of inodes](bugs/flush_miscounts_inodes.md) |
 | KB108 | The first login to a closed, damaged account fails | Fixed | [Record](bugs/first_login_to_damaged_closed_account_fails.md). Two tests of removed history that changed with it were **not examined**. |
 | KB109 | `verify` fails after the remedy for wrong checksums | Fixed | [Record](bugs/archive_keeps_wrong_checksums_after_remedy.md) |
-| KB110 | False takeovers and errors with 400 servers | Missed target | [Still thousands](../docs/fleet-performance.md#moves-a-drain-and-a-lost-machine), mostly from machines without CPU time. The latest run had no client error without a double fault. |
+| KB110 | False takeovers and errors with 400 servers | Missed target | [Still thousands](../docs/fleet-performance.md#moves-a-drain-and-a-lost-machine), mostly from machines without CPU time. The latest run had no client error without a double fault. [A later fix](bugs/handshake_queue_completes_no_handshake.md) has not run on a fleet. |
 
 ## Promises that became weaker
 
@@ -142,12 +142,12 @@ The reasons come from reading the records and commits. Unless a row says otherwi
 | 7 | A new copy omits archived history | No: [faster moves](archive.md) | KB16 |
 | 8 | Statements behind an interrupted one can wait over 1 s | Yes: [writes overtook a swap](bugs/writes_overtake_restarted_swap.md) | The cost of that fix |
 | 9 | Fewer commits count against `moves.pinned_budget` | Yes: [a long copy throttled its account](bugs/long_copy_throttles_account.md) | The cost of that fix; retention bounds the rest |
-| 10 | Idle accounts are taken over last | Yes: [4,817 false takeovers](dense-failover.md#problem) | It has [a bug of its own](bugs/standby_restart_interrupts_paced_takeovers.md) |
+| 10 | Idle accounts are taken over last | Yes: [4,817 false takeovers](dense-failover.md#problem) | [Its bug](bugs/standby_restart_interrupts_paced_takeovers.md) is fixed: KB50 |
 | 11 | A `COMMIT` outside a transaction is not confirmed | No: [it reveals nothing](parallel-confirmation.md) | Unchanged |
 | 12 | A dense server is ready before it has confirmed its records | No: [a faster start](dense-failover.md) | Each copy still confirms before it serves |
 | 13 | With one copy, a cut-off server stops after 8 s | Yes: [a clone lost commits](bugs/identical_clone_is_taken_for_a_reboot.md) | The cost of that fix: KB48 |
 | 14 | With one copy, a start after a machine's crash waits 8.5 s | Yes: the same | It now also covers `--copies 1` |
-| 15 | A paused standby does not take over, and a resumed server creates no account | Yes: [old files of etcd lost commits](bugs/restored_etcd_frees_name_of_absent_account.md) | The cost of that fix: KB46, KB49 |
+| 15 | A paused standby does not take over, and a resumed server creates no account | Yes: [old files of etcd lost commits](bugs/restored_etcd_frees_name_of_absent_account.md) | The cost of that fix: KB46, and KB49, which is narrower |
 | 16 | `account drop` keeps the copies for 7 days | No: [a feature](account-drop.md) | `--purge` erases at once |
 | 17 | Some etcd versions need the role `root` | No: by reading, [they hid a restore](bugs/denied_status_call_hides_etcd_restore.md) | KB32 |
 | 18 | A table replacement is never a deadlock's victim | Yes: [writes overtook a swap](bugs/writes_overtake_restarted_swap.md) | The cost of that fix, as in MariaDB |
@@ -158,7 +158,7 @@ The reasons come from reading the records and commits. Unless a row says otherwi
 | 23 | Disks keep 1 h of history, and the archive one copy | No: [the two tiers](../docs/archive.md#history-in-two-tiers) | KB15, KB16 |
 | 24 | `log show`, `verify` and `restore` can need the archive | No: the same | Unchanged |
 | 25 | A snapshot file has only the local change logs | No: the same | Unchanged |
-| 26 | `log discard` erases only with `--archive` | No: the same | It now also erases deleted rows (KB37) and [a lost account's history](bugs/purge_of_successor_leaves_lost_account_restorable.md) |
+| 26 | `log discard` erases only with `--archive` | No: the same | It now also erases deleted rows (KB37) and [a lost account's history](bugs/purge_of_successor_leaves_lost_account_restorable.md), but not [a dropped column](bugs/erasure_keeps_dropped_column.md) |
 | 27 | `account drop` frees no space for 7 days | No: as row 16 | Unchanged |
 | 28 | Idle accounts stay open and cost memory | No: as row 4 | The budget now shrinks with `limits.server_memory` |
 | 29 | More alterations copy their table | Yes: [stored values differed from MariaDB's](bugs/table_copy_recomputes_stored_columns.md) | The cost of that fix |
@@ -193,10 +193,10 @@ An independent check read each line that was removed or changed in `tests/` from
 | `test_values_are_current_without_a_repair` reads a `STORED` column | As strict. Its former assertion passes in a test of its own. |
 | The readers of 250 kB | As strict: a new case, with the former bound. It cuts stored rows of 900 kB. Stored rows of 250 kB peaked at 384 to 403 of 512 MiB in 12 runs, and `6337062d` passes with them too, so no test was kept. One of ten other runs evicted fewer than ten sessions, and its peak was not read. |
 | Two full-disk tests stop in order instead of being killed (`6ff43d85`) | Right, since only an orderly stop flushes. But one no longer read its rows after a restart. **Restored**, and both also run with a kill. |
-| `test_undropped_account_is_restored_live_or_refused` lost its expected failure | Weaker: the case passes only with the new name records. [The bug remains](bugs/missing_undrop_manifest_restores_idle_account_as_dropped.md) for an undrop that 0.4.0 archived, and that expected failure is **restored**. |
+| `test_undropped_account_is_restored_live_or_refused` lost its expected failure | Weaker at first: the case passed only with the new name records. It now also runs without them. [The bug remains](bugs/missing_undrop_manifest_restores_idle_account_as_dropped.md) for an undrop that 0.4.0 archived before a later snapshot, and `test_missing_undrop_manifest_before_a_later_snapshot` is expected to fail. |
 | Eleven tests of recoveries that lose commits run without the archive, and one hides it | Justified: [a recovery now keeps archived commits](bugs/recover_discards_archived_commits.md). Their assertions are unchanged, and `test_recovery_from_archive.py` has the default. |
 | Two tests of a successor's password delete its log instead of erasing it | Justified: an erasure now removes the lost account's history too |
-| An import's test of an event's collation requires a blocker | Weaker: after `--cancel`, an event without string variables still has another `database_collation`. That [changes its result](bugs/cancelled_import_changes_event_result.md) if it reads `@@collation_database` |
+| An import's test of an event's collation requires a blocker | Weaker at first: `--cancel` changed the result of an event that reads `@@collation_database`. [That is now a blocker too](bugs/cancelled_import_changes_event_result.md). |
 | The import's skipped login must be refused | As strict: it also compares the rows after the remedy |
 | The model check expects `kSingleDisk` without the fetch | Weaker at first; `TakeoverWithoutAFetchLosesACommit` has the loss again. The model dropped two assumptions, which is stricter. |
 | A witness test commits 2 MiB instead of 4 | Stricter: the larger commit never completed, and the test now asserts its premise |
