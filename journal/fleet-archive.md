@@ -105,3 +105,13 @@ Another machine refused 4,900 connections in 16 s at a steal of 7%. So the recon
 **A drain waited for a lost destination.** Nine servers were empty after 13 to 29 s, and the tenth after 65 s. One idle account's move to the destroyed machine waited for `moves.stall_timeout`, and then took 0.1 s to another.
 
 Not run: three copies, faults of the store, the loss of etcd's leader during a drain, and dedicated CPUs. Fixes after `0b3298d3` have not run on a fleet.
+
+## After the fixes
+
+### The question
+
+With 402 servers and the archive, do witnesses take over after two machines are cut off? How long does `restore --all` need to plan and restore a lost account?
+Does a freeze of 0.5 to 1.5 s still collapse a machine? Is any acknowledged row lost in these faults, or in a machine's power loss, whose path now has [takeover intents](takeover-intents.md)?
+
+The fixes were checked only by request counts on a few servers. The failures grew with the number of servers, and one machine cannot run 402.
+So this run keeps the servers, but has a quarter of the accounts and half of the client machines.
