@@ -1,7 +1,6 @@
 #include "archive/name_history.h"
 
 #include <algorithm>
-#include <set>
 
 #include "archive/commit_batch.h"
 #include "archive/segments.h"
@@ -19,13 +18,14 @@ Result<std::string> read_extent_name(Repository& repository, const std::vector<P
   return read_account_name(repository, extent);
 }
 
-Result<void> NameHistory::add_account(AccountId id, const AccountListing& listing,
-                                      const std::vector<PackEntry>& packed, LatestState state) {
+Result<std::set<std::string>> NameHistory::add_account(AccountId id, const AccountListing& listing,
+                                                       const std::vector<PackEntry>& packed,
+                                                       LatestState state) {
+  std::map<std::string, Recency> recencies;
   const auto add_name = [&](const Result<std::string>& name, Recency recency) -> Result<void> {
     if (!is_object_lost(name)) {
       TDB_TRY(name);
-      const std::lock_guard guard(lock_);
-      Recency& known = holders_by_name_[remove_drop_suffix(*name)][id];
+      Recency& known = recencies[remove_drop_suffix(*name)];
       known = std::max(known, recency);
     }
     return {};
@@ -49,9 +49,35 @@ Result<void> NameHistory::add_account(AccountId id, const AccountListing& listin
     TDB_TRY(add_name(read_extent_name(repository_, packed, state.chain.links.front().extent),
                      {false, listing.creation_time}));
   }
+  std::set<std::string> names;
   const std::lock_guard guard(lock_);
+  for (const auto& [name, recency] : recencies) {
+    names.insert(name);
+    holders_by_name_[name][id] = recency;
+  }
+  names_by_holder_.emplace(id, std::move(recencies));
   states_.emplace(id, std::move(state));
-  return {};
+  return names;
+}
+
+std::string NameHistory::find_next_name(AccountId id, const std::string& name) const {
+  const auto state = states_.find(id);
+  if (state == states_.end()) {
+    return name;
+  }
+  std::string last_name = remove_drop_suffix(state->second.name);
+  if (name == last_name) {
+    return name;
+  }
+  const auto& recencies = names_by_holder_.at(id);
+  const Recency current = recencies.contains(name) ? recencies.at(name) : Recency();
+  std::map<Recency, std::string> intermediate_names;
+  for (const auto& [other_name, recency] : recencies) {
+    if (recency > current && other_name != last_name) {
+      intermediate_names.emplace(recency, other_name);
+    }
+  }
+  return intermediate_names.empty() ? last_name : intermediate_names.begin()->second;
 }
 
 std::vector<NameSuccessor> NameHistory::list_successors(AccountId id, const std::string& name,
@@ -68,10 +94,8 @@ std::vector<NameSuccessor> NameHistory::list_successors(AccountId id, const std:
       holders.emplace(Recency{false, name_time}, id);
     }
     for (const auto& [recency, holder] : holders) {
-      const auto state = states_.find(holder);
-      successors.push_back({holder, held_name,
-                            state == states_.end() ? name : remove_drop_suffix(state->second.name),
-                            holder == id ? Chain() : state->second.chain});
+      successors.push_back({holder, held_name, find_next_name(holder, held_name),
+                            holder == id ? Chain() : states_.at(holder).chain});
       if (holder == id) {
         break;
       }
@@ -80,7 +104,7 @@ std::vector<NameSuccessor> NameHistory::list_successors(AccountId id, const std:
   std::set<std::string> visited_names{name};
   add_holders(name);
   for (std::size_t index = 0; index < successors.size(); ++index) {
-    if (const auto [entry, is_new] = visited_names.insert(successors[index].last_name); is_new) {
+    if (const auto [entry, is_new] = visited_names.insert(successors[index].next_name); is_new) {
       add_holders(*entry);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,8 +15,8 @@ namespace tenantdb::archive {
 struct NameSuccessor {
   AccountId id{};
   std::string name;
-  std::string last_name;
-  Chain chain;  // Empty for the restored account itself.
+  std::string next_name;  // The one that it took after `name`, or else `name`.
+  Chain chain;            // Empty for the restored account itself.
 };
 
 // `packed` are the account's entries in packs.
@@ -33,11 +34,13 @@ class NameHistory {
   NameHistory(Repository& repository, WallTime target_time)
       : repository_(repository), target_time_(target_time) {}
 
-  // Skips the objects that are damaged or missing. Calls of it may be concurrent.
-  Result<void> add_account(AccountId id, const AccountListing& listing,
-                           const std::vector<PackEntry>& packed, LatestState state);
+  // Returns the account's names. Skips the objects that are damaged or missing. Calls of it may be
+  // concurrent.
+  Result<std::set<std::string>> add_account(AccountId id, const AccountListing& listing,
+                                            const std::vector<PackEntry>& packed,
+                                            LatestState state);
   // Starts with the holders of `name`, which account `id` had at `name_time`, newest first and up
-  // to that account. The holders of each listed account's last name follow in the same order.
+  // to that account. The holders of each listed account's next name follow in the same order.
   std::vector<NameSuccessor> list_successors(AccountId id, const std::string& name,
                                              WallTime name_time) const;
 
@@ -45,11 +48,14 @@ class NameHistory {
   // Whether an account still has the name, and when it was last known to have it.
   using Recency = std::pair<bool, WallTime>;
 
+  std::string find_next_name(AccountId id, const std::string& name) const;
+
   Repository& repository_;
   const WallTime target_time_;
   SpinLock lock_;  // For add_account().
   std::map<AccountId, LatestState> states_;
   std::map<std::string, std::map<AccountId, Recency>> holders_by_name_;
+  std::map<AccountId, std::map<std::string, Recency>> names_by_holder_;
 };
 
 }  // namespace tenantdb::archive

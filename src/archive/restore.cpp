@@ -532,12 +532,15 @@ Result<RestorePlan> plan_restore(Repository& repository, WallTime time) {
     TDB_TRY(is_object_lost(result) ? Result<void>() : result);
     RestorePlan part;
     for (auto& [name, state] : latest.accounts) {
-      if (is_omitted_despite_earlier_commits(listing, state.chain, time) &&
-          !plan.name_holders.contains(remove_drop_suffix(name))) {
-        part.later_accounts.push_back({id, name, listing.creation_time, state.chain});
+      TDB_ASSIGN(std::set<std::string> unused_names,
+                 names.add_account(id, listing, packed, {name, state.name_time, state.chain}));
+      std::erase_if(unused_names, [&](const std::string& held_name) {
+        return plan.name_holders.contains(held_name);
+      });
+      if (is_omitted_despite_earlier_commits(listing, state.chain, time) && !unused_names.empty()) {
+        part.later_accounts.push_back(
+            {id, name, listing.creation_time, std::move(state.chain), std::move(unused_names)});
       }
-      TDB_TRY(
-          names.add_account(id, listing, packed, {name, state.name_time, std::move(state.chain)}));
     }
     return part;
   };

@@ -49,13 +49,14 @@ struct SupersededAccount {
   bool has_used_successor = false;  // One has committed after its restore, or has been purged.
 };
 
-// An account that a restore created after the target time, from commits that may precede it. No
-// account had its name at that time.
+// An account that a restore created after the target time, from commits that may precede it.
 struct LaterAccount {
   AccountId id{};
   std::string name;
   WallTime creation_time;
   Chain chain;
+  // Those of its past and present names that no account had at the target time. Not empty.
+  std::set<std::string> unused_names;
 };
 
 struct RestorePlan {

@@ -148,11 +148,11 @@ std::string encode_plan_entry(Repository& repository, const RestorePlan& plan,
     encode_chain(successor_chain, *message.add_successor_chains());
   }
   message.set_successor_state(static_cast<std::uint32_t>(successor_state));
-  for (const auto& [holder_id, held_name, last_name, holder_chain] : name_successors) {
+  for (const auto& [holder_id, held_name, next_name, holder_chain] : name_successors) {
     wire::PlanEntry::NameSuccessor& successor = *message.add_name_successors();
     successor.set_id(to_number(holder_id));
     successor.set_name(held_name);
-    successor.set_last_name(last_name);
+    successor.set_next_name(next_name);
     encode_chain(holder_chain, *successor.mutable_chain());
   }
   message.set_later_dropped_name(later_dropped_name);
@@ -194,7 +194,7 @@ Result<void> decode_plan_entry(Repository& repository, const std::string& name,
                          decode_chain);
   for (const wire::PlanEntry::NameSuccessor& successor : message.name_successors()) {
     account.name_successors.push_back({AccountId{successor.id()}, successor.name(),
-                                       successor.last_name(), decode_chain(successor.chain())});
+                                       successor.next_name(), decode_chain(successor.chain())});
   }
   plan.accounts[name] = std::move(account);
   for (const std::uint64_t holder : message.name_holders()) {

@@ -117,3 +117,30 @@ def test_takeover_reads_no_state_of_another_server(make_cluster, s3_server, prox
     assert account.execute("SELECT id FROM shop.t") == ([(1,)] if has_packed_commit else [])
     for name in {server.name for server in cluster.servers} - {"s0", standby, witness}:
         assert not [path for path, _ in reads if f"/states/{name}/" in path]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/recovery_searches_packs_of_all_servers.md")
+def test_recovery_reads_no_state_of_another_server(make_cluster, proxy, archive_url):
+    cluster = make_cluster(server_count=5, settings={
+        "archive.url": archive_url, "archive.upload_interval": "100ms",
+        "replication.restore_delay": "10min", "replication.rebuild_delay": "10min"})
+    for server in cluster.servers[1:]:
+        create_shop(cluster, f"shop_{server.name}", server.name)
+    account = create_shop(cluster, "acme", "s0")
+    wait_until_archived(cluster)
+
+    def get_placement():
+        return cluster.run_json("account", "show", "acme", "--placement")
+
+    standby = cluster.get_server(wait_until(lambda: get_placement()["standby"]))
+    standby.kill()
+    witness = cluster.get_server(wait_until(lambda: get_placement()["witness"]))
+    insert_row(account, 1)
+    cluster.servers[0].kill()
+    witness.kill()
+    standby.start()
+    reads = record_reads(proxy)
+    cluster.run("account", "recover", "acme", "--server", standby.name, "--accept-data-loss")
+    names = {server.name for server in cluster.servers} - {"s0", standby.name, witness.name}
+    assert not [path for path, _ in reads for name in names if f"/states/{name}/" in path]

@@ -205,6 +205,7 @@ Result<archive::RestorePlan> read_attached_plan(Request& request, archive::Repos
 
 // Describes the accounts that `plan` omits although they may have existed at its time.
 Result<std::vector<std::string>> list_plan_problems(const ServerParts& server,
+                                                    const Request& request,
                                                     archive::Repository& repository,
                                                     const archive::RestorePlan& plan) {
   std::vector<std::string> problems;
@@ -213,7 +214,8 @@ Result<std::vector<std::string>> list_plan_problems(const ServerParts& server,
   std::ranges::transform(discarded, std::back_inserter(problems), &Error::message);
   std::vector<Result<void>> checks(plan.later_accounts.size());
   run_in_parallel(server.runtime, checks.size(), kCheckConcurrency, [&](std::size_t index) {
-    checks[index] = check_original_is_archived(repository, plan, plan.later_accounts[index]);
+    checks[index] =
+        check_original_is_archived(server, request, repository, plan, plan.later_accounts[index]);
   });
   for (std::size_t index = 0; index < checks.size(); ++index) {
     if (!checks[index].ok()) {
@@ -284,7 +286,7 @@ OperationResult plan_archive_restore(const ServerParts& server, Request& request
   }
   std::string output;
   if (failed_plan.accounts.empty()) {
-    TDB_ASSIGN(const auto problems, list_plan_problems(server, *repository, plan));
+    TDB_ASSIGN(const auto problems, list_plan_problems(server, request, *repository, plan));
     for (const std::string& problem : problems) {
       output += json::serialize(json::object{{"problem", problem}}) + '\n';
     }

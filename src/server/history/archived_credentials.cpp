@@ -1,12 +1,60 @@
 #include "server/history/archived_credentials.h"
 
-#include "archive/account_history.h"
 #include "base/task_group.h"
 #include "server/history/uploaded_snapshot.h"
 #include "sql/inspect/restore_origin.h"
 #include "txn/replay.h"
 
 namespace tenantdb::server {
+namespace {
+
+// For a replay that applies no record.
+struct UnusedExpander final : txn::RecordExpander {
+  Result<void> visit_expanded(const changelog::Record& record,
+                              changelog::RecordVisitor visitor) override {
+    return visitor(record);
+  }
+};
+
+Result<void> visit_snapshot(const ServerParts& server, const Request& request,
+                            archive::Repository& repository, const archive::Snapshot& snapshot,
+                            absl::FunctionRef<Result<void>(const engine::Snapshot&)> visitor) {
+  const auto read_files = [&]() -> Result<void> {
+    UploadedSnapshot files(server);
+    TDB_TRY(files.download_files(repository, snapshot, request));
+    UnusedExpander expander;
+    TDB_ASSIGN(const auto replay, server.store.open_replay(expander, files.get_directory()));
+    return visitor(replay->get_snapshot());
+  };
+  Result<void> result;  // UploadedSnapshot blocks, so it needs a thread.
+  TaskGroup(server.runtime).spawn_thread("read-logins", [&] { result = read_files(); });
+  return result;
+}
+
+}  // namespace
+
+Result<sql::stored::RestoreOrigin> read_archived_origin(const ServerParts& server,
+                                                        const Request& request,
+                                                        archive::Repository& repository,
+                                                        const archive::Chain& chain) {
+  std::optional<sql::stored::RestoreOrigin> origin;
+  TDB_ASSIGN(const auto lost_ranges,
+             archive::visit_later_records(repository, chain, Sequence{0},
+                                          [&](const changelog::Record& record) {
+                                            return sql::update_restore_origin(record, origin);
+                                          }));
+  for (auto snapshot = chain.snapshots.rbegin();
+       !origin && !lost_ranges.empty() && snapshot != chain.snapshots.rend(); ++snapshot) {
+    const Result<void> result =
+        visit_snapshot(server, request, repository, *snapshot,
+                       [&](const engine::Snapshot& tables) -> Result<void> {
+                         TDB_ASSIGN(origin, sql::read_restore_origin(tables));
+                         return {};
+                       });
+    TDB_TRY(archive::is_object_lost(result) ? Result<void>() : result);
+  }
+  return origin.value_or(sql::stored::RestoreOrigin());
+}
 
 Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
                                                       const Request& request,
@@ -18,39 +66,6 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
     return archive::visit_later_records(
         repository, chain, after,
         [&](const changelog::Record& record) { return changes.add_record(record); });
-  };
-  const auto visit_snapshot =
-      [&](const archive::Snapshot& snapshot,
-          absl::FunctionRef<Result<void>(const engine::Snapshot&)> visitor) {
-        const auto read_files = [&]() -> Result<void> {
-          UploadedSnapshot files(server);
-          TDB_TRY(files.download_files(repository, snapshot, request));
-          // The replay applies no record, so it never calls this expander.
-          archive::AccountHistory expander(&repository, restored, /*pack_servers=*/{});
-          TDB_ASSIGN(const auto replay, server.store.open_replay(expander, files.get_directory()));
-          return visitor(replay->get_snapshot());
-        };
-        Result<void> result;  // UploadedSnapshot blocks, so it needs a thread.
-        TaskGroup(server.runtime).spawn_thread("read-logins", [&] { result = read_files(); });
-        return result;
-      };
-  const auto read_origin = [&](const archive::Chain& chain) -> Result<sql::stored::RestoreOrigin> {
-    std::optional<sql::stored::RestoreOrigin> origin;
-    TDB_ASSIGN(const auto lost_ranges,
-               archive::visit_later_records(repository, chain, Sequence{0},
-                                            [&](const changelog::Record& record) {
-                                              return sql::update_restore_origin(record, origin);
-                                            }));
-    for (auto snapshot = chain.snapshots.rbegin();
-         !origin && !lost_ranges.empty() && snapshot != chain.snapshots.rend(); ++snapshot) {
-      const Result<void> result =
-          visit_snapshot(*snapshot, [&](const engine::Snapshot& tables) -> Result<void> {
-            TDB_ASSIGN(origin, sql::read_restore_origin(tables));
-            return {};
-          });
-      TDB_TRY(archive::is_object_lost(result) ? Result<void>() : result);
-    }
-    return origin.value_or(sql::stored::RestoreOrigin());
   };
   const auto add_chain = [&](const archive::Chain& chain, Sequence after) -> Result<void> {
     TDB_ASSIGN(const auto lost_ranges, add_records(chain, after));
@@ -67,7 +82,8 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
         break;
       }
       const Result<void> result = visit_snapshot(
-          *snapshot, [&](const engine::Snapshot& tables) { return changes.add_snapshot(tables); });
+          server, request, repository, *snapshot,
+          [&](const engine::Snapshot& tables) { return changes.add_snapshot(tables); });
       if (!archive::is_object_lost(result)) {
         TDB_TRY(result);
         // The commits between `last_lost_sequence` and `head` have the logins that they drop.
@@ -93,11 +109,12 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
         continue;
       }
       if (holder.id == current_id) {
-        return holder.last_name;
+        return holder.next_name;
       }
       const bool is_source = holder.id == source.id;
       const archive::Chain& chain = is_source ? source.chain : holder.chain;
-      TDB_ASSIGN(const auto origin, is_source ? own_origin : read_origin(chain));
+      TDB_ASSIGN(const auto origin,
+                 is_source ? own_origin : read_archived_origin(server, request, repository, chain));
       auto shared = sql::find_shared_sequence(current_id, current_origin, holder.id, origin);
       if (!shared) {  // Release 0.4.0's `restore --all` stored no origin.
         TDB_ASSIGN(const bool is_related,
@@ -108,7 +125,7 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
         TDB_TRY(add_chain(chain, *shared));
         current_id = holder.id;
         current_origin = origin;
-        return holder.last_name;
+        return holder.next_name;
       }
     }
     return name;

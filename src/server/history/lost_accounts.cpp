@@ -4,6 +4,7 @@
 #include "archive/commit_batch.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/directory/registry.h"
+#include "server/history/archived_credentials.h"
 #include "sql/inspect/restore_origin.h"
 
 namespace tenantdb::server {
@@ -94,22 +95,22 @@ Result<std::vector<Error>> list_discarded_restores(const ServerParts& server,
   return errors;
 }
 
-Result<void> check_original_is_archived(archive::Repository& repository,
+Result<void> check_original_is_archived(const ServerParts& server, const Request& request,
+                                        archive::Repository& repository,
                                         const archive::RestorePlan& plan,
                                         const archive::LaterAccount& account) {
-  std::optional<sql::stored::RestoreOrigin> origin;
-  TDB_TRY(archive::visit_later_records(
-      repository, account.chain, Sequence{0},
-      [&](const changelog::Record& record) { return sql::update_restore_origin(record, origin); }));
-  if (origin) {
+  TDB_ASSIGN(const auto origin, read_archived_origin(server, request, repository, account.chain));
+  if (!origin.ancestors().empty()) {
+    // An erasure deletes the account's former names together with the restore's commit.
+    const bool has_unknown_names =
+        account.chain.floor > Sequence{origin.ancestors().rbegin()->last_shared_sequence()};
     // `restore --all` has no request identifier, and keeps the name.
-    const bool is_replacement =
-        origin->request_id() == 0 ||
-        origin->original_name() == archive::remove_drop_suffix(account.name);
+    const bool is_replacement = origin.request_id() == 0 || has_unknown_names ||
+                                account.unused_names.contains(origin.original_name());
     const auto is_covered = [&plan](const auto& ancestor) {
       return plan.covered_accounts.contains(AccountId{ancestor.account_id()});
     };
-    if (!is_replacement || std::ranges::any_of(origin->ancestors(), is_covered)) {
+    if (!is_replacement || std::ranges::any_of(origin.ancestors(), is_covered)) {
       return {};
     }
   }

@@ -21,7 +21,8 @@ Result<std::vector<Error>> list_discarded_restores(const ServerParts& server,
                                                    const archive::RestorePlan& plan);
 // Fails if `account` stands for one that may have existed at the target time, and that `plan`
 // lacks.
-Result<void> check_original_is_archived(archive::Repository& repository,
+Result<void> check_original_is_archived(const ServerParts& server, const Request& request,
+                                        archive::Repository& repository,
                                         const archive::RestorePlan& plan,
                                         const archive::LaterAccount& account);
 // Purges the lost accounts that `successor` has replaced from the archive.
