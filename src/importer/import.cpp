@@ -107,28 +107,21 @@ class Import {
     TDB_TRY(set_logins_locked(control_, std::exchange(record_.fenced_logins, {}), false));
     if (has_record) {
       TDB_TRY(target_.store_record(Phase::kCancelled));
-      TDB_TRY(handle_unrecorded_seal());
+      TDB_TRY(report_unrecorded_seal());
     }
     return make_report();
   }
 
  private:
   // The seal is that of another import, or a restore has reverted the record to before the switch.
-  Result<void> handle_unrecorded_seal() {
+  Result<void> report_unrecorded_seal() {
     TDB_ASSIGN(const bool is_sealed, has_fence(control_, databases_, {}));
-    if (!is_sealed) {
-      return {};
-    }
-    if (!options_.accepts_data_loss) {
+    if (is_sealed) {
       warnings_.emplace_back(
           "the source has a seal that this import's record lacks; unless another import of these "
-          "databases has made it, remove it by repeating with --accept-data-loss");
-      return {};
+          "databases has made it, drop the account and repeat with --accept-data-loss");
     }
-    warnings_.emplace_back(
-        "the import's record lacks the switch, so logins may stay locked and events disabled at "
-        "the source");
-    return unseal_databases(control_, databases_);
+    return {};
   }
 
   ImportReport make_report() const { return {record_, totals_, warnings_}; }

@@ -242,9 +242,21 @@ def test_cancellation_after_a_restore_to_before_the_switch(customer, make_cluste
     successor = make_cluster(server_count=1)
     restore_all(successor, f"file://{cluster.directory}/archive", "--to-time", target_time)
     assert "--accept-data-loss" in str(customer.run_import(successor, "--cancel")["warnings"])
+    successor.run("account", "drop", customer.name)
     result = customer.run_import(successor, "--cancel", "--accept-data-loss")
-    assert "logins may stay locked" in str(result["warnings"])
+    assert "logins stay locked" in str(result["warnings"])
     assert customer.execute_as_administrator("INSERT t VALUES (1)", "SHOW TRIGGERS") == []
+
+
+def test_repeated_cancellation_keeps_the_seal_of_another_import(customer, make_cluster):
+    first_cluster, second_cluster = make_cluster(server_count=1), make_cluster(server_count=1)
+    customer.execute("CREATE TABLE t (n INT)")
+    customer.run_import(first_cluster)
+    customer.run_import(first_cluster, "--cancel", "--accept-data-loss")
+    customer.run_import(second_cluster)
+    customer.run_import(first_cluster, "--cancel", "--accept-data-loss")
+    with pytest.raises(pymysql.MySQLError, match="1290"):
+        customer.execute_as_administrator("INSERT t VALUES (1)")
 
 
 def test_destination_moves_and_fails_over(customer, proxies, source):

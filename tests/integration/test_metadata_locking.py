@@ -323,3 +323,15 @@ def test_other_binding_errors_wait_for_the_definition_after_lock_tables(
     query_rows(migration, f"ALTER TABLE {second_change}")
     query_rows(migration, "UNLOCK TABLES")
     assert result.result() == []
+
+
+def test_parse_error_does_not_wait_for_lock_tables(tenant: Tenant) -> None:
+    expected_errors = {
+        "SELECT * FROM t, t": 1066, "DELETE x FROM t": 1109, "SELECT @@missing FROM t": 1193,
+        "SELECT 'a' COLLATE missing FROM t": 1273, "SELECT CAST(n AS DECIMAL(70, 2)) FROM t": 1426,
+        "SELECT DATE 'x' FROM t": 1525, "SELECT ABS(1, 2) FROM t": 1582,
+    }
+    with (open_session(tenant, "CREATE TABLE t (n INT)", "LOCK TABLES t WRITE"),
+          open_session(tenant, "SET lock_wait_timeout = 1") as connection):
+        errors = {text: get_error_number(connection, text) for text in expected_errors}
+    assert errors == expected_errors

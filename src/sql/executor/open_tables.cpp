@@ -145,9 +145,11 @@ bool wait_for_new_definitions(const SqlError& error, const Plan& plan,
   using enum ErrorNumber;
   // Any other error may depend on a definition.
   constexpr std::array kImmediateErrors{
-      kSyntaxError,      kDatabaseAccessDenied, kTableAccessDenied, kRoutineAccessDenied,
-      kTableNotLocked,   kOutOfMemory,          kNestingTooDeep,    kQueryInterrupted,
-      kConnectionKilled, kStatementTimeout,     kLockWaitTimeout,   kDeadlock};
+      kSyntaxError,         kDatabaseAccessDenied, kTableAccessDenied,     kRoutineAccessDenied,
+      kTableNotLocked,      kOutOfMemory,          kNestingTooDeep,        kQueryInterrupted,
+      kConnectionKilled,    kStatementTimeout,     kLockWaitTimeout,       kDeadlock,
+      kDuplicateTableAlias, kUnknownTableInClause, kUnknownSystemVariable, kUnknownCollation,
+      kPrecisionTooBig,     kWrongValue,           kWrongParameterCount};
   if (std::ranges::count(kImmediateErrors, error.number()) != 0) return false;
   if (plan.lock_timeout_seconds) context.host.set_lock_timeout(*plan.lock_timeout_seconds);
   for (const TableReference& reference : plan.tables) {
