@@ -1,9 +1,12 @@
 """The source's other logins neither change a sealed account nor stop its import."""
 
+import pymysql
 import pytest
 
 from harness import query_rows
-from harness.hosted_account import DDL_PRIVILEGES, HostedAccount, read_import_result
+from harness.hosted_account import (
+    DDL_PRIVILEGES, HostedAccount, read_import_result, start_import_command
+)
 from harness.sql import get_error_number, open_connection
 
 
@@ -66,6 +69,24 @@ def test_login_with_only_global_ddl_blocks_the_import(customer, cluster, source,
         customer.run_import(cluster, *arguments)
     finally:  # A global privilege would block the imports of other tests.
         customer.execute_as_administrator(f"DROP USER {login}", f"DROP ROLE {role}")
+
+
+@pytest.mark.parametrize("runs_import", [False, True])
+def test_administrator_by_role_does_not_block_the_import(customer, cluster, source, runs_import):
+    login, role = f"dba_{customer.name}", f"role_{customer.name}"
+    customer.execute("CREATE TABLE t SELECT 7 AS n")
+    customer.execute_as_administrator(
+        f"CREATE USER {login} IDENTIFIED BY '{source.password}'", f"CREATE ROLE {role}",
+        f"GRANT ALL ON *.* TO {role} WITH GRANT OPTION", f"GRANT {role} TO {login}",
+        f"SET DEFAULT ROLE {role} FOR {login}")
+    try:
+        read_import_result(start_import_command(
+            source, "--cluster", cluster.directory, customer.name, "--databases",
+            *customer.databases, user=login if runs_import else None))
+    finally:
+        customer.execute_as_administrator(f"DROP USER {login}", f"DROP ROLE {role}")
+    with pytest.raises(pymysql.MySQLError, match="1290"):
+        customer.execute_as_administrator("INSERT t VALUES (1)")
 
 
 @pytest.mark.parametrize("definition, remedy", [

@@ -226,7 +226,7 @@ Result<GrantTables> GrantTables::read(Connection& source,
     flags.append(", ").append(entry.column);
   }
   // A role is a user without a host. The databases of table and routine grants are not patterns.
-  // A row without a database stands for global DDL privileges.
+  // A row without a database stands for global DDL privileges other than an administrator's.
   TDB_ASSIGN(const auto grants, source.query_rows(fmt::format(
                                     R"(WITH RECURSIVE direct AS (
            SELECT User, Host, Db, CONCAT({}) AS flags,
@@ -235,6 +235,7 @@ Result<GrantTables> GrantTables::read(Connection& source,
                AS allows_ddl FROM mysql.db WHERE Db <> ''
            UNION ALL SELECT User, Host, '', '', TRUE FROM mysql.global_priv
              WHERE CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & {} > 0
+               AND CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & 15 = 0
            UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '',
              Table_priv REGEXP 'Create|Drop|Alter|Trigger|Index' FROM mysql.tables_priv
            UNION ALL SELECT User, Host, REPLACE(Db, '_', '\\_'), '', TRUE FROM mysql.procs_priv
