@@ -1,6 +1,6 @@
 # A missing manifest makes `restore --all --to-time` restore an idle account as dropped
 
-- Status: fixed, unless 0.4.0 archived the undrop and the account has a later snapshot
+- Status: open if 0.4.0 archived the undrop and the account has a later snapshot
 - Kind: wrong answer
 - Reproducer: the test
 - Found by: the fix of [the damaged manifest](damaged_undrop_manifest_restores_account_as_dropped.md)

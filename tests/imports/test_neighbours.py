@@ -83,10 +83,11 @@ def test_administrator_by_role_does_not_block_the_import(customer, cluster, sour
         read_import_result(start_import_command(
             source, "--cluster", cluster.directory, customer.name, "--databases",
             *customer.databases, user=login if runs_import else None))
+        # A trigger of the seal runs without its definer's role, and then fails for lack of TRIGGER.
+        with pytest.raises(pymysql.MySQLError, match="1142" if runs_import else "1290"):
+            customer.execute_as_administrator("INSERT t VALUES (1)")
     finally:
         customer.execute_as_administrator(f"DROP USER {login}", f"DROP ROLE {role}")
-    with pytest.raises(pymysql.MySQLError, match="1290"):
-        customer.execute_as_administrator("INSERT t VALUES (1)")
 
 
 @pytest.mark.parametrize("definition, remedy", [
