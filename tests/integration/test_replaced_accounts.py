@@ -3,7 +3,7 @@
 import pymysql
 import pytest
 
-from harness import Account, CommandError
+from harness import Account, CommandError, query_rows
 from harness.archive import create_packed_shop, create_shop, restore_all, wait_until_archived
 from harness.sql import open_connection
 from test_archived_accounts import SETTINGS, format_current_time, get_url
@@ -93,6 +93,30 @@ def test_name_from_before_a_swap_supplies_no_password(make_cluster):
     target = make_cluster(server_count=1)
     restore_all(target, get_url(cluster), "--to-time", target_time)
     Account(target, "acme", "replacement").connect().close()
+
+
+@pytest.mark.parametrize("statements, password", [
+    (["ALTER USER app IDENTIFIED BY '' ACCOUNT LOCK"], ""),
+    (["DROP USER app", "CREATE USER app ACCOUNT LOCK"], ""),
+    (["ALTER USER app IDENTIFIED BY 'second' PASSWORD EXPIRE"], "second"),
+    (["ALTER USER app IDENTIFIED BY 'second' REQUIRE SSL"], "second")],
+    ids=["locked", "recreated", "expired", "tls"])
+def test_swap_takes_a_password_with_its_restrictions(make_cluster, statements, password):
+    cluster = make_cluster(server_count=1)
+    account = create_shop(cluster, "acme")
+    account.execute("GRANT ALL ON shop.* TO app IDENTIFIED BY 'initial'",
+                    "CREATE USER temporary IDENTIFIED BY 'initial'")
+    cluster.run("restore", "copy", "--from-account", "acme")
+    account.execute(*statements,
+                    "ALTER USER temporary IDENTIFIED BY 'second' PASSWORD EXPIRE INTERVAL 7 DAY")
+    cluster.run("account", "drop", "acme")
+    cluster.run("restore", "acme", "--from-account", "copy")
+    for candidate in (password, "initial"):
+        with pytest.raises(pymysql.OperationalError), open_connection(
+                cluster.base_port, "app", candidate) as connection:
+            query_rows(connection, "SELECT * FROM shop.t")
+    open_connection(cluster.base_port, "temporary", "second").close()
+    assert "INTERVAL 7 DAY" in account.execute("SHOW CREATE USER temporary")[0][0]
 
 
 @mark_open_bug("restore_all_omits_replacement_of_restored_account", pytest.fail.Exception)

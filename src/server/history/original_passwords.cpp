@@ -7,14 +7,40 @@
 namespace tenantdb::server {
 namespace {
 
+constexpr std::pair<const char*, bool sql::Credentials::*> kRestrictionFlags[] = {
+    {"requires_tls", &sql::Credentials::requires_tls},
+    {"is_locked", &sql::Credentials::is_locked},
+    {"is_expired", &sql::Credentials::is_password_expired}};
+
 // The main login has no `name`.
 json::object encode_password(const std::string& name, const std::string& host,
                              const sql::Credentials& credentials) {
   const sql::PasswordHash& hash = credentials.password_hash;
-  return {{"name", name},
-          {"host", host},
-          {"hash", hash ? absl::Base64Escape(std::string(hash->begin(), hash->end())) : ""},
-          {"time", credentials.password_change_time.time_since_epoch().count()}};
+  json::object password{
+      {"name", name},
+      {"host", host},
+      {"hash", hash ? absl::Base64Escape(std::string(hash->begin(), hash->end())) : ""},
+      {"time", credentials.password_change_time.time_since_epoch().count()}};
+  // The restore's parameters have a size limit, so default values are omitted.
+  for (const auto& [key, member] : kRestrictionFlags) {
+    if (credentials.*member) {
+      password[key] = true;
+    }
+  }
+  if (credentials.password_lifetime.count() != 0) {
+    password["lifetime_days"] = credentials.password_lifetime.count();
+  }
+  return password;
+}
+
+// A password must not admit a client that the original would have refused with it.
+void add_restrictions(const json::object& password, sql::Credentials& credentials) {
+  for (const auto& [key, member] : kRestrictionFlags) {
+    credentials.*member |= get_flag(password, key);
+  }
+  if (const auto day_count = find_number(password, "lifetime_days")) {
+    credentials.password_lifetime = std::chrono::days(*day_count);
+  }
 }
 
 }  // namespace
@@ -67,6 +93,7 @@ Result<void> apply_later_passwords(const json::value& passwords, sql::LatestCred
     if (const WallTime time{WallTime::duration(get_number(*password, "time"))};
         time > credentials.password_change_time) {
       credentials.replace_password(hash, time);
+      add_restrictions(*password, credentials);
     }
   }
   return {};
