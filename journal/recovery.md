@@ -58,7 +58,6 @@ Otherwise it compares the recovery counts of the last commits, and then the sequ
 - A copy of an account that the directory does not know is served as it is.
 - After a lossy recovery, a former owner's unacknowledged last commit looks like an omitted one, so its copy is served as it is. The same holds after a lossless one, once the copy is set aside.
 - A copy without a log has no known lineage. Unless it is set aside, only its sequence is compared with that of a copy of the newest lineage.
-- [A snapshot that a missing pack follows is not restored](bugs/recover_ignores_snapshot_before_missing_object.md).
 
 ## Test
 

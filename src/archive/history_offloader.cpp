@@ -83,6 +83,20 @@ Result<Chain> find_chain_with_gaps(Repository& repository, AccountId account,
   return find_chain(repository, listing, tip.head, tip.timeline);
 }
 
+// Makes `chain` end before the first gap after its latest snapshot, so that it is restorable.
+void truncate_before_gap(Chain& chain) {
+  if (chain.snapshots.empty() || chain.is_restorable()) {
+    return;
+  }
+  const Head base = chain.snapshots.back().head;
+  const auto gap = std::ranges::upper_bound(chain.gaps, base.sequence, {}, &SequenceRange::through);
+  const Sequence end =
+      gap == chain.gaps.end() ? base.sequence : std::max(gap->after, base.sequence);
+  chain.gaps.erase(gap, chain.gaps.end());
+  std::erase_if(chain.links, [&](const Chain::Link& link) { return link.through > end; });
+  chain.end = end == base.sequence ? base : chain.links.back().extent.through;
+}
+
 // A lower bound for the size of the commits after `start`, which are compressed in the archive.
 std::uint64_t count_stored_bytes(const Chain& chain, Sequence start) {
   std::uint64_t byte_count = 0;
@@ -177,8 +191,12 @@ Result<cluster::ArchivedState> HistoryOffloader::find_state(AccountId account,
     *is_listed = true;
     ++reading_lookup_count_;
     const absl::Cleanup end_reading = [this] { --reading_lookup_count_; };
-    return find_chain_with_gaps(repository_, account, {servers.begin(), servers.end()},
-                                min_sequence);
+    TDB_ASSIGN(Chain chain, find_chain_with_gaps(repository_, account,
+                                                 {servers.begin(), servers.end()}, min_sequence));
+    if (min_sequence > Sequence{}) {
+      truncate_before_gap(chain);
+    }
+    return chain;
   };
   const Result<Chain> result = run_lookup<Chain>(find_commits, runtime_.now() + kChainTimeout,
                                                  [this] { return stopped_.is_set(); });
@@ -303,9 +321,18 @@ Result<Head> HistoryOffloader::find_head(txn::Account& copy, Sequence sequence) 
 Result<std::shared_ptr<txn::Account>> HistoryOffloader::restore_copy(
     txn::CopyKey key, const std::string& metadata, const std::vector<std::string>& servers,
     Sequence min_sequence, const std::function<Result<void>()>& check_cancelled) {
-  TDB_ASSIGN(const ArchivedAccount source,
-             find_state_through(repository_, key.account, {servers.begin(), servers.end()},
-                                min_sequence, check_cancelled));
+  const std::set<std::string> server_set(servers.begin(), servers.end());
+  Result<ArchivedAccount> state =
+      find_state_through(repository_, key.account, server_set, min_sequence, check_cancelled);
+  if (state.has_error(ErrorCode::kNotFound)) {
+    TDB_ASSIGN(Chain chain,
+               find_chain_with_gaps(repository_, key.account, server_set, min_sequence));
+    truncate_before_gap(chain);
+    if (!chain.snapshots.empty() && chain.end.sequence >= min_sequence) {
+      state = ArchivedAccount{.chain = chain, .base = chain.snapshots.back()};
+    }
+  }
+  TDB_ASSIGN(const ArchivedAccount source, std::move(state));
   const Sequence target = source.chain.end.sequence;
   if (target < min_sequence) {
     return make_error(ErrorCode::kNotFound,

@@ -101,8 +101,6 @@ def test_recovery_takes_the_commits_beside_a_missing_pack(
     assert read_ids(scenario.account) == list(range(expected_count))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/recover_ignores_snapshot_before_missing_object.md")
 def test_recovery_restores_the_snapshot_before_a_missing_pack(make_cluster, tmp_path):
     scenario, standby = erase_history_without_standby(make_cluster, tmp_path)
     scenario.insert_rows([50])

@@ -44,8 +44,9 @@ class HistoryArchive {
   virtual Result<Sequence> find_restorable_sequence(txn::Account& copy,
                                                     const std::vector<std::string>& servers,
                                                     Sequence min_sequence) = 0;
-  // `snapshot` is 0 if a gap follows it. Fails with kNotFound if the archive has no commit, with
-  // kUnavailable if it cannot be listed, and with kAborted if it can, but a read fails.
+  // If a gap follows the snapshot, `snapshot` is 0 for kLog, and kLogOrSnapshot ends before the
+  // gap. Fails with kNotFound if the archive has no commit, with kUnavailable if it cannot be
+  // listed, and with kAborted if it can, but a read fails.
   virtual Result<ArchivedState> find_state(AccountId account,
                                            const std::vector<std::string>& servers,
                                            ArchiveEnd end) = 0;
