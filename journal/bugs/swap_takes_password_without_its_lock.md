@@ -8,4 +8,4 @@
 - Cause: `list_login_passwords()` returned only each hash and its time.
 - Fix: A password from the original comes with its lock, expiry, lifetime and `REQUIRE SSL`. The copy's own lock and `REQUIRE SSL` remain.
 - Test: `tests/integration/test_replaced_accounts.py::test_swap_takes_a_password_with_its_restrictions`
-- Cost: Such logins take more of the limit on a request's parameters.
+- Cost: None.

@@ -119,6 +119,18 @@ def test_swap_takes_a_password_with_its_restrictions(make_cluster, statements, p
     assert "INTERVAL 7 DAY" in account.execute("SHOW CREATE USER temporary")[0][0]
 
 
+def test_swap_takes_the_passwords_of_many_logins(make_cluster):
+    cluster = make_cluster(server_count=1)
+    account = cluster.create_account("acme")
+    logins = [f"user{index:076}" for index in range(600)]
+    account.execute(f"CREATE USER {', '.join(logins)}")
+    cluster.run("restore", "copy", "--from-account", "acme")
+    account.execute("ALTER USER " + ", ".join(f"{login} IDENTIFIED BY 'x'" for login in logins))
+    cluster.run("account", "drop", "acme")
+    cluster.run("restore", "acme", "--from-account", "copy")
+    open_connection(cluster.base_port, logins[-1], "x").close()
+
+
 @mark_open_bug("restore_all_omits_replacement_of_restored_account", pytest.fail.Exception)
 def test_replacement_of_a_restored_account_without_its_original_is_refused(make_cluster):
     cluster = make_cluster(server_count=1, settings=SETTINGS)

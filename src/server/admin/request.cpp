@@ -11,7 +11,8 @@
 namespace tenantdb::server {
 namespace {
 
-constexpr std::size_t kMaxParameterBytes = 64 << 10;
+// A swap's parameters can have a password for each of an account's 1,000 logins.
+constexpr std::size_t kMaxParameterBytes = 1 << 20;
 constexpr Duration kConnectionCheckInterval = 200ms;
 // A client that takes longer for one part of a large output counts as not reading.
 constexpr Duration kMaxPartDuration = 2s;

@@ -21,7 +21,6 @@ json::object encode_password(const std::string& name, const std::string& host,
       {"host", host},
       {"hash", hash ? absl::Base64Escape(std::string(hash->begin(), hash->end())) : ""},
       {"time", credentials.password_change_time.time_since_epoch().count()}};
-  // The restore's parameters have a size limit, so default values are omitted.
   for (const auto& [key, member] : kRestrictionFlags) {
     if (credentials.*member) {
       password[key] = true;
