@@ -11,14 +11,14 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | SQL | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
 | | Its memory check [fails](independent-checks-0.4.md#the-final-code) with several clients, through `verify`. |
 | Moves | A move to a disk with syncs of 75 to 200 ms can switch and then fail, because the new owner leaves its degraded disk by a failover. |
-| Archive | A password returns after a successor that 0.4.0's `restore --all` has created. |
-| | `account recover` ignores a set-aside copy if its server also has a newer one. A replaced standby of 0.4.0 does not serve its log, so an image from a delayed write still loses commits during an upgrade. |
-| Import | MariaDB 10.6 and 11.x are untested as a source. A skipped login may change a sealed table through a routine in another database. |
-| Witnesses | After an owner with a slow disk has promoted its standby, the record has no witness and no `min_owner_sequence` until the new owner's first write. By reading, an image of the new owner in that window is not compared with the former owner. |
-| | In a recovery, an outdated copy that the record names as owner gets archived commits, but no snapshot. |
+| Import | MariaDB 10.6 and 11.x are untested as a source. |
+| Recovery | Untested: a witness of 0.4.0 that has attached but lacks the commits, a full disk since the second round of fixes, and an owner that returns after a failed recovery has fenced its witness. |
+| Takeovers | With three copies, two restarts of both standbys left takeovers incomplete. In the fleet's loss of all power, one server marked 33 accounts `commits_alone` while another still ran. |
+| Clients | One call lost its session under mixed faults with `KILL QUERY`. JDBC's `setQueryTimeout` makes a `CALL` that is not prepared on the server fail with error 1235. Perl's prepared `CALL` returned neither rows nor its signalled error. The handshake's collation 255 gives a `NO PAD` collation. `CHECK TABLE` accepts an invalid view. |
+| Archive | A server that joins after a rebuild claimed an unmounted archive directory once. With `min_staged_size=1`, reading one small account's history took 2.5 minutes, and a full disk gave error 1030. |
 | Failover | The check for old files of etcd adds about 1 s when the owner, etcd's leader and a third server are silent: stalls of 1.86 to 2.14 s. 25% packet loss stalled clients for 5.6 s. |
 | Overload | One of 14 runs of 50 moves on a busy link lost a standby, on an overloaded machine and without logs. A hand-over to a standby timed out on full links in one simulator seed without faults, and two others stalled for up to 2.25 s at the end of a move; see [the sweep](replication-window.md#the-simulators-check). |
-| | Simulator seed 1408 at `2472d432` removes a standby 1 s after a move, without a fault. With 1% loss on a saturated link of 50 Mbit/s, three runs removed healthy standbys, and one had false takeovers. |
+| | With 1% loss on a saturated link of 50 Mbit/s, three runs removed healthy standbys, and one had false takeovers. |
 | | In a cluster with 0.4.0: one error 1213 after a move and a lost reply, and stalls of 8.5 s when a gateway reached only one server. |
 | | Clients stalled for up to 9.7 s under consecutive cuts and pauses. Under churn and moves, disks of 170 MB ran out of space, and statements got error 1030. |
 | Moves | By reading, a hand-over still changes roles if a full link holds the destination's attach for over a second, or if etcd also stores nothing for 0.4 s. On simulated links of 2 MB/s that neighbours fill with commits of 200 kB to 1 MB, moves to a standby failed after 60 s without a change of roles. |

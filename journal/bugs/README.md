@@ -5,27 +5,21 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
-- [A function's skipped subquery starts the transaction's snapshot](skipped_subquery_in_function_starts_snapshot.md)
-- [`SELECT … INTO` of an ordered join fails where MariaDB warns](select_into_of_ordered_join_fails.md)
-- [The replay of an interrupted MyISAM read starts the InnoDB snapshot](replayed_myisam_timeout_starts_snapshot.md)
-- [`account recover` ignores the archive for a set-aside copy that is only outdated](recover_skips_snapshot_for_outdated_copy.md)
-- [`account recover` ignores the archive's snapshot if the witness's log is damaged](recover_skips_snapshot_for_damaged_witness.md)
-- [`account recover` restores a snapshot although a witness has every commit](recover_restores_snapshot_despite_complete_logs.md)
-- [One unacknowledged commit makes `account recover` drop the later archived commits](recover_prefers_unacknowledged_tail.md)
-- [A returned standby without space for the archived commits takes over, and nobody serves](full_predecessor_blocks_archive_takeover.md)
+- [Takeover intents block an owner that returns while etcd accepts no write](takeover_intents_block_returning_owner.md)
+- [A swap revives a login that the original locked or dropped after the copy was made](swap_revives_locked_or_dropped_login.md)
+- [A program's subquery after a NULL argument starts no snapshot](subquery_after_null_starts_no_snapshot.md)
+- [`restore --snapshot` revives a password if the account's replacement was renamed](snapshot_restore_misses_renamed_replacement.md)
+- [`restore --all --to-time` silently omits a purged original that a restore had created under another name](restore_all_omits_replacement_of_restored_account.md)
+- [`restore --all --to-time` misses some drops and undrops during an outage of the archive](restore_all_misses_name_change_in_outage.md)
+- [`account recover` searches the states and packs of all servers](recovery_searches_packs_of_all_servers.md)
+- [A lost reply to a `COMMIT` without writes can give error 1213](lost_reply_fails_commit_without_writes.md)
+- [An image taken while a slow owner promotes its standby lacks commits](image_during_slow_owners_promotion_loses_commits.md)
 - [An outdated runtime mark stops a server that has lost nothing since its recovery](stale_runtime_mark_stops_recovered_server.md)
-- [`restore --all --to-time` revives a replaced password if the swapped-in copy was renamed](restore_all_revives_password_after_swap_and_rename.md)
 - [The snapshot of an erasure has the values of a dropped column](erasure_keeps_dropped_column.md)
-- [After `import --cancel`, an event reads another `@@collation_database` at the source](cancelled_import_changes_event_result.md)
-- [An import takes a program's own `seq_1_to_3` for a Sequence table](import_takes_local_table_for_sequence.md)
-- [An import changes a virtual column that reads malformed JSON](import_changes_virtual_value_of_malformed_json.md)
 - [`SELECT … INTO` reads another value of an earlier target than MariaDB](select_into_depends_on_mariadbs_plan.md)
-- [A read of a MyISAM table fixes the isolation level](myisam_read_fixes_isolation_level.md)
-- [A move abandons an event whose last commit has dropped a temporary table](move_abandons_event_that_drops_temporary_table.md)
 - [Some lost replies still cost a session its locks or temporary tables](lost_reply_discards_kept_transaction.md)
 - [An import misses an administrator's write with `sql_log_bin=0`](import_misses_unlogged_write.md)
 - [An original whose lease has expired archives an unacknowledged commit, which stops its clone](unacknowledged_commit_of_original_stops_clone.md)
-- [A restart of the standby leaves idle accounts without an owner](standby_restart_interrupts_paced_takeovers.md)
 - [A locking scan passes an insert that waits for its parent row](scan_passes_insert_that_waits_for_parent.md)
 - [An original whose clocks a hypervisor has stopped serves beside its clone](paused_original_serves_beside_its_clone.md)
 - [A copy on a slow link stalls large transactions that lock one row](copy_stalls_writers_of_one_row.md)
@@ -44,6 +38,25 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [An owner on an unconfirmed disk forgot the lost standby of an account that is set to one copy](unconfirmed_disk_forgets_lost_standby.md)
+- [A procedure in another database emptied a sealed table](skipped_login_truncates_through_other_database.md)
+- [`restore --all --to-time` silently omitted a customer whose replacement was renamed](restore_all_omits_renamed_replacement.md)
+- [`restore --all --to-time` silently omitted an account that a later restore had created](restore_all_omits_account_without_original.md)
+- [`account recover` ignored the archive for a set-aside copy that was only outdated](recover_skips_snapshot_for_outdated_copy.md)
+- [`account recover` ignored the archive's snapshot if the witness's log was damaged](recover_skips_snapshot_for_damaged_witness.md)
+- [One unacknowledged commit made `account recover` drop the later archived commits](recover_prefers_unacknowledged_tail.md)
+- [`account recover` served an abandoned copy, because it was longer than the server's newer one](recover_prefers_longer_abandoned_copy.md)
+- [`account recover` chose an abandoned copy if the newest lineage had no commit in the other one](recover_prefers_copy_of_undone_recovery.md)
+- [`account recover` omitted the archive if it could list the packs but not read them](recover_omits_unreadable_packs.md)
+- [`account recover` ignored a snapshot that a missing pack follows](recover_ignores_snapshot_before_missing_object.md)
+- [`account recover` took nothing from an archive with a missing pack](recover_ignores_archive_with_missing_object.md)
+- [`account recover` deleted an acknowledged commit that a recovered image had lacked](recover_deletes_commit_after_recovery_of_image.md)
+- [A long script stopped if its client disconnected after the first reply](long_script_is_cut_after_disconnect.md)
+- [An import applied a binlog event with the settings of another moment](import_misapplies_event_with_other_settings.md)
+- [The successor of an owner with a slow disk served from an old image](image_of_slow_owners_successor_loses_commits.md)
+- [A login with only global DDL privileges passed an import's check](global_ddl_login_changes_sealed_source.md)
+- [A returned standby without space for the archived commits took over, and nobody served](full_predecessor_blocks_archive_takeover.md)
+- [An event ran although its definer lacks `EVENT`](event_runs_without_privilege_of_definer.md)
 - [An owner on an unconfirmed disk committed alone after its standby failed](unconfirmed_disk_commits_alone_after_standby_loss.md)
 - [A skipped login emptied a sealed table through a procedure](skipped_login_truncates_through_procedure.md)
 - [`account recover` deleted the commit for which a copy was set aside](recover_deletes_last_commit_of_set_aside_copy.md)
@@ -193,6 +206,19 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [A statement failed on a definition that another session had locked](statement_sees_definition_under_lock_tables.md)
+- [A function's skipped subquery starts the transaction's snapshot](skipped_subquery_in_function_starts_snapshot.md)
+- [`SELECT … INTO` of an ordered join fails where MariaDB warns](select_into_of_ordered_join_fails.md)
+- [`restore --all` skipped an existing account that moved during the command](restore_all_skips_moved_account.md)
+- [`restore --all --to-time` dated a drop or undrop by its upload](restore_all_dates_drop_by_its_upload.md)
+- [The replay of an interrupted MyISAM read starts the InnoDB snapshot](replayed_myisam_timeout_starts_snapshot.md)
+- [A prepared `CALL` hid its later results and errors from Connector/C](prepared_call_hides_later_results.md)
+- [A read of a MyISAM table fixes the isolation level](myisam_read_fixes_isolation_level.md)
+- [An import ignored settings that change results](import_ignores_source_settings.md)
+- [An import dropped a login's second password](import_drops_second_authentication_method.md)
+- [An import changes a virtual column that reads malformed JSON](import_changes_virtual_value_of_malformed_json.md)
+- [`import --cancel` reported a writable source that was still sealed](import_cancel_leaves_source_sealed_after_restore.md)
+- [After `import --cancel`, an event reads another `@@collation_database` at the source](cancelled_import_changes_event_result.md)
 - [An import doubled the backslashes of a comment](import_doubles_backslashes_in_comments.md)
 - [A move from release 0.4.0 ends a dump's snapshot of MyISAM tables](upgrade_move_makes_myisam_dump_inconsistent.md)
 - [`CONCAT` in `SELECT … INTO` reads an earlier target's new value](select_into_concat_reads_new_target_value.md)
@@ -559,6 +585,12 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: security
 
+- [A swap took the original's password without its lock or expiry](swap_takes_password_without_its_lock.md)
+- [A swap revives a password that the original replaced after the copy was made](swap_revives_password_of_original.md)
+- [`restore --snapshot` revived the password of a renamed account](snapshot_restore_misses_renamed_account.md)
+- [`restore --all` ignored a successor that release 0.4.0 had restored](restore_all_revives_password_of_unmarked_successor.md)
+- [`restore --all --to-time` revives a replaced password if the swapped-in copy was renamed](restore_all_revives_password_after_swap_and_rename.md)
+- [`restore --all --to-time` revived a password after a swap under an intermediate name](restore_all_misses_swap_under_intermediate_name.md)
 - [An import gave the main login's privileges to a missing definer named `root`](import_lends_privileges_to_missing_root_definer.md)
 - [`EXPLAIN` reveals the tables behind a view](explain_reveals_tables_of_view.md)
 - [`restore --snapshot` revived a replaced password while the original was in its grace period](snapshot_restore_revives_password_of_dropped_account.md)
@@ -595,6 +627,9 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: hangs
 
+- [After a rebuild of the directory, a server took its predecessor for its clone](stale_announcement_voids_lease.md)
+- [The governor spun at real-time priority if a preloaded library set the clock back](governor_spins_under_offset_clock.md)
+- [A label was written under a thread lock](diverged_flag_written_under_thread_lock.md)
 - [Nobody took over after a witness's full log had been released](witness_share_blocks_takeover.md)
 - [On a nearly full disk, every read of over 1 s failed with error 1213](snapshot_expiry_fails_reads_forever.md)
 - [Commits hung if another writer took the WAL's reserved space](wal_space_is_taken_after_its_reservation.md)
@@ -675,6 +710,31 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [A witness's takeover searched the packs of all servers, and never ended in a large cluster](takeover_searches_packs_of_all_servers.md)
+- [A restart of the standby left idle accounts without an owner](standby_restart_interrupts_paced_takeovers.md)
+- [`simulator_test` ran out of fiber stacks in two shards](simulator_fixtures_leak_fibers.md)
+- [A second restart of the standby lost its takeover intents](second_restart_loses_takeover_intents.md)
+- [`restore --all` planned the whole archive on every server, one account at a time](restore_all_plans_on_every_server.md)
+- [`account recover` restored a snapshot although a witness had every commit](recover_restores_snapshot_despite_complete_logs.md)
+- [`account recover` reported a failure after it had recovered the account](recover_reports_failure_after_archive_timeout.md)
+- [A rebuild of the directory retired a move's destination that was the only other copy](rebuild_retires_only_other_copy.md)
+- [A move failed a waiting `RENAME` beside a schema change of a linked table](move_fails_rename_beside_linked_alter.md)
+- [`KILL QUERY` during a move closed the connection of a `CALL`](move_closes_cancelled_call.md)
+- [A move abandons an event whose last commit has dropped a temporary table](move_abandons_event_that_drops_temporary_table.md)
+- [The manual understated a gateway's restart, and had other errors](manual_understates_gateway_restart.md)
+- [`log show --follow` failed when retention removed records before its position](log_follower_fails_for_removed_earlier_records.md)
+- [The installed manual had dead links](installed_manual_has_dead_links.md)
+- [An import takes a program's own `seq_1_to_3` for a Sequence table](import_takes_local_table_for_sequence.md)
+- [An import's pause grew with outdated statistics](import_pause_grows_with_stale_statistics.md)
+- [An import gave up on ordinary updates and virtual columns](import_gives_up_on_busy_source.md)
+- [An import failed over a slow link](import_fails_on_slow_link.md)
+- [A long queue of TLS handshakes let all begin and none end](handshake_queue_completes_no_handshake.md)
+- [The simulator's final check read a standby that had been replaced meanwhile](final_check_reads_removed_standby.md)
+- [`restore --all --to-time` failed for a later copy whose history was erased](erased_later_copy_fails_restore_all.md)
+- [A drain waited 60 s for a lost destination](drain_waits_for_lost_destination.md)
+- [A cancelled move dropped the only other copy of a commit](cancelled_move_drops_only_other_copy.md)
+- [A new owner removed a healthy standby whose attach waited behind other accounts' records](attach_behind_burst_removes_standby.md)
+- [`account create` failed at random while a dead server was registered](account_create_tries_no_other_server.md)
 - [A full runtime directory disabled the detection of a disk image without a message](full_runtime_directory_disables_mark_silently.md)
 - [An import misread the renamed table of a `latin1` trigger](import_misreads_renamed_table_of_latin1_trigger.md)
 - [The manual promised that `CHECK TABLE` reports invalid JSON](check_table_misses_invalid_json.md)
@@ -982,6 +1042,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## No bug
 
+- [The test of WAL syncs counted the archive's segments of paused accounts](sync_test_sees_segments_of_paused_accounts.md)
 - [In MariaDB, `DEFAULT` can read the previous row's value](default_keyword_reads_previous_row_in_mariadb.md)
 - [The tests' firewall cuts a connection between two healthy members](test_firewall_drops_reused_ports.md)
 - [An import ended before the test's kill of the source](import_ends_before_source_is_killed.md)
