@@ -8,7 +8,7 @@
 - Cause: Connector/C takes `SERVER_MORE_RESULTS_EXISTS` from the EOF packet after the column definitions. tenantdb set it only after the rows.
 - Fix: That packet has the flag within a call, and before further statements of a multi-statement command.
 - Test: `tests/integration/test_protocol_conformance.py::test_end_of_columns_announces_more_results`
-- Cost: The bytes of such replies differ from those of 0.4.0. So a failover between the releases gives error 1213 to a transaction that has received one, unless its client uses `CLIENT_DEPRECATE_EOF`.
+- Cost: The bytes of such replies differ from those of 0.4.0, so [the reply's hash omits the flag](result_flags_fail_replay_between_releases.md).
 
 ## Other flags
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from pymysql.cursors import SSCursor
 
 from faults.admin import wait_until_healthy
 from harness.archive import wait_until_archived
@@ -112,6 +113,33 @@ def test_request_that_ends_after_a_nested_call_survives_a_failover_between_versi
         kill_owner(account)
         call.result()
     assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(3,)]
+
+
+@pytest.mark.parametrize("upgraded_index", [0, 1], ids=["old_standby", "old_owner"])
+def test_multiple_results_survive_a_failover_between_versions(
+        make_cluster, monkeypatch, upgraded_index):
+    account = create_mixed_shop(make_cluster, monkeypatch, upgraded_index)
+    query = "SELECT amount FROM stock WHERE id = 1"
+    account.execute("USE shop", f"CREATE PROCEDURE read_stock() BEGIN {query}; {query}; END")
+    connections = [
+        open_session(account, "BEGIN", "INSERT INTO orders VALUES ()", text)
+        for text in ["CALL read_stock()", f"{query}; {query}; DO 0"]
+    ]
+    kill_owner(account)
+    assert [get_error_number(connection, "COMMIT") for connection in connections] == [None, None]
+    assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(2,)]
+
+
+@pytest.mark.parametrize("text", ["CALL read_stock()", "{}; DO 0"], ids=["call", "script"])
+def test_large_result_survives_the_restart_of_an_old_owner(make_cluster, monkeypatch, text):
+    account = create_mixed_shop(make_cluster, monkeypatch, upgraded_index=1)
+    query = "SELECT REPEAT('x', 100000) FROM stock a, stock b"
+    account.execute("USE shop", f"CREATE PROCEDURE read_stock() {query}")
+    cursor = open_session(account).cursor(SSCursor)
+    cursor.execute(text.format(query))
+    time.sleep(0.5)  # The result fills the socket buffers.
+    account.cluster.servers[0].terminate()
+    assert len(cursor.fetchall()) == 400
 
 
 @pytest.mark.parametrize("upgraded_index", [0, 1], ids=["old_standby", "old_owner"])

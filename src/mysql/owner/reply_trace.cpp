@@ -1,9 +1,26 @@
 #include "mysql/owner/reply_trace.h"
 
+#include <algorithm>
+
 #include "base/hash.h"
 #include "mysql/forwarding.pb.h"
+#include "mysql/protocol/constants.h"
 
 namespace tenantdb::mysql {
+namespace {
+
+// Calls `visitor` with each untraced offset of `writer` that lies in `bytes`, relative to `bytes`.
+void visit_untraced_offsets(const PacketWriter& writer, std::string_view bytes,
+                            const auto& visitor) {
+  const auto start = static_cast<std::size_t>(bytes.data() - writer.get_bytes().data());
+  const std::vector<std::size_t>& offsets = writer.get_untraced_offsets();
+  for (auto offset = std::ranges::lower_bound(offsets, start);
+       offset != offsets.end() && *offset - start < bytes.size(); ++offset) {
+    visitor(*offset - start);
+  }
+}
+
+}  // namespace
 
 std::optional<ReplyTrace> ReplyTrace::decode(std::string_view trace,
                                              std::string& statement_inputs) {
@@ -32,11 +49,18 @@ void ReplyTrace::encode(const sql::Session& session, std::string& trace) const {
   fields.SerializeToString(&trace);
 }
 
-void ReplyTrace::take_piece(std::string_view& packets) {
+void ReplyTrace::take_piece(std::string_view& packets, const PacketWriter& writer) {
   const std::string_view piece = packets.substr(0, kPieceBytes);
   packets.remove_prefix(piece.size());
   byte_count += piece.size();
-  hash = compute_hash64(piece, hash);
+  std::string masked_piece;
+  visit_untraced_offsets(writer, piece, [&](std::size_t offset) {
+    if (masked_piece.empty()) {
+      masked_piece = piece;
+    }
+    masked_piece[offset] = static_cast<char>(masked_piece[offset] & ~kStatusMoreResults);
+  });
+  hash = compute_hash64(masked_piece.empty() ? piece : masked_piece, hash);
   ends_inside_packet = !packets.empty();
 }
 
@@ -69,7 +93,7 @@ void TracedReply::update_trace() {
     reply_.encode(session_, traces_.back());  // A suspended call has inputs all the same.
   }
   for (std::size_t piece_count = 1; !packets.empty(); ++piece_count) {
-    reply_.take_piece(packets);
+    reply_.take_piece(packets, get_writer());
     traces_.resize(piece_count);
     reply_.encode(session_, traces_.back());
   }
@@ -95,10 +119,14 @@ bool RepeatedReply::take_packets() {
   PacketWriter& writer = get_writer();
   std::string_view packets = writer.get_bytes();
   while (!packets.empty() && (client_ == nullptr || !has_matched())) {
-    actual_.take_piece(packets);
+    actual_.take_piece(packets, writer);
   }
   if (!packets.empty()) {
-    client_->get_writer().append_packets(packets, writer.get_sequence_id());
+    PacketWriter& client_writer = client_->get_writer();
+    visit_untraced_offsets(writer, packets, [&](std::size_t offset) {
+      client_writer.add_untraced_offset(client_writer.get_bytes().size() + offset);
+    });
+    client_writer.append_packets(packets, writer.get_sequence_id());
   }
   writer.clear();
   return actual_.byte_count < expected_.byte_count || has_matched();

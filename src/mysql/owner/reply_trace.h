@@ -22,8 +22,10 @@ struct ReplyTrace {
   // Replaces `trace`, using the inputs of the session's current statement.
   void encode(const sql::Session& session, std::string& trace) const;
   // Adds the first piece of `packets`, and removes it from them. The hash depends on where the
-  // reply is flushed, which is the same for equal replies.
-  void take_piece(std::string_view& packets);
+  // reply is flushed, which is the same for equal replies. It omits the kStatusMoreResults that
+  // release 0.4.0 does not send after column definitions, and that follows from the statement.
+  // Requires: `packets` is a suffix of the bytes of `writer`.
+  void take_piece(std::string_view& packets, const PacketWriter& writer);
 
   std::uint8_t first_sequence_id = 0;
   std::uint64_t byte_count = 0;

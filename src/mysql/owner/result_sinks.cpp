@@ -50,7 +50,12 @@ void StreamingSink::send_columns(std::span<const sql::ResultColumn> columns,
   if (format.has_more_statements) {
     result_flags_ |= kStatusMoreResults;
   }
-  write_end_of_columns(writer, capabilities_, status_flags_ | result_flags_, format.warning_count);
+  const std::uint16_t flags = status_flags_ | result_flags_;
+  write_end_of_columns(writer, capabilities_, flags, format.warning_count);
+  if ((flags & kStatusMoreResults) != 0 && !format.holds_out_parameters &&
+      (capabilities_ & kClientDeprecateEof) == 0) {
+    writer.add_untraced_offset(writer.get_bytes().size() - sizeof(flags));
+  }
 }
 
 void StreamingSink::send_row(std::span<const sql::Value> row) {

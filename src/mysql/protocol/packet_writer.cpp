@@ -61,6 +61,8 @@ void PacketWriter::end_packet() {
 
 void PacketWriter::rewind(Mark mark) {
   buffer_.resize(mark.byte_count);
+  untraced_offsets_.erase(std::ranges::lower_bound(untraced_offsets_, mark.byte_count),
+                          untraced_offsets_.end());
   sequence_id_ = mark.sequence_id;
 }
 

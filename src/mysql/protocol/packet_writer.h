@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/coding.h"
 
@@ -37,7 +38,15 @@ class PacketWriter {
 
   std::string_view get_bytes() const { return buffer_; }
   // Drops the accumulated bytes, keeping the sequence id.
-  void clear() { clear_buffer(buffer_); }
+  void clear() {
+    clear_buffer(buffer_);
+    untraced_offsets_.clear();
+  }
+
+  // The ascending offsets in get_bytes() of the status bytes whose kStatusMoreResults a reply's
+  // hash omits; see ReplyTrace.
+  const std::vector<std::size_t>& get_untraced_offsets() const { return untraced_offsets_; }
+  void add_untraced_offset(std::size_t offset) { untraced_offsets_.push_back(offset); }
 
   // The sequence id of the next frame.
   std::uint8_t get_sequence_id() const { return sequence_id_; }
@@ -52,6 +61,7 @@ class PacketWriter {
   void split_into_frames(std::size_t payload_bytes);
 
   std::string buffer_;
+  std::vector<std::size_t> untraced_offsets_;
   std::size_t packet_offset_ = 0;
   std::uint8_t sequence_id_ = 0;
 };
