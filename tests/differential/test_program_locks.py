@@ -8,7 +8,7 @@ import pytest
 
 from differential.client import Endpoint
 from differential.outcome import run_statement
-from harness.sql import Connection, query_rows
+from harness.sql import Connection, get_error_number, query_rows
 
 LOCK_TIMEOUT = 1205
 ROW_QUERY = "SELECT v FROM t WHERE id = 1"
@@ -358,4 +358,24 @@ def test_subquery_after_null_starts_the_snapshot_as_in_mariadb(
                     values.append((type_name, expression, null_rows,
                                    query_rows(reader, "SELECT v, f(6) FROM t WHERE id = 2")))
                     reader.query("COMMIT")
+    assert results[1] == results[0]
+
+
+def test_integer_division_evaluates_a_subquery_after_null_as_in_mariadb(
+    oracle: Endpoint, subject: Endpoint
+) -> None:
+    values = {"INT": "1", "YEAR": "2020", "BIT(8)": "1", "ENUM('a')": "'a'", "SET('a')": "'a'",
+              "DATE": "'2020-01-01'", "TIME": "'01:00'", "DATETIME": "'2020-01-01'",
+              "TIMESTAMP NULL": "'2020-01-01'"}
+    results: list[list[object]] = [[], []]
+    for endpoint, errors in zip((oracle, subject), results):
+        with open_sessions(endpoint, *SCHEMA) as (reader, _):
+            for type_name, value in values.items():
+                reader.query(f"CREATE OR REPLACE TABLE operands (n INT, operand {type_name})")
+                reader.query(f"INSERT INTO operands VALUES (1, NULL), (NULL, {value})")
+                for query in (
+                    "SELECT operand DIV (SELECT n FROM operands) FROM operands WHERE n = 1",
+                    "SELECT n DIV (SELECT operand FROM operands) FROM operands WHERE n IS NULL",
+                ):
+                    errors.append((type_name, query, get_error_number(reader, query)))
     assert results[1] == results[0]

@@ -262,7 +262,9 @@ Value divide_to_integer(const Arguments& arguments) {
 
 ExpressionPtr build_integer_division(const Call& call) {
   const ExpressionType type = make_nullable(get_integer_result(21, has_unsigned_operand(call)));
-  return get_common_class(call) == NumericClass::kInteger
+  // MariaDB divides temporal values, ENUM and SET as decimals.
+  return get_common_class(call) == NumericClass::kInteger && call.get_type(0).is_numeric() &&
+                 call.get_type(1).is_numeric()
              ? build_eager_operation(call, type, divide_to_integer)
              : call.build(type, divide_to_integer);
 }
