@@ -60,6 +60,7 @@ void RecoveryMachine::begin_replay(RecoveryState resumed) {
 }
 
 void RecoveryMachine::end_replay(bool has_lost_locks) {
+  is_resumed_ = true;
   state_.has_interrupted_locks = has_lost_locks || had_interrupted_locks_;
   state_.interrupted_statement = std::exchange(statement_after_replay_, std::nullopt);
 }
@@ -100,6 +101,7 @@ void RecoveryMachine::record_owner_loss(InterruptedStatement statement,
 }
 
 void RecoveryMachine::record_reply(bool is_in_transaction) {
+  is_resumed_ = false;
   state_.commit = RecoveredCommit::kNone;
   std::string().swap(state_.stored_reply);
   state_.has_interrupted_locks &= is_in_transaction;

@@ -138,11 +138,13 @@ enum class RecoveryAction : std::uint8_t { kRun, kSendStoredReply, kReportLoss, 
 class RecoveryMachine {
  public:
   RecoveryMachine() = default;
-  explicit RecoveryMachine(RecoveryState state) : state_(std::move(state)) {}
+  explicit RecoveryMachine(RecoveryState state) : state_(std::move(state)), is_resumed_(true) {}
 
   const RecoveryState& get_state() const { return state_; }
   bool has_commit() const { return state_.commit != RecoveredCommit::kNone; }
   bool has_loss() const { return state_.has_lost_transaction || state_.has_lost_session_state; }
+  // Whether no statement has been answered since the resumption.
+  bool is_resumed() const { return is_resumed_; }
 
   // The resumption.
 
@@ -171,6 +173,7 @@ class RecoveryMachine {
 
  private:
   RecoveryState state_;
+  bool is_resumed_ = false;
   // Between begin_replay() and end_replay(), from `resumed`.
   std::optional<InterruptedStatement> statement_after_replay_;
   bool had_interrupted_locks_ = false;

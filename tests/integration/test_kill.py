@@ -1,5 +1,6 @@
 """The reply to KILL is true, and concerns one target, whatever happens to owners and gateways."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
@@ -14,6 +15,7 @@ from harness.shop import (
     CONNECTION_ERRORS, create_shop, kill_owner, open_session, wait_for_statement,
 )
 from harness.sql import get_error_number, open_connection
+from harness.tenant import Tenant
 
 INTERRUPTED, UNKNOWN_ID = 1317, 1094
 VICTIM_ERRORS = {"KILL QUERY": [INTERRUPTED], "KILL": CONNECTION_ERRORS}
@@ -203,3 +205,30 @@ def test_kill_query_does_not_revive_a_connection_that_was_reported_unknown(make_
     get_error_number(killer, f"KILL QUERY {victim.thread_id()}")
     account.cluster.gateways[0].resume()
     assert get_error_number(victim, "COMMIT") in CONNECTION_ERRORS
+
+
+def test_repeated_commit_keeps_the_rows_after_kill_query(account):
+    tenant = Tenant.create_in_account(account)
+    tenant.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+    deadline = time.monotonic() + 25
+    lost_ids = []
+
+    def run_transactions(row_id):
+        with tenant.connect() as writer, tenant.connect() as killer, ThreadPoolExecutor(1) as pool:
+            connection_id = query_value(writer, "SELECT CONNECTION_ID()")
+            while time.monotonic() < deadline and not lost_ids:
+                row_id += 1
+                query_rows(writer, "BEGIN")
+                query_rows(writer, f"INSERT INTO t VALUES ({row_id})")
+                cancellation = pool.submit(query_rows, killer, f"KILL QUERY {connection_id}")
+                error_number = get_error_number(writer, "COMMIT")
+                cancellation.result()
+                get_error_number(writer, "DO 0")  # Receives a late interruption.
+                if error_number == INTERRUPTED:
+                    query_rows(writer, "COMMIT")
+                if not query_rows(writer, f"SELECT * FROM t WHERE id = {row_id}"):
+                    lost_ids.append(row_id)
+
+    with ThreadPoolExecutor(6) as writers:
+        list(writers.map(run_transactions, range(0, 6_000_000, 1_000_000)))
+    assert lost_ids == []

@@ -87,9 +87,6 @@ void SessionContext::start_statement() {
   frame_->arena.set_limit(memory_.get_memory_limit());
   apply_limits();
   memory_.apply_limits();
-  if (timer_.is_cancelled()) [[unlikely]] {
-    timer_.check_interrupt();
-  }
 }
 
 void SessionContext::apply_pending_kill() {

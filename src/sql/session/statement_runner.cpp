@@ -186,6 +186,13 @@ const Reply& StatementRunner::run_statement(ResultSink* sink, std::optional<std:
   bool has_run = false;
   try {
     context_.start_statement();
+    // A COMMIT or ROLLBACK ignores KILL QUERY: after error 1317, some clients would repeat the
+    // statement, and others the transaction. Only a kill that a resumption finds stays in effect.
+    if (context_.get_timer().is_cancelled() &&
+        (get_recovery().is_resumed() || !text || !context_.get_host().is_statement_killed() ||
+         !is_transaction_end(classify_statement(*text)))) [[unlikely]] {
+      context_.get_timer().check_interrupt();
+    }
     if (text && context_.get_session_login().get_limits().max_statement_time == Duration::zero())
         [[unlikely]] {
       throw_error(ErrorNumber::kStatementTimeout, "The account's limit on statement time is 0");
