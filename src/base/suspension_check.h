@@ -5,16 +5,12 @@
 // the mistake without the contention that it needs.
 namespace tenantdb {
 
-// The SpinLocks and ThreadMutexes that the calling thread holds.
-inline thread_local constinit int thread_lock_count = 0;
+// These are not inline: a caller would keep using the thread-local count's address after its fiber
+// has changed threads.
 
-// Writes the call stack to standard error, for the first few calls of the process.
-[[gnu::cold]] void report_suspension_under_thread_lock();
-
-inline void check_suspension() {
-  if (thread_lock_count != 0) [[unlikely]] {
-    report_suspension_under_thread_lock();
-  }
-}
+// Adds `delta` to the number of SpinLocks and ThreadMutexes that the calling thread holds.
+void add_thread_lock_count(int delta);
+// If that number is not 0, writes the call stack to standard error, the first few times.
+void check_suspension();
 
 }  // namespace tenantdb

@@ -25,11 +25,11 @@ class TDB_MUTEX_TYPE SpinLock {
   }
   bool try_lock() TDB_TRY_ACQUIRE {
     const bool is_acquired = !locked_.exchange(true, std::memory_order_acquire);
-    thread_lock_count += is_acquired ? 1 : 0;
+    add_thread_lock_count(is_acquired ? 1 : 0);
     return is_acquired;
   }
   void unlock() TDB_RELEASE() {
-    --thread_lock_count;
+    add_thread_lock_count(-1);
     locked_.store(false, std::memory_order_release);
   }
 
@@ -45,15 +45,15 @@ class TDB_MUTEX_TYPE ThreadMutex {
  public:
   void lock() TDB_ACQUIRE() {
     mutex_.lock();
-    ++thread_lock_count;
+    add_thread_lock_count(1);
   }
   bool try_lock() TDB_TRY_ACQUIRE {
     const bool is_acquired = mutex_.try_lock();
-    thread_lock_count += is_acquired ? 1 : 0;
+    add_thread_lock_count(is_acquired ? 1 : 0);
     return is_acquired;
   }
   void unlock() TDB_RELEASE() {
-    --thread_lock_count;
+    add_thread_lock_count(-1);
     mutex_.unlock();
   }
 

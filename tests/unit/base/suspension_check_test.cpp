@@ -46,7 +46,7 @@ TEST(SuspensionCheckTest, AcceptsAThreadMutexUnderAMutexAndAWaitThatReleasesIt) 
     std::unique_lock inner_lock(inner);
     condition.wait_until(inner_lock, std::chrono::steady_clock::now());
   }));
-  EXPECT_EQ(thread_lock_count, 0);
+  EXPECT_FALSE(is_reported([] { check_suspension(); }));
 }
 
 }  // namespace
