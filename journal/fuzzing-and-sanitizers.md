@@ -156,3 +156,25 @@ After `6e5feb7`, those two scenarios and the tests of gateways and broken links 
 | Address | `1e17a82` | 1,315 passed, with no report. In `test_session_histories[storage]`, an owner was silent for 256 ms, and the takeover failed a move. |
 | Address | `61f4e0b` | All 1,323 passed. The script failed on one report file, with the single line "Unable to get registers from thread", probably from a process that was killed during its leak check. |
 | Thread | `35f1c22` | 219 passed, with no report. `test_session_histories[process]` had such a takeover, and in `[combined]` the bulk client made no progress for 58 s. Neither cause was traced. |
+
+## After the recovery and import fixes
+
+The load average was 50 to 105 on 32 CPUs. The later runs used `7469ee2b` with the fixes below.
+
+| Sanitizer | Commit | Tests | Reports |
+|---|---|---|---|
+| Thread | `a83cb1bc` | All 335: 331 passed and **4 failed** | 13, all of [one cause](bugs/thread_lock_count_address_outlives_its_thread.md) |
+| Address | `a83cb1bc` | Stopped after 1,093 of 2,322: 1,080 passed, 12 were skipped or expected failures, and **1 failed** | None |
+| Thread | Later | 60 passed, and 3 were expected failures: the histories `process` and `failover`, the hand-over below, the new recovery tests, `KILL`, lost replies and disconnected calls | None |
+| Address | Later | Stopped after 214 of the 517 in changed files and the history `process`: 207 passed, and 7 were expected failures | None |
+
+| Failure | Cause |
+|---|---|
+| `check_handover_confirms_an_earlier_reply`, thread | The runtime sleeps for 1 s at each exit. The move had completed, but `tenantdb move` kept the gateway paused until its locks were dropped. The script now sets `atexit_sleep_ms=0`, and the test passes. Races during an exit are less likely to show. |
+| `test_mixed_abuse.py`, both | It kills a server above 512 MiB of resident memory, and the sanitized ones had 751 and 869 MiB. The script now omits it. A scratch copy without that check passed under both, and is counted in the later runs. |
+| The history `process`, thread | An owner was silent for 255 ms, and its race report was written 40 ms later. The takeover gave clients error 1213. It passes without the race. |
+| The history `combined`, thread | The sanitizer's slowness and the load. Before any fault, the bulk client's statements took up to 14 s each, so its transaction missed the 60 s. It was not repeated. |
+
+The first AddressSanitizer run covered `tests/faults` and every test file that had changed since `0b3298d3`. It did not reach 63 import tests (definers, the switch, its matrix and WordPress),
+nor most other integration files from `test_dumps.py` on, among them those of gateways, sessions, queries and stored programs. The second did not reach the changed import tests, the new
+recovery tests, or the changed files after `test_metadata_locking.py`.
