@@ -120,6 +120,37 @@ more between moves than during them. With steal time it rose 2.6 and 3.6 times. 
 18.5 s while the hypervisor withheld four CPUs. Two of three drains at `40a5364` had a p99 of 421 and 716 ms
 without steal time; the second already had 52 ms before the drain. Neither was traced.
 
+## `c697e910`, with two copies
+
+**Commits are faster than the baseline's, and page loads are 17% slower.** A move stalls for less than a third as long, and takes about as long for half the bytes.
+Only the first pair of runs was undisturbed, so these are single observations.
+
+The two ran alternately, the baseline first, on an otherwise idle virtual machine with 32 CPUs. The benchmark of `c697e910` drove both, with a new dataset for each load. The baseline has no archive.
+
+```sh
+bench/run autocommit transactions pages --repeats 1 --seconds 4 --systems tenantdb --copies 2 --tenantdb PATH
+bench/run move --repeats 1 --moves 6 --tenantdb PATH
+```
+
+Parentheses give the steal in CPUs where it was 0.1 or more. A dash is a run whose moves reached the timeout of 180 s for both commands, while the host withheld 77 to 447 CPU-seconds.
+
+| Runs 1; 2; 3 | `ec553a3` | `c697e910` | Ratio in the first pair |
+|---|---|---|---|
+| Autocommit writes, 1,000/s | 74.1; 83.8; 49.6 (0.4) | 106.9; 48.7 (2.6); 62.8 (0.2) | 1.44 |
+| Transactions, 1,000/s | 24.9; 26.4; 18.6 (1.0) | 29.9; 13.7 (3.4); 15.6 (0.2) | 1.20 |
+| Pages/s | 11,218; 11,425; 7,807 (0.2) | 9,343; 5,602 (3.2); 7,376 (0.2) | **0.83** |
+| The standard move: median duration, ms | 1,103; –; – | 1,001; –; 1,446 (0.1) | 0.91 |
+| Median stall, ms | 40; –; – | 12; –; 158 | 0.30 |
+| The same without a move | 14.7; –; – | 8.8; –; 21 | 0.60 |
+| Worst stall, ms | 112; –; – | 19; –; 348 | 0.17 |
+| The same without a move | 23; –; – | 12; –; 199 | 0.54 |
+| Pause, ms | 4.3; –; – | 1.4; –; 2.1 | 0.32 |
+| Copied, MB | 700; –; – | 357; –; 365 | 0.51 |
+| CPU seconds for each GB | 3.5; –; – | 5.3; –; 10 | **1.49** |
+
+Against the baseline's second run, also without steal, the first three ratios are 1.28, 1.13 and 0.82. In the third pair, `c697e910` had 16% fewer transactions despite less steal.
+Loads through a gateway were not compared.
+
 ## Tuning the peers
 
 MySQL 9.6 had a commit p99 of 323 ms at 5,000 writes/s, with peaks in every second. Single runs of 4 to 6 s

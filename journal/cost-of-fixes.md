@@ -408,3 +408,50 @@ Parentheses give the steal in CPUs where it was 0.1 or more. All rows of a run's
 - Autocommit writes through a gateway were 8% to 13% lower in all three pairs. The median CPU time for a write did not rise: 80 against 79 µs on the server, and 36 µs on the gateway in both.
 
 Not measured: each single fix, commits after `149d75ea`, failovers, and an owner that commits alone after losing its standby, which also takes the second sync.
+
+## All changes since 0.4.0: `b1cb0657` against `c7f2cd31`
+
+**Autocommit writes are 6% lower, and the median commit takes 9% longer; their ranges do not overlap.** Through a gateway, the median rate of those writes is 22% lower.
+A move takes 13% longer and its stall is 30% shorter, but those ranges overlap, as do all others.
+
+*Old* is `c7f2cd31` and *new* is `b1cb0657`. They ran alternately, old first, without a warm-up run, on an otherwise idle AMD EPYC virtual machine with 32 CPUs, 128 GiB and one disk.
+Each used its own `bench/`, whose workloads are the same. The gateway had its own CPUs. Parentheses give the steal in CPUs where it was 0.1 or more. Each run was:
+
+```sh
+loads="standard --repeats 1 --seconds 4 --systems tenantdb --copies 2 --loads autocommit transactions pages"
+bench/run $loads latency
+bench/run $loads --gateway
+bench/run move --repeats 1 --moves 8
+```
+
+| Runs 1; 2; 3 | Old | New | New divided by old, medians |
+|---|---|---|---|
+| Autocommit writes, 1,000/s | 107.4; 103.2; 114.1 | 96.6; 102.3; 101.2 | **0.94** |
+| The owner's CPU µs for each | 74; 77; 68 | 80; 73; 78 | 1.06 |
+| Transactions, 1,000/s | 24.7; 18.3; 29.8 | 25.6; 28.4; 23.3 | 1.03 |
+| The owner's CPU µs for each | 323; 409; 268 | 312; 281; 341 | 0.97 |
+| Pages/s | 9,166; 8,247; 10,540 | 7,852; 9,691; 8,519 | 0.93 |
+| Commit at 20,000/s: median, ms | 1.00; 1.07; 1.05 | 1.14; 1.54; 1.08 | **1.09** |
+| Its p99, ms | 1.85; 3.48; 2.25 | 1.92; 185; 1.75 | 0.85 |
+| Through a gateway: autocommit writes, 1,000/s | 99.4; 92.8; 106.2 | 100.8; 69.8; 78.0 | 0.78 |
+| Their p99, ms | 19; 21; 19 | 19; 44; 25 | 1.30 |
+| Transactions, 1,000/s | 34.2; 31.7; 36.7 | 31.6 (0.1); 20.5; 34.0 | 0.92 |
+| Their p99, ms | 58; 67; 61 | 65; 276; 63 | 1.07 |
+| Pages/s | 8,067; 7,769; 8,511 | 7,623 (0.5); 7,579; 7,901 | 0.94 |
+| The standard move: median duration, ms | 981; 876; 951 | 1,083; 840; 1,072 | 1.13 |
+| Median stall, ms | 19.5; 15.2; 12.5 | 15.3; 9.3; 10.7 | 0.70 |
+| The same without a move | 13.6; 10.2; 9.8 | 10.8; 7.8; 8.2 | 0.80 |
+| Worst stall, ms | 38; 41; 33 | 173; 24; 20 | 0.63 |
+| The same without a move | 29; 14; 16 | 110; 10; 17 | 1.04 |
+| Pause, ms | 1.38; 1.11; 1.13 | 1.30; 1.37; 1.32 | 1.17 |
+| Neighbours' p99, ms | 4.3; 4.4; 4.1 | 8.6; 3.9; 3.6 | 0.90 |
+| The same without a move | 3.8; 3.2; 2.7 | 3.4; 2.4; 4.0 | 1.04 |
+| Copy, MB/s | 376; 415; 392 | 335; 434; 337 | 0.86 |
+| The disk's rate, MB/s | 1,918; 1,807; 1,545 | 1,933; 1,925; 1,445 | 1.07 |
+| Bytes copied, relative to the tables | 1.13; 1.13; 1.14 | 1.12; 1.12; 1.11 | 0.99 |
+| CPU seconds for each GB | 5.1; 5.3; 5.1 | 5.1; 5.2; 5.9 | 1.02 |
+
+- **New had long waits without steal, and old had none**: a stall of 173 ms in run 1, and in run 2 a p99 of 185 ms at 20,000/s and of 276 ms through the gateway.
+  Run 2's two came from consecutive, separate clusters, which suggests the host. None was traced, so a regression of the tail is not ruled out.
+- Writes through a gateway were lower in [the previous comparison](#the-fixes-from-6337062d-to-149d75ea) too.
+- Most of the shorter stall is also there without a move. The ratio of the two is 1.2 to 1.4, against old's 1.3 to 1.5.

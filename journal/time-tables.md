@@ -259,5 +259,5 @@ and doubled the writes' p99. Without it, the figures are those of `c7f2cd31`.
 
 ### Not measured
 
-The largest account has no table of phases, before or after. The final code was not compared with the baseline `ec553a3`, nor on loopback moves with `c7f2cd31`.
+The largest account has no table of phases, before or after. Later commits were compared with [the baseline](baseline.md#c697e910-with-two-copies) and with [`c7f2cd31`](cost-of-fixes.md#all-changes-since-040-b1cb0657-against-c7f2cd31).
 `bench/run drain`, `bench/drain.py` and `bench/hot_move.py` did not run on this machine at this commit.
