@@ -5,6 +5,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [`restore --all` ignored a successor that release 0.4.0 had restored](restore_all_revives_password_of_unmarked_successor.md)
 - [Takeover intents block an owner that returns while etcd accepts no write](takeover_intents_block_returning_owner.md)
 - [A swap revives a login that the original locked or dropped after the copy was made](swap_revives_locked_or_dropped_login.md)
 - [A program's subquery after a NULL argument starts no snapshot](subquery_after_null_starts_no_snapshot.md)
@@ -206,6 +207,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: wrong answers
 
+- [A repeated `COMMIT` succeeded without its rows after `KILL QUERY`](killed_commit_rolls_back.md)
 - [A statement failed on a definition that another session had locked](statement_sees_definition_under_lock_tables.md)
 - [A function's skipped subquery starts the transaction's snapshot](skipped_subquery_in_function_starts_snapshot.md)
 - [`SELECT … INTO` of an ordered join fails where MariaDB warns](select_into_of_ordered_join_fails.md)
@@ -588,7 +590,6 @@ independent checks. Each open bug has a test that is expected to fail.
 - [A swap took the original's password without its lock or expiry](swap_takes_password_without_its_lock.md)
 - [A swap revives a password that the original replaced after the copy was made](swap_revives_password_of_original.md)
 - [`restore --snapshot` revived the password of a renamed account](snapshot_restore_misses_renamed_account.md)
-- [`restore --all` ignored a successor that release 0.4.0 had restored](restore_all_revives_password_of_unmarked_successor.md)
 - [`restore --all --to-time` revives a replaced password if the swapped-in copy was renamed](restore_all_revives_password_after_swap_and_rename.md)
 - [`restore --all --to-time` revived a password after a swap under an intermediate name](restore_all_misses_swap_under_intermediate_name.md)
 - [An import gave the main login's privileges to a missing definer named `root`](import_lends_privileges_to_missing_root_definer.md)
@@ -710,6 +711,10 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: other promises
 
+- [The address of the thread lock count was kept across a change of threads](thread_lock_count_address_outlives_its_thread.md)
+- [`DIV` with a temporal operand evaluated its subquery after NULL](temporal_div_evaluates_subquery_after_null.md)
+- [A swap was refused if more than about 600 passwords differed](swap_refused_with_many_logins.md)
+- [The flag after the column definitions failed a replay between releases](result_flags_fail_replay_between_releases.md)
 - [A witness's takeover searched the packs of all servers, and never ended in a large cluster](takeover_searches_packs_of_all_servers.md)
 - [A restart of the standby left idle accounts without an owner](standby_restart_interrupts_paced_takeovers.md)
 - [`simulator_test` ran out of fiber stacks in two shards](simulator_fixtures_leak_fibers.md)

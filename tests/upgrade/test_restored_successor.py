@@ -2,6 +2,7 @@
 
 import shutil
 
+import pymysql
 import pytest
 
 from harness import Account
@@ -10,8 +11,13 @@ from integration.test_archived_accounts import SETTINGS, format_current_time, ge
 from upgrade.test_rolling_upgrade import OLD_BUILD_DIRECTORY, pytestmark  # noqa: F401
 
 
-@pytest.mark.parametrize("has_snapshot", [False, True])
-def test_time_before_a_loss_has_the_successors_password(make_cluster, monkeypatch, has_snapshot):
+@pytest.mark.parametrize("has_snapshot, has_common_commit", [
+    (False, True), (True, True),
+    pytest.param(True, False, marks=pytest.mark.xfail(
+        strict=True, raises=pymysql.OperationalError,
+        reason="journal/bugs/restore_all_revives_password_of_unmarked_successor.md"))])
+def test_time_before_a_loss_has_the_successors_password(
+        make_cluster, monkeypatch, has_snapshot, has_common_commit):
     with monkeypatch.context() as patch:
         patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
         cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
@@ -26,7 +32,10 @@ def test_time_before_a_loss_has_the_successors_password(make_cluster, monkeypatc
         cluster.run("drain", "s1", "--cancel")
         cluster.run("account", "drop", "acme")
         assert restore_all(cluster, get_url(cluster)) == {"acme": "restored"}
+        wait_until_archived(cluster)  # A later first snapshot would omit the common commit.
         cluster.run("account", "password", "acme", "--password", "replacement")
+        if not has_common_commit:
+            cluster.run("log", "discard", "acme", "--archive", "--accept-history-loss")
         wait_until_archived(cluster)
         cluster.stop()
     for arguments in ([], ["--to-time", time_before_loss]):
