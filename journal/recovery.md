@@ -15,7 +15,7 @@ A **lineage** is the history from one recovery to the next. The newest one inclu
 |---|---|
 | Does not answer, or cannot be listed | Unreachable. The recovery goes on, and reports a possible loss. |
 | Has a damaged or missing part | Intact before that part, and after it if a snapshot or the archive's log leads there |
-| Is listed, but a read fails otherwise, or the server's disk is full | A reason to fail |
+| Is listed, but a read fails otherwise, or the server's disk is full | A reason to fail, unless a witness's log is complete and no later commit has been found |
 
 ## The decision
 
@@ -24,6 +24,7 @@ A **lineage** is the history from one recovery to the next. The newest one inclu
 1. Append the witnesses' logs, with archived commits in the gaps.
 2. Append the archive's later commits. If they lead past a gap or damage, ask the witness again.
 3. If the archive's snapshot is still ahead, or only the copy's records in doubt differ from the archive's, restore a new copy from it, and repeat steps 1 and 2 for that copy. The old one is set aside.
+   A restore ends before the first gap after the snapshot, and is skipped unless that state is ahead of the copy.
 
 Rule 3 needs to know whether an earlier recovery has omitted a copy's last commits, and the copy cannot tell: an acknowledged commit and an unacknowledged one are both in doubt after a crash.
 So the record keeps, for each of the last four recoveries, the epoch and sequence at which it ended, and whether it was lossless, which an old image can feign. `classify_lineage()` compares a log's end with them.
@@ -58,6 +59,17 @@ Otherwise it compares the recovery counts of the last commits, and then the sequ
 - A copy of an account that the directory does not know is served as it is.
 - After a lossy recovery, a former owner's unacknowledged last commit looks like an omitted one, so its copy is served as it is. The same holds after a lossless one, once the copy is set aside.
 - A copy without a log has no known lineage. Unless it is set aside, only its sequence is compared with that of a copy of the newest lineage.
+- A copy whose records in doubt differ from the archive's is served without the archive's later commits if a pack within the copy is missing.
+
+## Leads
+
+These come from reading the code, and none has a test.
+
+| Lead | Verdict |
+|---|---|
+| `truncate_before_gap()` ends at `extent.through` although the link was cut short | Open. It takes an extent of another timeline that spans the start of the gap. The chain's reader then fails with kCorruption, so a takeover fails, and a recovery uses the partial copy only if it is longer than the local one. |
+| An unrelated overdue lookup makes a recovery skip the archive | Open. `run_lookup()` starts no lookup meanwhile, so the archive counts as unreachable, and the recovery reports a possible loss. Failing instead would let a hung archive block recoveries. |
+| A recovery skips the archive if the second of two reads of the marker fails | Fixed: `find_state()` reads a matching marker once. |
 
 ## Test
 

@@ -187,7 +187,9 @@ Result<cluster::ArchivedState> HistoryOffloader::find_state(AccountId account,
       *is_listed = true;
       return marker.error();
     }
-    TDB_TRY(repository_.check_marker());
+    if (!marker.ok() || *marker != repository_.get_cluster_id()) {
+      TDB_TRY(repository_.check_marker());
+    }
     *is_listed = true;
     ++reading_lookup_count_;
     const absl::Cleanup end_reading = [this] { --reading_lookup_count_; };

@@ -1,19 +1,29 @@
 """`account recover` with an archive that fails requests or lacks an object."""
 
 import os
+import subprocess
+import sys
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 
-from faults.test_recovery_from_archive import erase_server, read_ids
-from faults.test_recovery_sources import (ALL_IDS, LOCAL_IDS, SETTINGS, Scenario,
+from faults.partitions import enable_private_loopback, run_nft
+from faults.test_recovery_from_archive import erase_server, read_ids, read_placement
+from faults.test_recovery_sources import (ALL_IDS, LOCAL_IDS, SETTINGS, Scenario, call_server,
                                           erase_history_without_standby)
+from harness import query_rows, wait_until
+from harness.archive import hide_archive
 from harness.s3_proxy import FailingProxy, ProxyHandler
 from harness.s3_server import S3Server
 
 LOCAL_ROW_COUNT = 4
 ROW_COUNT = 8
+DROP_LARGE_PACKETS = """table inet large_packets {
+    chain input { type filter hook input priority 0; meta length > 20000 drop; }
+}"""
 
 
 class ReadFaultHandler(ProxyHandler):
@@ -68,6 +78,15 @@ def test_recovery_fails_if_listed_packs_are_unreadable(proxy, make_cluster, stat
     assert read_ids(scenario.account) == ALL_IDS
 
 
+@pytest.mark.parametrize("failing_path", ["/packs/", "/cluster"], ids=["packs", "marker"])
+def test_recovery_with_a_complete_witness_needs_no_archive(proxy, make_cluster, failing_path):
+    scenario, standby = lose_owner(make_cluster, has_witness=True)
+    proxy.choose_status = lambda path: 403 if failing_path in path.partition("?")[0] else None
+    result = run_recovery(scenario.cluster, standby)
+    assert result.returncode == 0 and "Loss: none" in result.stdout, result.stderr
+    assert read_ids(scenario.account) == ALL_IDS
+
+
 def test_recovery_succeeds_while_the_archive_hangs(proxy, make_cluster):
     scenario, standby = lose_owner(make_cluster, has_witness=True)
     has_outage_ended = threading.Event()
@@ -114,3 +133,75 @@ def test_recovery_restores_the_snapshot_before_a_missing_pack(make_cluster, tmp_
     standby.start()
     scenario.recover_account(standby)
     assert read_ids(scenario.account) == ALL_IDS + [50]
+
+
+def insert_rows_after_snapshot(scenario, archive_directory):
+    """Inserts ROW_COUNT rows, and returns the packs of the third."""
+    call_server(scenario.cluster.servers[0], "archive/erase")  # This uploads a snapshot.
+    scenario.insert_rows([0, 1])
+    earlier_packs = set(archive_directory.glob("packs/s0/pack-*"))
+    scenario.insert_rows([2])
+    packs = set(archive_directory.glob("packs/s0/pack-*")) - earlier_packs
+    scenario.insert_rows(range(3, ROW_COUNT))
+    return packs
+
+
+def test_recovery_keeps_a_copy_that_ends_after_a_missing_pack(make_cluster, tmp_path, request):
+    if "TENANTDB_PRIVATE_NETWORK" not in os.environ:
+        subprocess.run(["unshare", "--net", sys.executable, "-m", "pytest",
+                        f"{__file__}::{request.node.name}", f"--basetemp={tmp_path}/nested"],
+                       env=os.environ | {"TENANTDB_PRIVATE_NETWORK": "1"}, check=True)
+        return
+    enable_private_loopback()
+    cluster = make_cluster(
+        server_count=3, settings=SETTINGS | {"archive.url": f"file://{tmp_path}"})
+    scenario = Scenario(cluster, has_archive=True)
+    owner, standby = cluster.servers[0], scenario.wait_for_member("standby")
+    missing_packs = insert_rows_after_snapshot(scenario, tmp_path)
+    # The owner crashes with a commit that its standby has not received.
+    with scenario.account.connect("d", owner.name) as connection, ThreadPoolExecutor() as pool:
+        query_rows(connection, f"SET @text = '{os.urandom(30_000).hex()}'")
+        run_nft(DROP_LARGE_PACKETS)
+        pool.submit(query_rows, connection, "INSERT INTO u VALUES (@text)")
+        time.sleep(0.1)
+        owner.kill()
+        wait_until(lambda: read_placement(cluster)["server"] == standby.name)
+        run_nft("delete table inet large_packets")
+    scenario.insert_rows([100, 101])
+    witness = scenario.wait_for_member("witness")
+    with hide_archive(cluster):
+        witness.pause()
+        standby.kill()
+        witness.kill()
+        standby.start()
+        scenario.recover_account(standby)
+        erase_server(standby)
+    for pack in missing_packs:
+        pack.unlink()
+    owner.start()
+    scenario.recover_account(owner)
+    assert read_ids(scenario.account)[:ROW_COUNT] == list(range(ROW_COUNT))
+
+
+@pytest.mark.parametrize("is_gap_in_witness_log", [False, True])
+def test_takeover_serves_no_state_before_a_missing_pack(
+        make_cluster, tmp_path, is_gap_in_witness_log):
+    cluster = make_cluster(server_count=3, settings=SETTINGS | {
+        "archive.url": f"file://{tmp_path}", "replication.restore_delay": "1s"})
+    scenario = Scenario(cluster, has_archive=True)
+    if is_gap_in_witness_log:
+        scenario.kill_standby()
+    missing_packs = insert_rows_after_snapshot(scenario, tmp_path)
+    if not is_gap_in_witness_log:
+        scenario.kill_standby()
+    witness = scenario.wait_for_member("witness")
+    scenario.insert_rows([ROW_COUNT])
+    for pack in missing_packs:
+        pack.unlink()
+    erase_server(cluster.servers[0])
+    wait_until(lambda: read_placement(cluster)["server"] == witness.name
+               or "cannot take over from the archive" in witness.read_log(), timeout=30)
+    if is_gap_in_witness_log:
+        assert read_ids(scenario.account) == list(range(ROW_COUNT + 1))
+    else:
+        assert read_placement(cluster)["server"] == "s0"

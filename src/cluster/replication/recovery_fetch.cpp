@@ -80,11 +80,13 @@ bool has_own_history(const AccountRecord& record, txn::Account& copy, const Arch
 }
 
 // Returns nullopt unless the archive is ahead. One that cannot be listed is no reachable source.
+// With `has_all_commits`, neither is one whose end cannot be read.
 Result<std::optional<ArchivedState>> find_later_state(HistoryArchive& archive,
                                                       const AccountRecord& record,
-                                                      txn::Account& copy, ArchiveEnd end) {
+                                                      txn::Account& copy, ArchiveEnd end,
+                                                      bool has_all_commits) {
   const Result<ArchivedState> state = archive.find_state(record.id, get_copy_servers(record), end);
-  if (state.has_error(ErrorCode::kAborted)) {
+  if (state.has_error(ErrorCode::kAborted) && !has_all_commits) {
     return check_archive_result(record, state.error()).error();
   }
   if (!state.ok() && !state.has_error(ErrorCode::kNotFound)) {
@@ -97,14 +99,16 @@ Result<std::optional<ArchivedState>> find_later_state(HistoryArchive& archive,
 
 // Appends the archived commits, and then decides from the copy's actual end whether that suffices.
 Result<void> catch_up_with_archive(HistoryArchive& archive, const AccountRecord& record,
-                                   txn::Account& copy) {
+                                   txn::Account& copy, bool has_all_commits) {
   const auto get_final_sequence = [&](const ArchivedState& state) {
     return must_keep_tail(record, copy, state) && !has_superseded_tail(record, copy)
                ? copy.get_progress().sequenced.sequence
                : copy.get_progress().committed;
   };
-  TDB_ASSIGN(auto state, find_later_state(archive, record, copy, ArchiveEnd::kLog));
+  TDB_ASSIGN(auto state,
+             find_later_state(archive, record, copy, ArchiveEnd::kLog, has_all_commits));
   if (state) {
+    has_all_commits = false;
     const auto add_commits = [&](const changelog::Head& target) {
       return add_archived_commits(archive, record, copy, target,
                                   must_keep_tail(record, copy, *state));
@@ -117,13 +121,18 @@ Result<void> catch_up_with_archive(HistoryArchive& archive, const AccountRecord&
     const Result<void> result = add_commits(state->end);
     if (result.has_error(ErrorCode::kNotFound) && state->log_start <= get_final_sequence(*state)) {
       // The hashes differ. Unless only the tail does, the operator has chosen another history.
-      return has_superseded_tail(record, copy)
-                 ? Error{ErrorCode::kFailedPrecondition, kSnapshotMessage}
-                 : Result<void>();
+      if (!has_superseded_tail(record, copy)) {
+        return {};
+      }
+      // A restore ends before the first gap after the snapshot, which may be within the copy.
+      TDB_ASSIGN(state, find_later_state(archive, record, copy, ArchiveEnd::kLogOrSnapshot,
+                                         has_all_commits));
+      return state ? Error{ErrorCode::kFailedPrecondition, kSnapshotMessage} : Result<void>();
     }
     TDB_TRY(check_archive_result(record, result));
   }
-  TDB_ASSIGN(state, find_later_state(archive, record, copy, ArchiveEnd::kLogOrSnapshot));
+  TDB_ASSIGN(state,
+             find_later_state(archive, record, copy, ArchiveEnd::kLogOrSnapshot, has_all_commits));
   if (state && state->snapshot > get_final_sequence(*state) &&
       !has_own_history(record, copy, *state)) {
     return Error{ErrorCode::kFailedPrecondition, kSnapshotMessage};
@@ -158,7 +167,8 @@ RecoveredLog recover_log(ReplicationContext& context, const AccountRecord& recor
       break;
     }
     const changelog::Head head = copy.get_progress().sequenced;
-    log.completion = catch_up_with_archive(*archive, record, copy);
+    log.completion = catch_up_with_archive(*archive, record, copy,
+                                           log.has_all_commits.ok() && *log.has_all_commits);
     if (copy.get_progress().sequenced == head) {
       break;
     }

@@ -64,8 +64,9 @@ Result<std::shared_ptr<txn::Account>> ArchiveTakeover::restore_recovery_copy(
     const std::vector<std::string> servers = get_copy_servers(record);
     TDB_ASSIGN(const ArchivedState state,
                archive.find_state(record.id, servers, ArchiveEnd::kLogOrSnapshot));
-    TDB_TRY(archive.restore_copy(key, encode_label({record.name, record}), servers,
-                                 state.end.sequence, [this]() -> Result<void> {
+    const Sequence min_sequence = std::max(state.end.sequence, local_copy.get_progress().committed);
+    TDB_TRY(archive.restore_copy(key, encode_label({record.name, record}), servers, min_sequence,
+                                 [this]() -> Result<void> {
                                    if (context_.stopped.is_set()) {
                                      return Error{ErrorCode::kCancelled, "the server is stopping"};
                                    }
