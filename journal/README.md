@@ -9,7 +9,7 @@ Figures here belong to the commit and machine that the entry names. The current 
 | Correctness | [One file for each bug](bugs/README.md), [the cost of the fixes](cost-of-fixes.md), [verdicts on replication's leads](replication-leads.md), [verdicts on admitted limits and leads](verdicts.md), [interleavings](interleavings.md), [MariaDB's test statements](mariadb-test-statements.md), [suspected storage bugs](storage-leads.md), [unsettled leads](open-leads.md) |
 | Verdicts on the leads of 0.4.0 | [Limits](limit-leads.md), [the stop of a dense server](dense-stop.md), [archive](archive-leads.md), [stored programs](program-leads.md), [sessions and locks](session-leads.md), [answers and holes](answer-leads.md), [import](import-leads.md), [the operator's procedures](operator-leads.md), [every known bug](known-bug-verdicts.md) |
 | Scope | [Features that were removed before their release](removed-features.md) |
-| Reference point | [The `baseline` commit](baseline.md), [faults of the benchmark](benchmark-faults.md), [figures of 0.1.0](figures-0.1.0.md), [every run of `cab679d`](figures-cab679d.md), [figures between the releases](figures-before-0.4.0.md), [figures of 0.4.0](figures-0.4.0.md) |
+| Reference point | [The targets, met and missed](targets.md), [the `baseline` commit](baseline.md), [faults of the benchmark](benchmark-faults.md), [figures of 0.1.0](figures-0.1.0.md), [every run of `cab679d`](figures-cab679d.md), [figures between the releases](figures-before-0.4.0.md), [figures of 0.4.0](figures-0.4.0.md) |
 | Storage | [Engine](engine-choice.md), [dropped tables and level 0](level-0.md), [background I/O](io-scheduler.md), [commit protocol](commit-protocol.md), [the shared checkpoint](shared-checkpoint.md), [speed of the commit path](commit-path-speed.md), [wake-ups of a commit](commit-wake-ups.md), [locks and write sets](transactions.md), [staged transactions](staged-transactions.md), [restore and retention](restore-and-retention.md) |
 | Cluster | [Cutover](cutover.md), [the one-message hand-over](one-message-handover.md), [large transactions and old snapshots in a move](carried-state.md), [the stall of a move](move-stall.md), [pacing on a limited link](link-pacing.md), [the cost of a copy](copy-cost.md), [history after the switch](history-after-switch.md), [latency tails](tail-latency.md), [convergence](convergence.md), [leases and failover](leases-and-failover.md), [witnesses and three copies](witnesses.md), [writes that exceed the link](replication-window.md), [backpressure from a replica's store](replica-backpressure.md), [replacing a damaged copy](copy-replacement.md), [reads without a clock](read-confirmation.md), [confirming beside the statement](parallel-confirmation.md), [fast takeover](fast-takeover.md), [failover of many accounts](dense-failover.md), [the cost of idle accounts](idle-accounts.md), [slow standbys](slow-standbys.md), [etcd client](directory-client.md), [rebuilding the directory](directory-rebuild.md), [old files of etcd](rollback-check.md), [dropping an account](account-drop.md), [server identity](server-identity.md), [routes](routing.md), [verification](verification.md), [fleet](fleet.md), [the fleet with an archive](fleet-archive.md), [takeover intents](takeover-intents.md), [what a recovery serves](recovery.md), [locks behind a silent gateway](silent-gateways.md) |
 | Speed of moves | Where the time goes [in one move](time-tables.md) and [in the fleet](fleet-time-tables.md), [the stall when CPUs are short](cpu-shortage.md), [the owner's CPU profile](request-cpu.md), [the phases of a copy](copy-phases.md), [an account that fills its link](hot-moves.md), [what moves and drains ask of etcd](drain-requests.md), [clients that wait for a slow etcd](waiting-clients.md) |

@@ -24,7 +24,7 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | Moves | By reading, a hand-over still changes roles if a full link holds the destination's attach for over a second, or if etcd also stores nothing for 0.4 s. On simulated links of 2 MB/s that neighbours fill with commits of 200 kB to 1 MB, moves to a standby failed after 60 s without a change of roles. |
 | | By count, [a move fails](hot-moves.md) if one commit of each writing connection adds up to over 0.75 s of the link. |
 | | A move at 50 Mbit/s with 40 large writers failed once with "does not catch up". A drain behind an etcd with a round trip of 300 ms moves only about 150 idle accounts a second. |
-| Speed | [Moves and writes through a gateway may be about 10% slower](cost-of-fixes.md) since `6337062d`, and [the largest move](time-tables.md) may have regressed before. Neither is traced. |
+| Speed | `b1cb0657` had three long waits of 173 to 276 ms without steal, and `c7f2cd31` none. [Moves and writes through a gateway may be about 10% slower](cost-of-fixes.md) since `6337062d`, and [the largest move](time-tables.md) may have regressed before. Neither is traced. |
 | Witnesses | 0.4.0 may carry `disk_first_incarnation` onto a replaced disk as an unknown field, which would mislead `may_have_lost_log`. |
 | Fleet | A machine without CPU time refuses TLS handshakes for tens of seconds, and loses most of its accounts. |
 | Tests | MariaDB itself once answered `DROP DATABASE` with "Directory not empty" in the differential test with audit triggers. |

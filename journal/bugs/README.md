@@ -39,6 +39,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: lost data
 
+- [`account recover` replaced a copy with a shorter one](recover_replaces_copy_with_shorter_one.md)
 - [An owner on an unconfirmed disk forgot the lost standby of an account that is set to one copy](unconfirmed_disk_forgets_lost_standby.md)
 - [A procedure in another database emptied a sealed table](skipped_login_truncates_through_other_database.md)
 - [`restore --all --to-time` silently omitted a customer whose replacement was renamed](restore_all_omits_renamed_replacement.md)
@@ -628,6 +629,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: hangs
 
+- [An unreadable archive blocked a recovery that had a complete witness](recover_blocked_despite_complete_witness.md)
 - [After a rebuild of the directory, a server took its predecessor for its clone](stale_announcement_voids_lease.md)
 - [The governor spun at real-time priority if a preloaded library set the clock back](governor_spins_under_offset_clock.md)
 - [A label was written under a thread lock](diverged_flag_written_under_thread_lock.md)
