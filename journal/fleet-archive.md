@@ -12,7 +12,7 @@ reads every server's state. The archive has never run in a fleet.
 ## Answer
 
 **No acknowledged row was lost**, on the servers or in restored accounts, and no read was stale. **The archive's takeover and `restore --all` do not work at this size.**
-The deadlock and the surplus copies did not recur. Machines still collapse, and T10 and T19 are missed. Every figure is one run of `0b3298d3`.
+The deadlock and the surplus copies did not recur. Machines still collapse, and T10 and T19 are missed. Every figure is one run of `0b3298d3`, except those [after the fixes](#after-the-fixes), with which the takeover and the restore work.
 
 ## Method
 
@@ -104,7 +104,7 @@ Another machine refused 4,900 connections in 16 s at a steal of 7%. So the recon
 
 **A drain waited for a lost destination.** Nine servers were empty after 13 to 29 s, and the tenth after 65 s. One idle account's move to the destroyed machine waited for `moves.stall_timeout`, and then took 0.1 s to another.
 
-Not run: three copies, faults of the store, the loss of etcd's leader during a drain, and dedicated CPUs. Fixes after `0b3298d3` have not run on a fleet.
+Not run: three copies, faults of the store, the loss of etcd's leader during a drain, and dedicated CPUs.
 
 ## After the fixes
 
@@ -115,3 +115,77 @@ Does a freeze of 0.5 to 1.5 s still collapse a machine? Is any acknowledged row 
 
 The fixes were checked only by request counts on a few servers. The failures grew with the number of servers, and one machine cannot run 402.
 So this run keeps the servers, but has a quarter of the accounts and half of the client machines.
+
+### Answer
+
+One run of `c697e910`, with 402 servers and 252,451 accounts:
+
+- **Witnesses took over** from the archive, 11 to 13 s after the second machine was cut off.
+- **`restore --all` planned in 65 s**, had restored 87 lost accounts after 74 s, and ended after 139 s.
+- **No freeze collapsed a machine.** But one that also lost its packets was saturated for 3 to 6 s, and lost a third to half of its accounts.
+- **No acknowledged row was lost**, no read was stale, and no client got an error under load.
+
+### Method
+
+As [above](#method), with two client machines, 10,000 commits/s through their gateways, and 80 to 100 first logins a second. The busy servers had 4 cores, and 5,000 commits/s in the first scenario only.
+The hosts withheld 2 to 3% of the median server machine's CPU time, and up to 70% of single machines' for seconds. There was no control run of the old build, so **the smaller size and load may explain part of each gain**.
+It took 167 core-hours in 24 minutes. Six of those minutes were wasted, because the driver created accounts before any command had [initialized the directory](../docs/directory.md#a-new-cluster).
+
+### Two machines cut off 10 s apart, the second for 75 s
+
+| | `0b3298d3` | `c697e910` |
+|---|---|---|
+| Takeovers from the archive; when, s | None of 2,481 | 98; 12.0, 12.3, 12.6. Then every account served. |
+| Reads of states; of packs | 107,464; 2.6 million, without an end | 234; 104,500 |
+| Failed logins and statements | 241 | 0. The longest wait was 12.3 s. |
+| Standbys' takeovers from the second machine; when, s | | 6,096; 4.4, 5.2, 5.7 |
+
+Only 98 accounts needed the archive, a 25th of the earlier number. **Each still read about 1,070 pack indexes**, from an archive that was 3 minutes old.
+By the code, that grows with the packs since the account's last segment. An older archive was not measured.
+
+### Restoring lost accounts
+
+Two servers were killed at once without load, when the archive's lag was 0, and restarted on empty disks. 87 accounts had both copies there.
+They were dropped and restored by [the documented procedure](../docs/archive.md#restoring-one-lost-account), from the whole archive, without client load.
+
+| Phase | Ended after, s | Requests |
+|---|---|---|
+| Pack indexes, on one server | About 21 | 402 states and 67,000 packs |
+| Listing of `accounts/` | About 38 | 250 pages, which the proxy fetched from five instances at once |
+| The plan | 65 | 128,000 objects of accounts |
+| The lost accounts | 68 to 74, in samples 3 s apart | |
+| The other 252,364, `already_restored` | 139 | 820,000 reads, a third of them the cached marker; 4,300 etcd proposals a second |
+
+The command succeeded, and the restored accounts had all their acknowledged rows. The planning server's peak was 824 MiB, and the command's 786 MiB.
+**Half of the time went to accounts that exist.** Each cost about three reads and one etcd write, probably `claim_logins`, and etcd's busiest member took 3.1 cores.
+Scaled linearly, a million accounts would take 9 minutes, and over 3 GiB in both processes. That was not run, nor a restore of all accounts into an empty fleet.
+
+### Freezes
+
+Each hit another machine with about 6,300 accounts, under load. `SIGSTOP` of its ten servers for 0.5, 1.0 and 1.5 s caused no takeover from it and no refused handshake, since its kernel still answered.
+To imitate a frozen virtual machine, four further machines lost all outgoing packets, and their servers were stopped for part of that time. The injection could not be shorter than 1.3 s.
+
+| Packet loss; of that stopped, s | 1.3; 0.4 | 1.7; 0.8 | 1.9; 1.3 | 1.3; 0.4, beside 50 moves | The collapse of `0b3298d3` |
+|---|---|---|---|---|---|
+| Peers that lost it | 194 | 186 | 194 | 419 | |
+| Seconds with at most 5% idle time | 5 | 4 | 3 | 6 | 45 |
+| Connections refused behind TLS handshakes | 2,810 | 1,347 | 661 | 3,867 | 21,700 |
+| The last refusal, s after the packet loss ended | 4.4 | 4.8 | 4.2 | 5.4 | |
+| Accounts taken over from it | 2,013 | 2,112 | 2,968 | 3,218 | 11,284 of 25,000 |
+| Longest wait of a first login, s | 2.1 | Under 1 | 2.0 | 4.2 | 13 |
+
+So the reconnections no longer sustain the shortage, but **T10's and T19's targets of no false takeover and no wait over 2 s are still missed**. Takeovers went on for 2 to 3 s after the packet loss had ended.
+They also occurred without an injected fault: 492 in 26 s while two machines' steal was up to 70%, with 4,000 refused handshakes, and 325 in 2 s while a third's was up to 64%.
+After the last freeze, one sample of one server showed an archive lag of 831 s, about the age of the accounts, between samples of 4.6 and 2.8 s. That was not traced.
+
+### Power loss of a machine, beside 50 moves
+
+Its 6,654 accounts were taken over after 1.2, 1.7 and 1.8 s, and none from another server. No account committed alone, and two copies existed again after 29 s.
+The longest waits were about 0.5 s for a recorded writer or a load generator, and 0.7 s for a first login. The machine restarted after 30 s, and no copy was set aside.
+
+### What was checked
+
+After all faults, the recorded clients' 2,530,422 acknowledged rows were present, and so was the first row of all 56,250 accounts that were created on nine of the machines with faults.
+The load generators' own checks passed for 4.8 million commits.
+
+Not run: the drain with a lost destination, a standby's restart during its takeovers, which is the case that needs the intents, and the other scenarios above.

@@ -8,7 +8,7 @@
 - Cause: Every step of a handshake queued behind all others in `HandshakeExecutor`, and a connection has 2 s in total. With more than 2 s of work queued, each handshake did its first steps, and timed out before its last.
   Its peer dialled again after 40 ms, so the queue never shrank.
 - Fix: Once a side has sent a message, its further steps overtake those of new handshakes. The concurrency and the timeouts are unchanged. A growing backoff was not built, since it would delay a returning link.
-  The fleet was not run again, so it is unknown how much of that episode this removes. A starved machine still refuses the handshakes that it cannot finish in 2 s.
+  [In a fleet with a quarter of the accounts](../fleet-archive.md#after-the-fixes), a frozen machine was then saturated for 3 to 6 s. A starved machine still refuses the handshakes that it cannot finish in 2 s.
 - Test: `HandshakeExecutorTest.ContinuationOvertakesNewHandshakesWithoutStarvingThem` checks the order. The reproducer depends on the CPU's speed, and is not in the suite.
 - Cost: One more semaphore for the first steps.
 
