@@ -11,11 +11,11 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | SQL | A few event loop iterations of the differential test took 10 to 44 ms on an overloaded machine. |
 | | Its memory check [fails](independent-checks-0.4.md#the-final-code) with several clients, through `verify`. |
 | Moves | A move to a disk with syncs of 75 to 200 ms can switch and then fail, because the new owner leaves its degraded disk by a failover. |
-| Import | MariaDB 10.6 and 11.x are untested as a source. |
+| Import | MariaDB 10.6 and 11.x are untested as a source. A role with `SELECT, DROP ON *.*` counts as an administrator's, even if `PUBLIC` has it, so its `TRUNCATE` passes the seal. |
 | Recovery | Untested: a witness of 0.4.0 that has attached but lacks the commits, a full disk since the second round of fixes, and an owner that returns after a failed recovery has fenced its witness. |
 | Takeovers | With three copies, two restarts of both standbys left takeovers incomplete. In the fleet's loss of all power, one server marked 33 accounts `commits_alone` while another still ran. |
 | Clients | One call lost its session under mixed faults with `KILL QUERY`. JDBC's `setQueryTimeout` makes a `CALL` that is not prepared on the server fail with error 1235. Perl's prepared `CALL` returned neither rows nor its signalled error. The handshake's collation 255 gives a `NO PAD` collation. `CHECK TABLE` accepts an invalid view. |
-| Archive | A server that joins after a rebuild claimed an unmounted archive directory once. With `min_staged_size=1`, reading one small account's history took 2.5 minutes, and a full disk gave error 1030. |
+| Archive | After a loss of etcd's data and the recovery of an older lineage, the lag once did not reach 0 within 10 s. A server that joins after a rebuild claimed an unmounted archive directory once. With `min_staged_size=1`, reading one small account's history took 2.5 minutes, and a full disk gave error 1030. |
 | Failover | The check for old files of etcd adds about 1 s when the owner, etcd's leader and a third server are silent: stalls of 1.86 to 2.14 s. 25% packet loss stalled clients for 5.6 s. |
 | Overload | One of 14 runs of 50 moves on a busy link lost a standby, on an overloaded machine and without logs. A hand-over to a standby timed out on full links in one simulator seed without faults, and two others stalled for up to 2.25 s at the end of a move; see [the sweep](replication-window.md#the-simulators-check). |
 | | With 1% loss on a saturated link of 50 Mbit/s, three runs removed healthy standbys, and one had false takeovers. |

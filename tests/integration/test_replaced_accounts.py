@@ -167,3 +167,39 @@ def test_swap_keeps_a_login_of_the_original_disabled(make_cluster, statement):
     cluster.run("restore", "acme", "--from-account", "copy")
     with pytest.raises(pymysql.OperationalError):
         open_connection(cluster.base_port, "app", "secret").close()
+
+
+@pytest.mark.parametrize("names, later_commands", [
+    (["acme", "second", "third"], []), (["acme", "second", "third"], ["account drop {}"]),
+    (["acme", "third"], ["account drop {}", "account undrop {} --as copy"]),
+    (["acme", "third"], ["account drop {}"])],
+    ids=["intermediate_name", "dropped_intermediate_name", "renamed_copy", "dropped_copy"])
+def test_copy_under_a_former_name_revives_no_password(make_cluster, names, later_commands):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    run_archived_commands(cluster, "account password acme --password leaked")
+    target_time = format_current_time()
+    for name, new_name in zip(names, names[1:]):
+        rename_account(cluster, name, new_name)
+    copy_name = names[-2]
+    run_archived_commands(cluster, f"restore {copy_name} --from-account third",
+                          *[command.format(copy_name) for command in later_commands],
+                          "account password third --password current")
+    target = make_cluster(server_count=1)
+    restore_all(target, get_url(cluster), "--to-time", target_time)
+    with pytest.raises(pymysql.OperationalError, match="1045"):
+        open_connection(target.base_port, "acme", "leaked").close()
+    Account(target, "acme", "current").connect().close()
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError,
+                   reason="journal/bugs/erased_later_account_fails_restore_all.md")
+def test_erased_account_from_after_the_target_time_is_omitted(make_cluster):
+    cluster = make_cluster(server_count=1, settings=SETTINGS)
+    create_packed_shop(cluster)
+    target_time = format_current_time()
+    create_shop(cluster, "later")
+    wait_until_archived(cluster)
+    erase_history(cluster, "later")
+    target = make_cluster(server_count=1)
+    assert restore_all(target, get_url(cluster), "--to-time", target_time) == {"acme": "restored"}
