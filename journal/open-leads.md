@@ -26,7 +26,8 @@ Suspected bugs without a reproducer in the project. Each was read in the code or
 | | A move at 50 Mbit/s with 40 large writers failed once with "does not catch up". A drain behind an etcd with a round trip of 300 ms moves only about 150 idle accounts a second. |
 | Speed | `b1cb0657` had three long waits of 173 to 276 ms without steal, and `c7f2cd31` none. [Moves and writes through a gateway may be about 10% slower](cost-of-fixes.md) since `6337062d`, and [the largest move](time-tables.md) may have regressed before. Neither is traced. |
 | Witnesses | 0.4.0 may carry `disk_first_incarnation` onto a replaced disk as an unknown field, which would mislead `may_have_lost_log`. |
-| Fleet | A machine without CPU time refuses TLS handshakes for tens of seconds, and loses most of its accounts. |
+| Fleet | A machine that is silent for 1.3 to 1.9 s is then saturated for 3 to 6 s, and [loses a third to half of its accounts](fleet-archive.md). One sample of the archive's lag was 831 s after such a freeze. |
+| | A takeover read about 1,070 pack indexes of an archive that was 3 minutes old; an older one is unmeasured. `restore --all` makes about three reads and a write to etcd for each existing account. |
 | Tests | MariaDB itself once answered `DROP DATABASE` with "Directory not empty" in the differential test with audit triggers. |
 | | The rolling upgrade's tests are skipped without `OLD_TENANTDB`. |
 | | `CompactionThatDoesNotFitLeavesNoOutputAndIsRepeated` passes without `count_compaction_write`. `OpenEngineRewritesADamagedManifestOrCurrentFile` injects no failed sync. No test covers the severity that `status` gives an outage with missing history. |

@@ -5,6 +5,7 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Open
 
+- [`restore --all --to-time` takes the old password of a copy under a former name](restore_all_takes_password_of_copy_under_former_name.md)
 - [`SHOW WARNINGS` fails a transaction's replay between 0.4.0 and this release](show_warnings_fails_replay_between_releases.md)
 - [An erased account from after the target time fails `restore --all --to-time`](erased_later_account_fails_restore_all.md)
 - [`restore --all` ignored a successor that release 0.4.0 had restored](restore_all_revives_password_of_unmarked_successor.md)
@@ -590,7 +591,6 @@ independent checks. Each open bug has a test that is expected to fail.
 
 ## Fixed: security
 
-- [`restore --all --to-time` took the old password of a copy under a former name](restore_all_takes_password_of_copy_under_former_name.md)
 - [A swap took the original's password without its lock or expiry](swap_takes_password_without_its_lock.md)
 - [A swap revives a password that the original replaced after the copy was made](swap_revives_password_of_original.md)
 - [`restore --snapshot` revived the password of a renamed account](snapshot_restore_misses_renamed_account.md)

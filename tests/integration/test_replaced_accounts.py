@@ -169,6 +169,9 @@ def test_swap_keeps_a_login_of_the_original_disabled(make_cluster, statement):
         open_connection(cluster.base_port, "app", "secret").close()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception,
+    reason="journal/bugs/restore_all_takes_password_of_copy_under_former_name.md")
 @pytest.mark.parametrize("names, later_commands", [
     (["acme", "second", "third"], []), (["acme", "second", "third"], ["account drop {}"]),
     (["acme", "third"], ["account drop {}", "account undrop {} --as copy"]),

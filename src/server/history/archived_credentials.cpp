@@ -122,10 +122,7 @@ Result<sql::CredentialChanges> read_later_credentials(const ServerParts& server,
         shared = is_related ? std::optional(Sequence{0}) : std::nullopt;
       }
       if (shared) {
-        // The previous holder may still be live under another name.
-        const sql::CredentialChanges earlier = changes;
         TDB_TRY(add_chain(chain, *shared));
-        changes.keep_later_passwords(earlier);
         current_id = holder.id;
         current_origin = origin;
         return holder.next_name;

@@ -132,20 +132,6 @@ Result<void> CredentialChanges::add_snapshot(const engine::Snapshot& snapshot) {
   });
 }
 
-void CredentialChanges::keep_later_passwords(const CredentialChanges& earlier) {
-  const auto keep_later = [](Credentials& credentials, const Credentials& other) {
-    if (other.password_change_time > credentials.password_change_time) {
-      credentials = other;
-    }
-  };
-  if (main_login && earlier.main_login) {
-    keep_later(*main_login, *earlier.main_login);
-  }
-  for (const auto& [key, credentials] : earlier.by_name_and_host) {
-    keep_later(by_name_and_host[key], credentials);
-  }
-}
-
 Result<LatestCredentials> read_latest_credentials(txn::Account& account,
                                                   changelog::Reader& system_log) {
   std::vector<Login> logins;

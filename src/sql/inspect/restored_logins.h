@@ -27,8 +27,6 @@ struct CredentialChanges {
   Result<void> add_record(const changelog::Record& record);
   // Adds every login of `snapshot`.
   Result<void> add_snapshot(const engine::Snapshot& snapshot);
-  // Keeps the logins of `earlier` whose password was changed later than the one that replaced it.
-  void keep_later_passwords(const CredentialChanges& earlier);
 
   std::optional<Credentials> main_login;
   std::map<std::pair<std::string, std::string>, Credentials> by_name_and_host;
