@@ -412,7 +412,7 @@ Not measured: each single fix, commits after `149d75ea`, failovers, and an owner
 ## All changes since 0.4.0: `b1cb0657` against `c7f2cd31`
 
 **Autocommit writes are 6% lower, and the median commit takes 9% longer; their ranges do not overlap.** Through a gateway, the median rate of those writes is 22% lower.
-A move takes 13% longer and its stall is 30% shorter, but those ranges overlap, as do all others.
+A move takes 13% longer and its stall is 30% shorter, but those ranges overlap, as do those of all other rates and times.
 
 *Old* is `c7f2cd31` and *new* is `b1cb0657`. They ran alternately, old first, without a warm-up run, on an otherwise idle AMD EPYC virtual machine with 32 CPUs, 128 GiB and one disk.
 Each used its own `bench/`, whose workloads are the same. The gateway had its own CPUs. Parentheses give the steal in CPUs where it was 0.1 or more. Each run was:
@@ -451,7 +451,37 @@ bench/run move --repeats 1 --moves 8
 | Bytes copied, relative to the tables | 1.13; 1.13; 1.14 | 1.12; 1.12; 1.11 | 0.99 |
 | CPU seconds for each GB | 5.1; 5.3; 5.1 | 5.1; 5.2; 5.9 | 1.02 |
 
-- **New had long waits without steal, and old had none**: a stall of 173 ms in run 1, and in run 2 a p99 of 185 ms at 20,000/s and of 276 ms through the gateway.
-  Run 2's two came from consecutive, separate clusters, which suggests the host. None was traced, so a regression of the tail is not ruled out.
+- **New had long waits without steal**: a stall of 173 ms in run 1, and in run 2 a p99 of 185 ms at 20,000/s and of 276 ms through the gateway.
+  Old's worst was a p99 of 162 ms for direct transactions. Run 2's two came from consecutive, separate clusters, which suggests the host. None was traced, so a regression of the tail is not ruled out.
 - Writes through a gateway were lower in [the previous comparison](#the-fixes-from-6337062d-to-149d75ea) too.
 - Most of the shorter stall is also there without a move. The ratio of the two is 1.2 to 1.4, against old's 1.3 to 1.5.
+
+## The fixes from `0b3298d3` to `256c85ec`
+
+**No cost can be told from the noise**: the ranges of every figure overlap, and no median throughput fell by more than 4%. With three short runs, a cost of 10% is not ruled out.
+
+*Old* is `0b3298d3` and *new* is `256c85ec`. The method is the previous section's, on a new machine, with `--seconds 3` and `--moves 4`. `bench/` is the same in both. Steal was at most 0.06 CPUs.
+
+| Runs 1; 2; 3 | Old | New | New divided by old, medians |
+|---|---|---|---|
+| Autocommit writes, 1,000/s | 95.7; 106.2; 108.2 | 107.1; 110.2; 93.1 | 1.01 |
+| Transactions, 1,000/s | 23.0; 26.7; 26.1 | 27.4; 27.4; 26.1 | 1.05 |
+| Pages/s | 8,332; 8,448; 8,747 | 9,284; 9,058; 8,412 | 1.07 |
+| Commit at 20,000/s: median, ms | 1.02; 1.11; 1.00 | 1.03; 1.06; 1.08 | 1.04 |
+| Its p99, ms | 1.60; 3.08; 1.56 | 1.60; 3.71; 32.5 | 2.3 |
+| Through a gateway: autocommit writes, 1,000/s | 62.7; 114.0; 86.6 | 87.3; 94.3; 91.8 | 1.06 |
+| Transactions, 1,000/s | 24.7; 36.6; 37.1 | 36.1; 34.2; 35.2 | 0.96 |
+| Pages/s | 8,093; 8,301; 8,358 | 7,952; 8,048; 8,422 | 0.97 |
+| The standard move: median duration, ms | 1,048; 860; 846 | 863; 1,062; 954 | 1.11 |
+| Median stall, ms | 9.5; 13.7; 9.5 | 11.6; 15.7; 9.6 | 1.22 |
+| The same without a move | 9.2; 7.7; 9.0 | 7.7; 9.4; 7.7 | 0.86 |
+| Worst stall, ms | 13.0; 23.6; 10.6 | 13.6; 23.7; 11.7 | 1.05 |
+| Pause, ms | 1.46; 1.25; 1.42 | 1.27; 1.51; 1.66 | 1.06 |
+| CPU seconds for each GB | 7.9; 4.1; 4.1 | 6.3; 5.6; 6.9 | 1.5 |
+
+- **A commit p99 over 30 ms without steal has now occurred in two of the six runs of `b1cb0657` and `256c85ec`**, and in none of the six of `c7f2cd31` and `0b3298d3`.
+  That is too few to show a regression, and it was not traced. In these runs the load at 20,000/s directly follows three saturating loads.
+- New's median stall was longer in all three pairs, by 0.2 to 2.1 ms.
+- Old's writes through a gateway vary by a factor of 1.8 without steal, so the previous section's 22% may be noise.
+
+Not measured: each single fix, later commits, failovers, imports, restores, TLS handshakes under overload, and one copy.
