@@ -3,7 +3,7 @@
 Of the 19 targets, **3 are met, 5 are partly met and 11 are missed**. *Partly met* means that a main part holds; a missed target may still meet a minor one.
 [Performance](../docs/performance.md) defines the terms, and has each part's runs and steal.
 
-Each row has the latest figure, or the median of its runs. Only `b1cb0657` and `0b3298d3` are recent. `3ef429e5` and `8418d401` precede most bug fixes since 0.4.0, and `f84bafc3`, `417a8ea9` and `bd46ce2f` precede 0.4.0.
+Each row has the latest figure, or the median of its runs. Only `b1cb0657` and `0b3298d3` are recent. `3ef429e5` and `8418d401` precede most bug fixes since 0.4.0, and `f84bafc3`, `417a8ea9` and `c3ae6f88` precede 0.4.0.
 
 | | Target | Verdict | Figure, commit and source | What stands in the way |
 |---|---|---|---|---|
@@ -14,7 +14,7 @@ Each row has the latest figure, or the median of its runs. Only `b1cb0657` and `
 | T5 | A page through a gateway: ≤ 1.0× MariaDB's time, ≤ 250 µs | **Missed** | On the real network 1.06× for one client, and 1.7× and 1,574 µs for 64 ([`f84bafc3`][release]) | [Each of 12 requests](request-path.md#the-new-budget) wakes the gateway, the owner and the standby. SQL alone exceeds 250 µs. |
 | T6 | Tail replay faster than the source's peak | Met | 227,000 commits/s against 95,000 ([`f84bafc3`](figures-0.4.0.md#moves)) | |
 | T7 | Neighbours' p99 ≤ 2× during 50 moves or beside an abusive tenant | **Missed** | 2.3× during 50 moves; 0.9 to 7.6× beside eight kinds of tenant, of which two hold ([`f84bafc3`][failures], one run each) | Copies share the CPUs and the disk. The worst tenant's inserts share the WAL and its checkpoints, and [only large commits are limited](abusive-tenant.md#changes). These runs were not profiled. |
-| T8 | Restart of a dense server in 1 s, and in 3 s with 25,000 accounts | Met | 0.58 and 0.48 s ([`f84bafc3`][busy]); 1.9 s ([`bd46ce2f`](figures-before-0.4.0.md#density), one run) | |
+| T8 | Restart of a dense server in 1 s, and in 3 s with 25,000 accounts | Met | 0.58 and 0.48 s ([`f84bafc3`][busy]); 1.9 s ([`c3ae6f88`](figures-before-0.4.0.md#density), one run) | |
 | T9 | A dense server: idle at ≤ 60 MiB and 2%; a wave with ≤ 100 syncs, and MariaDB's CPU time and latency | Partly met | The syncs (under 5) and the latency hold. 169 MiB, 2.0 to 2.4%, and 1.4× MariaDB's CPU time miss ([`f84bafc3`][busy]). | [Each idle copy](idle-accounts.md#memory) keeps a controller and a feed, 15 kB against a budget of 3. A wave's time goes to [connections, statements and sends](shared-checkpoint.md#figures). |
 | T10 | 400 servers, a million accounts, 400 moves at once, no false takeover; a small, fast etcd | Partly met | 402 servers and 1,007,550 accounts ran. 38 false takeovers; etcd restarted in 50 s or more, against 15 ([`0b3298d3`][fleet], one run). On [earlier commits](../docs/fleet-performance.md#etcd), etcd's size holds, and its and the gateways' idle CPU time miss. | [A machine that is short of CPU time](fleet-archive.md#failures) stays so, probably through its peers' reconnections; no run had dedicated CPUs. etcd's restart grows with its records, and a gateway's cost with its servers' heartbeats. |
 | T11 | Drain of 2 GB: ≤ 4 s, stall ≤ 30 ms | **Missed** | 8.7 s; stalls of 26, 76 and 26 ms ([`f84bafc3`](figures-0.4.0.md#moves)). 7.8 to 9.3 s [during the speed work](time-tables.md#verdicts). | Probably [the drained server's discards](copy-phases.md#what-stands-in-the-way) on the shared disk. Pacing them was not tried. |
