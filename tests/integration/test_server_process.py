@@ -39,7 +39,7 @@ def configuration_path(make_cluster: MakeCluster) -> Path:
 @pytest.mark.parametrize("target, body, message", [
     ("/v1/account/show", "{", "JSON"), ("/v1/account/show", "[]", "JSON object"),
     ("/v1/account/show", '{"account": 7}', "account"), ("/v1/account/show", None, "POST"),
-    ("/v1/unknown", "{}", "/v1/unknown"), ("/v1/account/show", "x" * 100_000, "exceed"),
+    ("/v1/unknown", "{}", "/v1/unknown"), ("/v1/account/show", "x" * (2**20 + 1), "exceed"),
 ], ids=range(6))
 def test_malformed_admin_request(
     cluster: Cluster, target: str, body: Optional[str], message: str
