@@ -6,7 +6,7 @@ Figures here belong to the commit and machine that the entry names. The current 
 
 | Area | Entries |
 |---|---|
-| Correctness | [One file for each bug](bugs/README.md), [the cost of the fixes](cost-of-fixes.md), [verdicts on replication's leads](replication-leads.md), [verdicts on admitted limits and leads](verdicts.md), [interleavings](interleavings.md), [MariaDB's test statements](mariadb-test-statements.md), [suspected storage bugs](storage-leads.md), [unsettled leads](open-leads.md) |
+| Correctness | [One file for each bug](bugs/README.md), [the final check of 0.4.1](final-check-0.4.1.md), [the cost of the fixes](cost-of-fixes.md), [verdicts on replication's leads](replication-leads.md), [verdicts on admitted limits and leads](verdicts.md), [interleavings](interleavings.md), [MariaDB's test statements](mariadb-test-statements.md), [suspected storage bugs](storage-leads.md), [unsettled leads](open-leads.md) |
 | Verdicts on the leads of 0.4.0 | [Limits](limit-leads.md), [the stop of a dense server](dense-stop.md), [archive](archive-leads.md), [stored programs](program-leads.md), [sessions and locks](session-leads.md), [answers and holes](answer-leads.md), [import](import-leads.md), [the operator's procedures](operator-leads.md), [every known bug](known-bug-verdicts.md) |
 | Scope | [Features that were removed before their release](removed-features.md) |
 | Reference point | [The targets, met and missed](targets.md), [the `baseline` commit](baseline.md), [faults of the benchmark](benchmark-faults.md), [figures of 0.1.0](figures-0.1.0.md), [every run of `cab679d`](figures-cab679d.md), [figures between the releases](figures-before-0.4.0.md), [figures of 0.4.0](figures-0.4.0.md) |

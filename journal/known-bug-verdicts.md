@@ -96,7 +96,7 @@ The verdicts are model-labelled. They were compared with the linked records, whi
 | KB81 | Two simulator seeds do not converge | Documented limit | [Both need an operator](witnesses.md#checks), and pass now that the simulated one acts |
 | KB82 | The stop of 25,000 accounts was never timed | Fixed | [It took 312 s](bugs/stop_waits_for_expired_tails.md), and now [13 to 16](dense-stop.md) |
 | KB83 | Stalls of cut-off gateways, a lost address and a paused relay | Open | [The first is fixed](bugs/gateway_does_not_relay_through_third_server.md). The others were **not examined**. |
-| KB84 | No full run under sanitizers passed | Open | [The runs](fuzzing-and-sanitizers.md#complete-runs); **not examined** again |
+| KB84 | No full run under sanitizers passed | Open | [The runs](fuzzing-and-sanitizers.md). The latest ones found one defect, which is fixed, and none passed completely. |
 | KB85 | Disjoint updates of 490,000 rows deadlock | Not reproduced | [No error in 28 runs](session-leads.md) |
 | KB86 | Unexplained errors 1213 under Django and TCP resets | Open | [A probable cause](bugs/lost_write_reply_passes_locks_to_waiters.md) is fixed, by reading. Neither was run again. A reset can still fail a `COMMIT` [with temporary tables](bugs/lost_reply_discards_kept_transaction.md) or [without writes](bugs/lost_reply_fails_commit_without_writes.md). |
 | KB87 | A temporary table gives 1053 in a move to an old server | Not reproduced | Not against 0.4.0, in a run with that release: `test_old_owner_resumes_temporary_tables_and_refuses_another_division_scale` |
